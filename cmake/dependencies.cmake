@@ -1,0 +1,25 @@
+# Libraries are linked statically, so that the executables run on a host that has only libc.
+set(Protobuf_USE_STATIC_LIBS ON)
+find_package(Protobuf REQUIRED)
+find_package(Threads REQUIRED)
+
+# Defines the imported target `external::<name>` for the static library lib<name>.a.
+function(epochstore_import_static_library name header)
+  set(prefix ${PROJECT_SOURCE_DIR}/build/dependencies/usr)
+  find_library(${name}_LIBRARY lib${name}.a HINTS ${prefix}/lib/${CMAKE_LIBRARY_ARCHITECTURE}
+               REQUIRED)
+  find_path(${name}_INCLUDE_DIRECTORY ${header} HINTS ${prefix}/include REQUIRED)
+  add_library(external::${name} STATIC IMPORTED GLOBAL)
+  set_target_properties(external::${name} PROPERTIES
+    IMPORTED_LOCATION ${${name}_LIBRARY}
+    INTERFACE_INCLUDE_DIRECTORIES ${${name}_INCLUDE_DIRECTORY})
+endfunction()
+
+epochstore_import_static_library(raft raft.h)
+epochstore_import_static_library(sodium sodium.h)
+epochstore_import_static_library(uring liburing.h)
+
+if(EPOCHSTORE_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  epochstore_import_static_library(rapidcheck rapidcheck.h)
+endif()

@@ -1,0 +1,43 @@
+# Adds every subdirectory of `parent` that has a CMakeLists.txt.
+function(epochstore_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the current directory's sources as the library `epochstore_<name>`, and its *_test.cc
+# files as the test `<name>_test`. main.cc and *_fuzzer.cc are left to the caller.
+function(epochstore_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|/main)\\.cc$")
+
+  if(sources OR module_GENERATED_SOURCES)
+    add_library(epochstore_${name} STATIC ${sources} ${module_GENERATED_SOURCES})
+    target_link_libraries(epochstore_${name} PUBLIC ${module_DEPENDS})
+  else()
+    add_library(epochstore_${name} INTERFACE)
+    target_link_libraries(epochstore_${name} INTERFACE ${module_DEPENDS})
+  endif()
+
+  if(EPOCHSTORE_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_link_libraries(${name}_test PRIVATE epochstore_${name} ${module_TEST_DEPENDS}
+                          GTest::gmock GTest::gtest_main external::rapidcheck)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+    set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+  endif()
+endfunction()
+
+# Adds an executable that needs only libc at run time.
+function(epochstore_add_executable name)
+  add_executable(${name} main.cc)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  if(NOT EPOCHSTORE_SANITIZERS)
+    target_link_options(${name} PRIVATE -static-libstdc++ -static-libgcc)
+  endif()
+endfunction()

@@ -1,0 +1,46 @@
+#include "common/buffer.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "common/error.h"
+
+namespace epochstore {
+
+Buffer Buffer::allocate(size_t size) {
+  auto storage = std::make_shared_for_overwrite<char[]>(size);
+  return {std::shared_ptr<char>(storage, storage.get()), size};
+}
+
+Buffer Buffer::allocate_aligned(size_t size) {
+  void* storage = std::aligned_alloc(kDiskBlockBytes, round_up(size, kDiskBlockBytes));
+  EPOCHSTORE_CHECK(storage != nullptr);
+  return {std::shared_ptr<char>(static_cast<char*>(storage), std::free), size};
+}
+
+Buffer Buffer::copy_from(std::string_view bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::ranges::copy(bytes, buffer.data());
+  return buffer;
+}
+
+Buffer Buffer::slice(size_t offset, size_t size) const {
+  EPOCHSTORE_CHECK(offset <= size_ && size <= size_ - offset);
+  return {std::shared_ptr<char>(data_, data() + offset), size};
+}
+
+size_t get_total_size(const BufferList& buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  if (buffers.size() == 1) return buffers.front();
+  Buffer result = Buffer::allocate(get_total_size(buffers));
+  char* output = result.data();
+  for (const Buffer& buffer : buffers) output = std::copy_n(buffer.data(), buffer.size(), output);
+  return result;
+}
+
+}  // namespace epochstore

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+namespace epochstore {
+
+inline constexpr size_t kDiskBlockBytes = 4096;
+
+// A reference-counted byte range. Copies and slices share the bytes, which must not change once
+// they have been handed to the network or a disk. The reference count is thread-safe.
+class Buffer {
+ public:
+  Buffer() = default;
+
+  // The contents are uninitialized.
+  static Buffer allocate(size_t size);
+  // Aligned to kDiskBlockBytes, as O_DIRECT requires.
+  static Buffer allocate_aligned(size_t size);
+  static Buffer copy_from(std::string_view bytes);
+
+  char* data() const { return data_.get(); }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  std::string_view view() const { return {data(), size_}; }
+  Buffer slice(size_t offset, size_t size) const;
+
+ private:
+  Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
+
+  std::shared_ptr<char> data_;
+  size_t size_ = 0;
+};
+
+using BufferList = std::vector<Buffer>;
+
+size_t get_total_size(const BufferList& buffers);
+Buffer concatenate_buffers(const BufferList& buffers);
+
+constexpr size_t round_up(size_t value, size_t multiple) {
+  return (value + multiple - 1) / multiple * multiple;
+}
+
+}  // namespace epochstore
