@@ -1,0 +1,86 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "epochstore/future.h"
+#include "epochstore/limits.h"
+#include "epochstore/reader.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "epochstore/writer.h"
+
+namespace epochstore {
+
+struct ClientOptions {
+  // Upper bound on written data that is not yet acknowledged, over all ranks of this client.
+  size_t write_buffer_bytes = size_t{128} << 20;
+  // A call fails with kTimeout once the nodes that it needs have been unreachable for this long.
+  std::chrono::milliseconds unreachable_timeout = std::chrono::minutes(5);
+  // The same limit for connect().
+  std::chrono::milliseconds connect_timeout = std::chrono::seconds(10);
+  // Polled on the calling thread about every 50 ms of a blocking call; true ends the call with
+  // kInterrupted. An interrupted write aborts its epoch.
+  std::function<bool()> should_interrupt;
+};
+
+// Thread-safe handle. It keeps its client alive, as do epochs and snapshots.
+class Container {
+ public:
+  const std::string& get_name() const;
+
+  // Joins `epoch` as one rank; the first caller creates it.
+  Result<Epoch> open_epoch(EpochNumber epoch, const EpochOptions& options) const;
+  // Joins many ranks of this process in one round trip.
+  Result<std::vector<Epoch>> open_epochs(EpochNumber epoch,
+                                         std::span<const EpochOptions> options) const;
+
+  Result<Snapshot> acquire_snapshot(const SnapshotOptions& options = {}) const;
+  // Returns a snapshot that relies on a pin held elsewhere, for worker processes of one job.
+  // Reads fail with kSnapshotReleased once `epoch` is no longer retained.
+  Result<Snapshot> borrow_snapshot(EpochNumber epoch) const;
+  // Retains `epoch` (default: the highest committed one) under `name` until it is deleted.
+  Result<EpochNumber> create_named_snapshot(std::string_view name,
+                                            std::optional<EpochNumber> epoch = {}) const;
+  Status delete_named_snapshot(std::string_view name) const;
+
+  // Linearizable. Returns 0 before the first commit.
+  Result<EpochNumber> get_committed_epoch() const;
+  // Returns the lowest number above every epoch that was ever opened.
+  Result<EpochNumber> get_next_epoch() const;
+  // Waits until the highest committed epoch is at least `epoch`, and returns it.
+  Result<EpochNumber> wait_for_epoch(EpochNumber epoch,
+                                     std::optional<std::chrono::milliseconds> timeout = {}) const;
+
+  struct State;
+  explicit Container(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// Thread-safe handle on one library thread and its connections, which any number of ranks and
+// readers share. In a child process after fork() every call fails; connect again there.
+class Client {
+ public:
+  // An empty `config_path` means the value of EPOCHSTORE_CONFIG.
+  static Result<Client> connect(const std::filesystem::path& config_path = {},
+                                const ClientOptions& options = {});
+
+  Result<Container> create_container(std::string_view name,
+                                     const ContainerOptions& options = {}) const;
+  Result<Container> open_container(std::string_view name) const;
+  Result<std::vector<std::string>> list_containers() const;
+  Status delete_container(std::string_view name) const;
+
+  struct State;
+  explicit Client(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace epochstore

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "epochstore/future.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+
+namespace epochstore {
+
+// All classes here are thread-safe handles; copies share one pin.
+
+class ArrayReader {
+ public:
+  const ArraySpec& get_spec() const;
+  Status read(const Selection& selection, const MutableMemoryView& destination) const;
+  // `destination` must stay valid until the future is ready.
+  Future<Status> read_async(const Selection& selection, const MutableMemoryView& destination) const;
+
+  struct State;
+  explicit ArrayReader(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+class KeyValueReader {
+ public:
+  using Values = std::vector<std::optional<std::string>>;
+
+  // Fails with kNotFound if `key` is absent.
+  Result<std::string> get(std::string_view key) const;
+  // Returns one element per key, empty where the key is absent.
+  Result<Values> get_many(std::span<const std::string> keys) const;
+  Future<Result<Values>> get_many_async(std::span<const std::string> keys) const;
+  Result<Page<KeyValuePair>> list_keys(const ListOptions& options = {}) const;
+
+  struct State;
+  explicit KeyValueReader(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// A pinned, committed epoch. The pin ends on release(), or when the last copy of the snapshot and
+// of its readers is destroyed.
+class Snapshot {
+ public:
+  EpochNumber get_epoch() const;
+
+  Result<ArrayReader> open_array(std::string_view name) const;
+  Result<KeyValueReader> open_key_value(std::string_view name) const;
+  Result<Page<ObjectInfo>> list_objects(const ListOptions& options = {}) const;
+  // An empty `object_name` means the container itself.
+  Result<Attributes> get_attributes(std::string_view object_name) const;
+
+  // Later reads fail with kSnapshotReleased. Idempotent.
+  Status release();
+
+  struct State;
+  explicit Snapshot(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace epochstore

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+namespace epochstore {
+
+// Applications number epochs from 1. Epoch 0 is the empty state of a new container.
+using EpochNumber = uint64_t;
+using Shape = std::vector<uint64_t>;
+
+// Little-endian element types. The values are part of the disk format and of the C API.
+enum class DataType : uint8_t {
+  kInt8 = 1,
+  kInt16 = 2,
+  kInt32 = 3,
+  kInt64 = 4,
+  kUint8 = 5,
+  kUint16 = 6,
+  kUint32 = 7,
+  kUint64 = 8,
+  kFloat16 = 9,
+  kFloat32 = 10,
+  kFloat64 = 11,
+  kComplex64 = 12,
+  kComplex128 = 13,
+  kBool = 14,
+  kBytes = 15,  // Fixed-width byte strings of ArraySpec::element_bytes each.
+};
+
+// Arrays are row-major. A shape with no dimensions is a scalar.
+struct ArraySpec {
+  DataType data_type = DataType::kFloat64;
+  Shape shape;
+  Shape chunk_shape;                         // Empty: the stored one, or an automatic one.
+  std::string fill_value;                    // One element's bytes. Empty: the stored one, or 0.
+  std::vector<std::string> dimension_names;  // Empty, or one per dimension.
+  uint32_t element_bytes = 0;                // Required for kBytes; otherwise derived.
+
+  bool operator==(const ArraySpec&) const = default;
+};
+
+// Elements start[d] + i * step[d] for i < count[d], in row-major order.
+struct Hyperslab {
+  Shape start;
+  Shape count;
+  Shape step;  // Empty: 1 in every dimension.
+};
+
+// Row-major element indexes into the array's current shape, in any order. If a write names an
+// element twice, the later one wins.
+struct IndexList {
+  std::vector<uint64_t> indexes;
+};
+
+using Selection = std::variant<Hyperslab, IndexList>;
+
+// Caller memory that holds the selected elements, in selection order.
+template <typename Byte>
+struct BasicMemoryView {
+  Byte* data = nullptr;   // The first selected element.
+  size_t byte_count = 0;  // Selected elements times element size; checked against the selection.
+  // Byte distance between neighbours in each dimension of the selection (one for an IndexList).
+  // Empty: contiguous. Strides exclude halo cells or transpose without a copy by the caller.
+  std::vector<int64_t> strides;
+};
+using MemoryView = BasicMemoryView<const void>;
+using MutableMemoryView = BasicMemoryView<void>;
+
+// UTF-8 text if `data_type` is empty, otherwise packed elements.
+struct Attribute {
+  std::optional<DataType> data_type;
+  bool is_scalar = true;  // Distinguishes a number from a vector of one number.
+  std::string bytes;
+
+  bool operator==(const Attribute&) const = default;
+};
+using Attributes = std::map<std::string, Attribute>;
+
+struct ObjectInfo {
+  std::string name;
+  std::optional<ArraySpec> array;  // Empty for a key-value object.
+};
+
+struct KeyValuePair {
+  std::string key;
+  std::string value;
+
+  bool operator==(const KeyValuePair&) const = default;
+};
+
+struct ListOptions {
+  std::string prefix;
+  std::string start_key;  // Inclusive. Pass the previous page's `next_start_key`.
+  uint32_t limit = 1000;
+  bool include_values = false;
+};
+
+// Entries in ascending byte order of their keys or names.
+template <typename Entry>
+struct Page {
+  std::vector<Entry> entries;
+  std::optional<std::string> next_start_key;  // Empty on the last page.
+};
+
+// An empty field keeps the default or the current value.
+struct ContainerOptions {
+  std::optional<uint32_t> retain_count;                     // Default 2.
+  std::optional<std::chrono::milliseconds> writer_timeout;  // Default 30 s.
+  std::optional<std::chrono::milliseconds> stall_timeout;   // Default 2 min.
+  std::optional<std::chrono::milliseconds> epoch_timeout;   // Default 10 min.
+};
+
+struct EpochOptions {
+  std::string run_id;  // Unique per job launch, equal on all ranks.
+  uint32_t rank = 0;
+  uint32_t writer_count = 1;
+  // By default the epoch aborts if an earlier epoch of this rank aborts whose outcome the caller
+  // has not observed. An independent epoch, such as a full checkpoint, needs no such base.
+  bool independent = false;
+  std::optional<std::chrono::milliseconds> writer_timeout;
+};
+
+struct CommitResult {
+  EpochNumber epoch = 0;
+  uint32_t min_copy_count = 0;  // The fewest durable copies of any group at the decision.
+};
+
+// At most one of `epoch` and `name`. With neither, the highest committed epoch is pinned.
+struct SnapshotOptions {
+  std::optional<EpochNumber> epoch;
+  std::optional<std::string> name;
+  std::optional<std::chrono::milliseconds> time_to_live;  // Default: the pin never expires.
+};
+
+}  // namespace epochstore

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "epochstore/future.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+
+namespace epochstore {
+
+// A write call copies its input and returns; it blocks only while the client's write buffer is
+// full. It promises nothing until the epoch commits. A call refused for a bad argument changes
+// nothing. Where updates overlap, the highest (epoch, rank, call order) wins.
+//
+// An Epoch and the writers obtained from it are used by one thread at a time.
+
+class ArrayWriter {
+ public:
+  const ArraySpec& get_spec() const;
+  Status write(const Selection& selection, const MemoryView& source);
+  // Resets the selected elements to the fill value.
+  Status punch(const Selection& selection);
+  // Every rank that uses the array in this epoch must end with the same shape.
+  Status resize(const Shape& shape);
+
+  struct State;
+  explicit ArrayWriter(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+class KeyValueWriter {
+ public:
+  Status put(std::string_view key, std::string_view value);
+  Status put_many(std::span<const KeyValuePair> pairs);
+  // Deleting an absent key is not an error.
+  Status delete_key(std::string_view key);
+  Status delete_keys(std::span<const std::string> keys);
+
+  struct State;
+  explicit KeyValueWriter(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// One rank's handle on an open epoch. Destroying it before commit aborts the epoch.
+class Epoch {
+ public:
+  Epoch(Epoch&&) noexcept;
+  Epoch& operator=(Epoch&&) noexcept;
+  ~Epoch();
+
+  EpochNumber get_number() const;
+
+  // Creates the object, or opens it if it exists with the same specification.
+  Result<ArrayWriter> require_array(std::string_view name, const ArraySpec& spec);
+  Result<KeyValueWriter> require_key_value(std::string_view name);
+  Result<ArrayWriter> open_array(std::string_view name);
+  // Removes what earlier epochs and this rank wrote. A declaration by another rank in this epoch,
+  // or a later one by this rank, creates the object anew.
+  Status delete_object(std::string_view name);
+
+  // An empty `object_name` means the container itself.
+  Status set_attribute(std::string_view object_name, std::string_view name, const Attribute& value);
+  Status delete_attribute(std::string_view object_name, std::string_view name);
+
+  // Finishes this rank and waits for the decision on the whole epoch. kEpochAborted is definite;
+  // after kTimeout or kInterrupted the outcome is unknown, and another call waits for it again.
+  Result<CommitResult> commit();
+  Future<Result<CommitResult>> commit_async();
+  // Aborts the epoch for all ranks. Fails with kEpochClosed if it has committed.
+  Status abort(std::string_view reason = "abort() was called");
+
+  struct State;
+  explicit Epoch(std::shared_ptr<State> state);
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace epochstore

@@ -1,0 +1,1 @@
+epochstore_add_module(config DEPENDS epochstore_protocol)

@@ -1,0 +1,1 @@
+epochstore_add_module(consensus DEPENDS epochstore_protocol external::raft)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/task.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::consensus {
+
+// Calls come from the event loop, never from inside a call to the ReplicatedLog.
+class LogListener {
+ public:
+  virtual ~LogListener() = default;
+
+  // Committed commands in ascending order, on every voter. Indexes have gaps.
+  virtual void apply_command(uint64_t index, std::string_view command) = 0;
+  virtual std::string save_snapshot() = 0;
+  // Replaces the whole state with the one after `index`.
+  virtual void restore_snapshot(uint64_t index, std::string_view snapshot) = 0;
+  // True once this voter leads and has applied every command of earlier terms. Until the call with
+  // false, the commands applied are exactly those that it submits, in order. After it, commands
+  // submitted but not yet applied may or may not commit.
+  virtual void change_leadership(bool is_leader) = 0;
+  // Delivery may fail. The receiver passes `message` to receive_message().
+  virtual void send_message(uint32_t voter, std::string message) = 0;
+};
+
+struct LogOptions {
+  uint32_t voter = 0;  // This voter's index.
+  uint32_t voter_count = 0;
+  Duration election_timeout{};
+  uint64_t snapshot_entry_count = 0;
+};
+
+// Raft over a fixed set of voters, with a durable log, compaction, and recovery from a disk that
+// is older than what the voter acknowledged.
+class ReplicatedLog {
+ public:
+  static Task<Result<std::unique_ptr<ReplicatedLog>>> open(Runtime& runtime, Disk& disk,
+                                                           LogOptions options,
+                                                           LogListener& listener);
+  virtual ~ReplicatedLog() = default;
+
+  // Only between change_leadership(true) and change_leadership(false). `command` is not empty.
+  virtual void submit_command(std::string command) = 0;
+  virtual void receive_message(std::string_view message) = 0;
+
+  virtual std::optional<uint32_t> get_leader() const = 0;
+  // Empty once recovery has ended; before that, what it waits for.
+  virtual std::optional<std::string> describe_recovery() const = 0;
+};
+
+}  // namespace epochstore::consensus

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/coding.h"
+#include "common/hash.h"
+#include "common/identifiers.h"
+#include "epochstore/status.h"
+#include "protocol/record.h"
+
+// A batch is one rank's records for one group. The client encodes it once, and the same bytes
+// cross the network and reach the disk.
+namespace epochstore {
+
+inline constexpr size_t kMaxBatchBytes = size_t{140} << 20;
+
+// Identifies a batch within its container and epoch.
+struct BatchKey {
+  uint32_t rank = 0;
+  uint64_t session = 0;
+  uint32_t sequence = 0;
+
+  auto operator<=>(const BatchKey&) const = default;
+};
+
+struct BatchHeader {
+  ContainerId container;
+  EpochNumber epoch = 0;
+  GroupId group;
+  BatchKey key;
+};
+
+struct Batch {
+  BatchHeader header;
+  Hash128 hash;  // Covers the header and the records.
+  Buffer bytes;  // The whole encoding.
+  std::string_view encoded_records;
+};
+
+// Returns the encoded size of the batch that starts `bytes`, from its first kBatchPrefixBytes.
+inline constexpr size_t kBatchPrefixBytes = 21;
+Result<size_t> get_batch_size(std::string_view bytes);
+
+// Decodes the batch that starts `bytes`, and verifies its hash and every record. Fails with
+// kCorruption.
+Result<Batch> decode_batch(const Buffer& bytes);
+Result<std::vector<Batch>> decode_batches(const Buffer& bytes);
+
+// Iterates over the records of a batch: `while (reader.read_next()) use(reader.get_record());`
+class RecordReader {
+ public:
+  explicit RecordReader(const Batch& batch);
+
+  bool read_next();
+  const Record& get_record() const { return record_; }
+  bool has_failed() const { return reader_.has_failed(); }
+
+ private:
+  ByteReader reader_;
+  Record record_;
+};
+
+class BatchBuilder {
+ public:
+  // Appends `record`, of whose order key only `sequence` is used. Sequences must not decrease.
+  void add_record(const Record& record);
+  // Like add_record(), but ignores `record.payload` and returns `payload_bytes` for the caller to
+  // fill before the next call, which saves a copy.
+  char* add_record_with_space(const Record& record, size_t payload_bytes);
+
+  bool is_empty() const { return size_ == 0; }
+  size_t get_size() const { return size_; }
+  size_t get_capacity() const { return buffer_.size(); }
+  // Avoids reallocation while the encoded records stay within `record_bytes`.
+  void reserve(size_t record_bytes);
+
+  // Leaves the builder empty.
+  Batch finish(const BatchHeader& header);
+
+ private:
+  Buffer buffer_;  // Space for the largest header, then `size_` bytes of records.
+  size_t size_ = 0;
+  ObjectId previous_object_;
+  uint64_t previous_sequence_ = 0;
+};
+
+}  // namespace epochstore

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace epochstore {
+
+// Write bytes that one connection may have unacknowledged without credit.
+inline constexpr size_t kUncreditedWriteBytes = size_t{32} << 10;
+
+// Cluster-wide timing and budgets: the [settings] table of cluster.toml. No safety property
+// depends on them.
+struct Settings {
+  using Milliseconds = std::chrono::milliseconds;
+
+  // Between server reports, and between pings to a peer that owes a response.
+  Milliseconds heartbeat_interval{100};
+  // A peer that is silent for this long is bypassed until it is heard again.
+  Milliseconds suspect_timeout{600};
+  // A replica that answers but lags the other two is skipped by writers and commits after this.
+  Milliseconds lag_timeout{5000};
+  Milliseconds election_timeout{300};
+  // A server that stays down for this long is replaced in its groups.
+  Milliseconds rebuild_delay{300'000};
+  Milliseconds scrub_interval{7 * 24 * 3'600'000};
+
+  uint64_t log_snapshot_entry_count = 4096;  // Raft entries between coordinator snapshots.
+  uint64_t server_memory_bytes = uint64_t{512} << 20;
+  uint64_t server_capacity_bytes = 0;  // 0: the whole file system.
+  uint64_t segment_bytes = uint64_t{256} << 20;
+};
+
+struct ServerLocation {
+  std::string address;
+  std::string failure_domain;
+};
+
+// What protocol code knows of cluster.toml.
+struct ClusterDefinition {
+  std::vector<std::string> coordinator_addresses;
+  // These two format a new cluster; afterwards the cluster map is authoritative.
+  std::vector<ServerLocation> initial_servers;
+  uint32_t group_count = 0;
+  Settings settings;
+};
+
+}  // namespace epochstore

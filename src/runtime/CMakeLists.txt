@@ -1,0 +1,1 @@
+epochstore_add_module(runtime DEPENDS epochstore_common external::sodium external::uring)

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/task.h"
+#include "epochstore/status.h"
+
+namespace epochstore {
+
+struct FileInfo {
+  std::string name;
+  uint64_t size = 0;
+};
+
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// A node's flat data directory. Files are addressed by name, and the implementation bounds the
+// open descriptors. An operation starts when it is called, even if its Completion is dropped, and
+// concurrent operations take effect in any order.
+//
+// A crash may drop or tear any block written since the last sync_file(), and may undo any
+// creation, rename or removal since the last sync_directory(). After a failed sync_file() the
+// unsynced blocks are undefined, whatever a later call returns.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Creates an empty file, replacing any of that name.
+  virtual Completion<Status> create_file(const std::string& name) = 0;
+  // `offset`, `data.size()` and `data.data()` are multiples of kDiskBlockBytes.
+  virtual Completion<Status> write_file(const std::string& name, uint64_t offset, Buffer data) = 0;
+  // Needs no alignment. Returns fewer than `size` bytes only at the end of the file, and kNotFound
+  // for a missing file.
+  virtual Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,
+                                               size_t size) = 0;
+  // Makes the writes durable that completed before this call.
+  virtual Completion<Status> sync_file(const std::string& name) = 0;
+  // Shrinks the file, or extends it with allocated zero blocks.
+  virtual Completion<Status> resize_file(const std::string& name, uint64_t size) = 0;
+  // Atomically replaces `target`.
+  virtual Completion<Status> rename_file(const std::string& source, const std::string& target) = 0;
+  virtual Completion<Status> remove_file(const std::string& name) = 0;
+  virtual Completion<Status> sync_directory() = 0;
+  // Sorted by name.
+  virtual Completion<Result<std::vector<FileInfo>>> list_files() = 0;
+  virtual Completion<Result<DiskSpace>> get_space() = 0;
+};
+
+}  // namespace epochstore

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/buffer.h"
+#include "common/identifiers.h"
+#include "common/task.h"
+#include "epochstore/status.h"
+
+namespace epochstore {
+
+inline constexpr size_t kMaxFrameHeaderBytes = size_t{64} << 20;
+inline constexpr size_t kMaxFramePayloadBytes = size_t{160} << 20;
+
+enum class Access : uint8_t {
+  kCluster = 0,  // Holds the cluster key: a node or an operator.
+  kReadWrite = 1,
+  kReadOnly = 2,
+};
+
+// The identity that a peer proved in the handshake.
+struct Principal {
+  Access access = Access::kCluster;
+  ContainerId container;       // Unused for kCluster.
+  uint64_t credential_id = 0;  // Unused for kCluster.
+};
+
+struct ConnectionHandlers {
+  // The transport checksums `header`; `payload` has end-to-end checksums of its own.
+  Callback<std::string_view /*header*/, Buffer /*payload*/> on_frame;
+  // Runs at most once; no frame follows. A refused handshake gives kPermissionDenied or
+  // kVersionMismatch, anything else kUnavailable.
+  Callback<Status> on_close;
+};
+
+// An authenticated, ordered stream of frames. Destroying it closes it and stops its callbacks,
+// which a callback itself may do; frames not yet sent may be lost.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Must be called before control returns to the event loop.
+  virtual void set_handlers(ConnectionHandlers handlers) = 0;
+  // Queues a frame, also before the handshake ends. Frames of one loop iteration share system
+  // calls. The receiver gets `payload` as one contiguous buffer.
+  virtual void send_frame(std::string header, BufferList payload) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  // Counts bytes of incomplete frames too, so a large frame in transit shows that the peer lives.
+  virtual uint64_t get_received_bytes() const = 0;
+  // Meaningful on accepted connections.
+  virtual const Principal& get_principal() const = 0;
+};
+
+// Destroying a Listener stops accepting.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// Addresses have the form "host:port".
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Returns at once; a failure is reported through `on_close`.
+  virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
+  // `on_accept` receives only connections that have completed the handshake.
+  virtual Result<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
+};
+
+}  // namespace epochstore

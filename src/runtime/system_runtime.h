@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "runtime/credentials.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace epochstore {
+
+struct SystemRuntimeOptions {
+  Credentials credentials;
+  std::string log_name;  // Prefix of the lines on standard error.
+  LogLevel log_level = LogLevel::kWarning;
+};
+
+// The Runtime over real sockets and clocks.
+class SystemRuntime : public Runtime {
+ public:
+  static Result<std::unique_ptr<SystemRuntime>> create(SystemRuntimeOptions options);
+
+  // Runs the loop on the calling thread until stop(), or until stop_with_error(), whose error it
+  // returns. May be called again afterwards.
+  virtual Status run() = 0;
+  // Thread-safe.
+  virtual void stop() = 0;
+  // Thread-safe; callbacks run on the loop in the order of the calls.
+  virtual void post(Callback<> callback) = 0;
+  // Runs `callback` on the loop at each SIGTERM or SIGINT.
+  virtual void set_termination_handler(Callback<> callback) = 0;
+
+  // Creates `directory` if needed, and locks it against a second process. Refuses a directory
+  // that belongs to another cluster or to another `node_name`, such as "server-3".
+  virtual Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& directory,
+                                                  const std::string& node_name) = 0;
+};
+
+}  // namespace epochstore

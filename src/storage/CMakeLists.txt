@@ -1,0 +1,1 @@
+epochstore_add_module(storage DEPENDS epochstore_protocol)

@@ -1,0 +1,177 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/task.h"
+#include "protocol/batch.h"
+#include "protocol/catalog.h"
+#include "protocol/digest.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::storage {
+
+struct ReplicaId {
+  ContainerId container;
+  GroupId group;
+
+  auto operator<=>(const ReplicaId&) const = default;
+};
+
+struct ReplicaState {
+  // The last epoch installed. Reads see exactly the installed versions.
+  EpochNumber installed_through = 0;
+  // What `installed_through` would be after a crash; it follows without being asked.
+  EpochNumber durable_through = 0;
+  // Installed data failed a checksum or is missing. Reads that need it fail with kCorruption, and
+  // a full import clears the flag.
+  bool is_damaged = false;
+};
+
+struct StoreOptions {
+  uint64_t memory_bytes = 0;    // Budget for indexes and caches, without write buffers.
+  uint64_t capacity_bytes = 0;  // 0: the whole file system.
+  uint64_t segment_bytes = 0;
+  Duration scrub_interval{};
+  // Runs from the event loop after `durable_through` or `is_damaged` changed, a pending batch was
+  // lost, or get_retained_bytes() changed.
+  Callback<ContainerId> on_change;
+  // Runs from the event loop after get_buffered_bytes() fell.
+  Callback<> on_drain;
+};
+
+struct StoreUsage {
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;  // For new batches, after the reserve for aggregation.
+};
+
+struct ListQuery {
+  ObjectId object;
+  std::string prefix;
+  std::string start_key;  // Inclusive.
+  uint32_t limit = 0;
+  bool include_values = false;
+  size_t max_bytes = 0;  // Ends the page early, after at least one entry.
+};
+
+struct ViewSummary {
+  Digest digest;
+  uint64_t byte_count = 0;
+};
+
+// One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops
+// that follow its creation do not change its answers. It outlives the tasks that it returns.
+class View {
+ public:
+  virtual ~View() = default;
+
+  // Returns the data of `runs`, with the repeated `fill_value` where nothing is visible.
+  virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
+                                          std::string fill_value) = 0;
+  virtual Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key) = 0;
+  virtual Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) = 0;
+  // Reads everything visible. Replicas with equal views return equal summaries.
+  virtual Task<Result<ViewSummary>> compute_summary() = 0;
+};
+
+struct TransferRange {
+  EpochNumber after_epoch = 0;  // 0 for a full copy.
+  EpochNumber through_epoch = 0;
+  EpochNumber tombstone_horizon = 0;  // The highest epoch of any tombstone that was dropped.
+};
+
+// The source of a transfer; it keeps its segments alive.
+class Export {
+ public:
+  virtual ~Export() = default;
+
+  virtual TransferRange get_range() const = 0;
+  virtual uint64_t get_estimated_bytes() const = 0;
+  // Returns the next self-checksummed part, of about `max_bytes`; an empty one at the end. One
+  // call at a time.
+  virtual Task<Result<Buffer>> read_part(size_t max_bytes) = 0;
+};
+
+// The target of a transfer. Destroying it before install() leaves the replica unchanged. One call
+// at a time.
+class Import {
+ public:
+  virtual ~Import() = default;
+
+  virtual Task<Status> add_part(Buffer part) = 0;
+  // Makes the parts durable, then atomically replaces the replica's versions and pending batches
+  // in the range. Fails with kConflict if the replica was dropped meanwhile, or if its
+  // `installed_through` is outside [after_epoch, through_epoch].
+  virtual Task<Status> install() = 0;
+};
+
+// One server's data directory. A batch is pending, and invisible, until its epoch is installed in
+// its replica. Aggregation and scrubbing run in the background. Tasks, views, exports and imports
+// are destroyed before the store.
+class Store {
+ public:
+  // Recovers installed and pending data. Pending batches that survived are not known to be durable
+  // until flush_epoch().
+  static Task<Result<std::unique_ptr<Store>>> open(Runtime& runtime, Disk& disk,
+                                                   StoreOptions options);
+  virtual ~Store() = default;
+
+  // Takes a verified batch and streams it to disk. A duplicate has no effect. Fails with kNoSpace,
+  // or with kEpochClosed if the replica has installed that epoch or a later one.
+  virtual Status append_batch(const Batch& batch) = 0;
+  // Bytes accepted and not yet written. They drain without further calls.
+  virtual size_t get_buffered_bytes() const = 0;
+  // Makes the pending batches appended so far durable. After a failed write or sync the affected
+  // batches are forgotten, so that they can be appended again, and the error is returned.
+  virtual Task<Status> flush_epoch(ContainerId container, EpochNumber epoch) = 0;
+  // Of the pending batches that are durable.
+  virtual Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const = 0;
+
+  // Ascending epochs, each with the groups that have pending batches.
+  virtual std::map<EpochNumber, std::vector<GroupId>> list_pending_epochs(
+      ContainerId container) const = 0;
+  // Sorted. Covers pending batches, durable or not.
+  virtual std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const = 0;
+  // Returns the encodings of a non-empty prefix of `keys`, of about `max_bytes`.
+  virtual Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
+                                                std::vector<BatchKey> keys, size_t max_bytes) = 0;
+  // The catalog records of the pending batches, by object name. Needs no disk access.
+  virtual std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
+      ReplicaId replica, EpochNumber epoch) const = 0;
+
+  // If the pending batches are all durable and match `expected`, makes them visible at once,
+  // discards the replica's pending batches of lower epochs, and returns true. The caller
+  // guarantees that no committed epoch between `installed_through` and `epoch` wrote to the group.
+  virtual bool install_epoch(ReplicaId replica, EpochNumber epoch, const Digest& expected) = 0;
+  virtual void discard_epoch(ReplicaId replica, EpochNumber epoch) = 0;
+  virtual void drop_replica(ReplicaId replica) = 0;
+
+  // Replicas with installed or pending data.
+  virtual std::vector<ReplicaId> list_replicas() const = 0;
+  virtual ReplicaState get_replica_state(ReplicaId replica) const = 0;
+
+  // The caller guarantees that `epoch` is retained and that the replica is complete through it.
+  virtual std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) = 0;
+  // Exports through `installed_through`; everything if `after_epoch` is below the tombstone
+  // horizon.
+  virtual std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) = 0;
+  virtual std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range) = 0;
+
+  // Lets aggregation merge the container's versions at or below `highest_committed_epoch`. It
+  // preserves the views at `retained_epochs` and at each replica's `installed_through`, and does
+  // nothing for a container before the first call.
+  virtual void set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
+                                   std::vector<EpochNumber> retained_epochs) = 0;
+  // Per retained epoch, the bytes visible at it and at no later one, as aggregation last found.
+  virtual std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const = 0;
+  virtual StoreUsage get_usage() const = 0;
+
+  // For a graceful shutdown: makes all pending batches and replica states durable.
+  virtual Task<Status> flush_all() = 0;
+};
+
+}  // namespace epochstore::storage
