@@ -1,0 +1,191 @@
+#include "protocol/batch.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/error.h"
+#include "epochstore/limits.h"
+
+// batch:  hash (16 bytes, of all that follows), size (4), version (1), session (8), then varints
+//         container, epoch, group, rank, batch sequence; then one or more records
+// record: kind | kNewObjectFlag (1), object (16, if flagged), sequence delta (varint), then key,
+//         region and payload, each with a varint length
+namespace epochstore {
+namespace {
+
+constexpr uint8_t kBatchVersion = 1;
+constexpr size_t kHashBytes = 16;
+constexpr size_t kMaxHeaderBytes = kBatchPrefixBytes + 8 + 5 * kMaxVarintBytes;
+constexpr size_t kMaxRecordOverheadBytes = 1 + kHashBytes + 4 * kMaxVarintBytes;
+constexpr uint8_t kNewObjectFlag = 0x80;
+
+char* write_hash(char* output, const Hash128& hash) {
+  return write_fixed(write_fixed(output, hash.high), hash.low);
+}
+
+Hash128 read_hash(ByteReader& reader) {
+  const auto high = reader.read_fixed<uint64_t>();
+  return {high, reader.read_fixed<uint64_t>()};
+}
+
+char* write_length_prefixed(char* output, std::string_view bytes) {
+  return std::ranges::copy(bytes, write_varint(output, bytes.size())).out;
+}
+
+bool is_valid_record(const Record& record) {
+  if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
+  switch (record.kind) {
+    case RecordKind::kWrite:
+    case RecordKind::kPunch: {
+      const Result<RegionBounds> bounds = get_region_bounds(record.region);
+      return bounds.is_ok() &&
+             record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
+    }
+    case RecordKind::kPut:
+    case RecordKind::kEraseKey:
+      return record.region.empty();
+    case RecordKind::kDeleteKey:
+      return record.region.empty() && record.payload.empty();
+    case RecordKind::kEraseObject:
+      return record.key.empty() && record.region.empty() && record.payload.empty();
+    case RecordKind::kTruncate:
+      return record.key.empty() && record.payload.empty() && is_valid_truncation(record.region);
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<size_t> get_batch_size(std::string_view bytes) {
+  ByteReader reader(bytes);
+  reader.read_bytes(kHashBytes);
+  const size_t size = reader.read_fixed<uint32_t>();
+  const auto version = reader.read_fixed<uint8_t>();
+  if (version != kBatchVersion || size <= kBatchPrefixBytes || size > kMaxBatchBytes) {
+    return make_error(ErrorCode::kCorruption, "invalid batch prefix: version {}, size {}", version,
+                      size);
+  }
+  return size;
+}
+
+Result<Batch> decode_batch(const Buffer& bytes) {
+  const Result<size_t> size = get_batch_size(bytes.view());
+  RETURN_IF_ERROR(size);
+  if (*size > bytes.size()) {
+    return make_error(ErrorCode::kCorruption, "batch of {} bytes is truncated to {}", *size,
+                      bytes.size());
+  }
+
+  Batch batch;
+  batch.bytes = bytes.slice(0, *size);
+  ByteReader reader(batch.bytes.view());
+  batch.hash = read_hash(reader);
+  if (batch.hash != compute_hash128(reader.get_remaining())) {
+    return make_error(ErrorCode::kCorruption, "batch of {} bytes fails its checksum", *size);
+  }
+  reader.read_bytes(kBatchPrefixBytes - kHashBytes);
+  BatchHeader& header = batch.header;
+  header.key.session = reader.read_fixed<uint64_t>();
+  header.container = ContainerId(reader.read_varint());
+  header.epoch = reader.read_varint();
+  header.group = GroupId(reader.read_varint<uint32_t>());
+  header.key.rank = reader.read_varint<uint32_t>();
+  header.key.sequence = reader.read_varint<uint32_t>();
+  batch.encoded_records = reader.get_remaining();
+
+  bool is_valid = !batch.encoded_records.empty() && header.epoch != 0 && header.epoch <= kMaxEpoch;
+  RecordReader records(batch);
+  while (is_valid && records.read_next()) is_valid = is_valid_record(records.get_record());
+  if (!is_valid || records.has_failed()) {
+    return make_error(ErrorCode::kCorruption, "batch {} of rank {} in epoch {} is malformed",
+                      header.key.sequence, header.key.rank, header.epoch);
+  }
+  return batch;
+}
+
+Result<std::vector<Batch>> decode_batches(const Buffer& bytes) {
+  std::vector<Batch> batches;
+  for (size_t offset = 0; offset < bytes.size(); offset += batches.back().bytes.size()) {
+    Result<Batch> batch = decode_batch(bytes.slice(offset, bytes.size() - offset));
+    RETURN_IF_ERROR(batch);
+    batches.push_back(*std::move(batch));
+  }
+  return batches;
+}
+
+RecordReader::RecordReader(const Batch& batch) : reader_(batch.encoded_records) {
+  record_.order = {batch.header.epoch, batch.header.key.rank, 0};
+}
+
+bool RecordReader::read_next() {
+  if (reader_.is_at_end()) return false;
+  const auto tag = reader_.read_fixed<uint8_t>();
+  record_.kind = static_cast<RecordKind>(tag & ~kNewObjectFlag);
+  if ((tag & kNewObjectFlag) != 0) record_.object = read_hash(reader_);
+  record_.order.sequence += reader_.read_varint();
+  record_.key = reader_.read_length_prefixed();
+  record_.region = reader_.read_length_prefixed();
+  record_.payload = reader_.read_length_prefixed();
+  return !reader_.has_failed();
+}
+
+void BatchBuilder::reserve(size_t record_bytes) {
+  if (kMaxHeaderBytes + record_bytes <= buffer_.size()) return;
+  Buffer larger = Buffer::allocate(kMaxHeaderBytes + record_bytes);
+  if (size_ != 0) {
+    std::copy_n(buffer_.data() + kMaxHeaderBytes, size_, larger.data() + kMaxHeaderBytes);
+  }
+  buffer_ = std::move(larger);
+}
+
+void BatchBuilder::add_record(const Record& record) {
+  std::ranges::copy(record.payload, add_record_with_space(record, record.payload.size()));
+}
+
+char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_bytes) {
+  EPOCHSTORE_CHECK(record.order.sequence >= previous_sequence_);
+  const size_t max_size =
+      size_ + kMaxRecordOverheadBytes + record.key.size() + record.region.size() + payload_bytes;
+  if (kMaxHeaderBytes + max_size > buffer_.size()) reserve(std::max(max_size, 2 * size_));
+
+  char* const records = buffer_.data() + kMaxHeaderBytes;
+  const bool is_new_object = record.object != previous_object_;
+  const auto tag = static_cast<uint8_t>(static_cast<uint8_t>(record.kind) |
+                                        (is_new_object ? kNewObjectFlag : 0));
+  char* output = write_fixed(records + size_, tag);
+  if (is_new_object) output = write_hash(output, record.object);
+  output = write_varint(output, record.order.sequence - previous_sequence_);
+  output = write_length_prefixed(output, record.key);
+  output = write_length_prefixed(output, record.region);
+  output = write_varint(output, payload_bytes);
+
+  previous_object_ = record.object;
+  previous_sequence_ = record.order.sequence;
+  size_ = static_cast<size_t>(output - records) + payload_bytes;
+  return output;
+}
+
+Batch BatchBuilder::finish(const BatchHeader& header) {
+  std::array<char, kMaxHeaderBytes> fields{};
+  char* fields_end = write_fixed(fields.data(), header.key.session);
+  for (const uint64_t value : {header.container.value, header.epoch, uint64_t{header.group.value},
+                               uint64_t{header.key.rank}, uint64_t{header.key.sequence}}) {
+    fields_end = write_varint(fields_end, value);
+  }
+  const size_t header_bytes = kBatchPrefixBytes + static_cast<size_t>(fields_end - fields.data());
+  const size_t size = header_bytes + size_;
+  EPOCHSTORE_CHECK(size_ != 0 && size <= kMaxBatchBytes);
+
+  Batch batch;
+  batch.header = header;
+  batch.bytes = buffer_.slice(kMaxHeaderBytes - header_bytes, size);
+  char* output = write_fixed(batch.bytes.data() + kHashBytes, static_cast<uint32_t>(size));
+  std::copy(fields.data(), fields_end, write_fixed(output, kBatchVersion));
+  batch.hash = compute_hash128(batch.bytes.view().substr(kHashBytes));
+  write_hash(batch.bytes.data(), batch.hash);
+  batch.encoded_records = batch.bytes.view().substr(header_bytes);
+  *this = {};
+  return batch;
+}
+
+}  // namespace epochstore
