@@ -7,6 +7,7 @@ set(EPOCHSTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty")
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
+include(cmake/schemas.cmake)
 
 if(EPOCHSTORE_BUILD_TESTS)
   enable_testing()
