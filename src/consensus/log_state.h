@@ -1,0 +1,61 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <deque>
+
+#include "common/error.h"
+#include "consensus/consensus.pb.h"
+
+namespace epochstore::consensus {
+
+// Ordered like Raft's "at least as up to date".
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// Every voter starts from an empty snapshot at this position. It stands for the fixed
+// configuration, so the log never holds a configuration entry.
+inline constexpr LogPosition kInitialPosition{1, 1};
+
+// What Raft requires a voter to persist.
+struct LogState {
+  uint64_t term = kInitialPosition.term;
+  uint64_t voted_for = 0;
+  wire::Snapshot snapshot;
+  uint64_t first_index = kInitialPosition.index + 1;  // At most snapshot.index() + 1.
+  std::deque<wire::Entry> entries;
+
+  LogState() {
+    snapshot.set_index(kInitialPosition.index);
+    snapshot.set_term(kInitialPosition.term);
+  }
+
+  uint64_t get_last_index() const { return first_index + entries.size() - 1; }
+  LogPosition get_position() const {
+    return {entries.empty() ? snapshot.term() : entries.back().term(), get_last_index()};
+  }
+  const wire::Entry& get_entry(uint64_t index) const {
+    EPOCHSTORE_CHECK(index >= first_index && index <= get_last_index());
+    return entries[index - first_index];
+  }
+
+  bool can_truncate_at(uint64_t index) const {
+    return index > snapshot.index() && index <= get_last_index() + 1;
+  }
+  // Removes the entries from `index` on.
+  void truncate_at(uint64_t index) {
+    EPOCHSTORE_CHECK(can_truncate_at(index));
+    entries.resize(index - first_index);
+  }
+  void replace_with_snapshot(wire::Snapshot new_snapshot) {
+    snapshot = std::move(new_snapshot);
+    first_index = snapshot.index() + 1;
+    entries.clear();
+  }
+};
+
+}  // namespace epochstore::consensus

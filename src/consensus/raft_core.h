@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "consensus/log_state.h"
+#include "consensus/replicated_log.h"
+
+struct raft;
+struct raft_event;
+struct raft_message;
+
+namespace epochstore::consensus {
+
+struct OutgoingMessage {
+  uint32_t voter = 0;
+  wire::VoterMessage message;
+};
+
+// What the calls to a RaftCore ask of its owner.
+struct RaftOutput {
+  // May be sent once the term and vote in the LogState are durable.
+  std::vector<OutgoingMessage> messages;
+  // Entries from this index on were replaced or appended.
+  std::optional<uint64_t> changed_index;
+  // The leader's snapshot replaced the log. No call but confirm_snapshot() may follow.
+  bool has_received_snapshot = false;
+};
+
+// The only user of libraft: translates its events, owns its memory rules and works around its
+// defects (journal/consensus-library.md). It updates a LogState and does no I/O.
+class RaftCore {
+ public:
+  // `state` is durable, and outlives the core.
+  RaftCore(Runtime& runtime, const LogOptions& options, LogState& state);
+  ~RaftCore();
+
+  void receive_message(wire::VoterMessage message);
+  void submit_entry(std::string command);
+  void handle_timeout();
+  void confirm_entries(uint64_t durable_index);
+  void confirm_snapshot();
+  // Replaces the entries through `index`, except a few for slow followers.
+  void compact_log(uint64_t index, std::string snapshot);
+  RaftOutput take_output();
+
+  bool is_leader() const;
+  std::optional<uint32_t> get_leader() const;
+  // May decrease.
+  uint64_t get_commit_index() const;
+  uint64_t get_durable_index() const;
+  Duration get_time_to_timeout() const;
+
+ private:
+  uint64_t get_milliseconds() const;
+  // `source` holds the entries or the snapshot that the event may add to the log.
+  void run_step(raft_event& event, wire::VoterMessage* source = nullptr);
+  void receive_append(raft_event& event, wire::VoterMessage& message);
+  bool should_accept_rejection(raft_message& message) const;
+  bool has_lost_leader(uint32_t candidate) const;
+  void add_output_message(const raft_message& message, bool answers_stale_request);
+
+  Runtime& runtime_;
+  const LogOptions options_;
+  LogState& state_;
+  std::unique_ptr<raft> raft_;
+  RaftOutput output_;
+};
+
+}  // namespace epochstore::consensus

@@ -1,0 +1,348 @@
+#include "consensus/replicated_log.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "consensus/log_file.h"
+#include "consensus/raft_core.h"
+#include "consensus/recovery.h"
+
+namespace epochstore::consensus {
+namespace {
+
+using wire::VoterMessage;
+
+constexpr int kTicksPerElectionTimeout = 6;
+constexpr auto kMinTickInterval = std::chrono::milliseconds(1);
+constexpr size_t kMaxOutboxMessageCount = 4096;
+// Compaction also starts after this many command bytes, or after the snapshot's size if larger.
+constexpr size_t kCompactionBytes = size_t{16} << 20;
+constexpr uint64_t kNoIndex = std::numeric_limits<uint64_t>::max();
+
+// Connects a RaftCore to the disk, the clock and the listener, and applies the recovery rule. The
+// core keeps running during disk writes, so that a slow disk does not cause an election.
+class RaftLog final : public ReplicatedLog {
+ public:
+  RaftLog(Runtime& runtime, Disk& disk, const LogOptions& options, LogListener& listener,
+          LogState state)
+      : runtime_(runtime),
+        options_(options),
+        listener_(listener),
+        state_(std::move(state)),
+        file_(disk),
+        recovery_(std::in_place, options.voter, options.voter_count, runtime.generate_random()) {
+    start_writing();
+    schedule_tick(Duration::zero());
+  }
+
+  void submit_command(std::string command) override {
+    // The listener learns of a lost leadership one loop iteration after the core.
+    if (!is_leading(announced_term_) || has_failed_) return;
+    core_->submit_entry(std::move(command));
+    handle_core_output();
+  }
+
+  void receive_message(std::string_view encoded) override {
+    VoterMessage message;
+    if (has_failed_ || !message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())) ||
+        message.voter_count() != options_.voter_count || message.sender() >= options_.voter_count ||
+        message.sender() == options_.voter) {
+      runtime_.get_metrics().increment("raft_invalid_messages_total");
+      return;
+    }
+    if (message.has_probe()) {
+      answer_probe(message);
+    } else if (message.has_probe_result()) {
+      if (recovery_) recovery_->add_answer(message, runtime_.generate_random());
+      advance_recovery();
+    } else if (core_ && !is_installing_ && !is_vote_for_incomplete_log(message)) {
+      core_->receive_message(std::move(message));
+      handle_core_output();
+      if (!recovery_ && core_->get_time_to_timeout() <= Duration::zero() && !core_->is_leader()) {
+        schedule_tick(Duration::zero());
+      }
+    }
+  }
+
+  std::optional<uint32_t> get_leader() const override {
+    return core_ ? core_->get_leader() : std::nullopt;
+  }
+
+  std::optional<std::string> describe_recovery() const override {
+    if (!recovery_) return std::nullopt;
+    if (const auto& required = recovery_->get_required_position()) {
+      return fmt::format("recovering: waits for log index {} from a leader; has index {}",
+                         required->index, state_.get_last_index());
+    }
+    return fmt::format(
+        "recovering: waits for an answer from coordinators {}; start each of them, on an empty "
+        "data directory if its disk is lost",
+        recovery_->get_missing_voters());
+  }
+
+ private:
+  struct DurableState {
+    uint64_t term = 0;
+    uint64_t voted_for = 0;
+    LogPosition position;
+  };
+
+  bool is_leading(uint64_t term) const {
+    return core_ && core_->is_leader() && state_.term == term;
+  }
+
+  bool is_vote_durable() const {
+    return durable_.term == state_.term && durable_.voted_for == state_.voted_for;
+  }
+
+  bool is_vote_for_incomplete_log(const VoterMessage& message) const {
+    if (!recovery_ || !message.has_vote() ||
+        LogPosition{message.vote().last_term(), message.vote().last_index()} >=
+            recovery_->get_required_position()) {
+      return false;
+    }
+    runtime_.get_metrics().increment("raft_recovery_refused_votes_total");
+    return true;
+  }
+
+  void answer_probe(const VoterMessage& probe) {
+    VoterMessage answer;
+    answer.set_term(state_.term);
+    answer.mutable_probe_result()->set_nonce(probe.probe().nonce());
+    answer.mutable_probe_result()->set_last_term(state_.get_position().term);
+    answer.mutable_probe_result()->set_last_index(state_.get_position().index);
+    enqueue_message({probe.sender(), std::move(answer)});
+  }
+
+  void advance_recovery() {
+    if (!recovery_ || !recovery_->get_required_position()) return;
+    if (!has_new_term_) {
+      // No vote that this voter has forgotten is in the new term, and the election that it forces
+      // resets what the leader believes this voter has acknowledged.
+      has_new_term_ = true;
+      state_.term = std::max(state_.term, recovery_->get_highest_term()) + 1;
+      state_.voted_for = 0;
+      start_writing();
+    }
+    if (!core_) {
+      if (!is_vote_durable()) return;
+      core_.emplace(runtime_, options_, state_);
+      handle_core_output();
+    }
+    const LogPosition position = std::min(durable_.position, state_.get_position());
+    if (!is_installing_ && position >= recovery_->get_required_position()) {
+      recovery_.reset();
+      runtime_.log(LogLevel::kInfo, "recovered at log index {}", position.index);
+    }
+  }
+
+  void schedule_tick(Duration delay) {
+    tick_timer_ = runtime_.start_timer(delay, [this] { handle_tick(); });
+  }
+
+  void handle_tick() {
+    if (has_failed_) return;
+    advance_recovery();
+    Duration delay = options_.election_timeout / kTicksPerElectionTimeout;
+    if (recovery_) {
+      for (const uint32_t voter : recovery_->get_missing_voters()) {
+        VoterMessage probe;
+        probe.mutable_probe()->set_nonce(recovery_->get_nonce());
+        enqueue_message({voter, std::move(probe)});
+      }
+    } else if (!is_installing_) {
+      if (core_->get_time_to_timeout() <= Duration::zero()) {
+        core_->handle_timeout();
+        handle_core_output();
+      }
+      delay = std::min(delay, core_->get_time_to_timeout());
+    }
+    schedule_tick(std::max<Duration>(delay, kMinTickInterval));
+  }
+
+  void handle_core_output() {
+    if (core_->is_leader() && leader_term_ != state_.term) {
+      // Entries of earlier terms commit only behind an entry of this one.
+      leader_term_ = state_.term;
+      core_->submit_entry({});
+      first_leader_index_ = state_.get_last_index();
+      runtime_.get_metrics().increment("raft_elections_total");
+    }
+    RaftOutput output = core_->take_output();
+    unwritten_index_ = std::min(unwritten_index_, output.changed_index.value_or(kNoIndex));
+    if (output.has_received_snapshot) is_installing_ = needs_replacement_ = true;
+    for (OutgoingMessage& message : output.messages) enqueue_message(std::move(message));
+    start_writing();
+    schedule_delivery();
+  }
+
+  void enqueue_message(OutgoingMessage outgoing) {
+    if (outbox_.size() >= kMaxOutboxMessageCount) return;
+    outgoing.message.set_sender(options_.voter);
+    outgoing.message.set_voter_count(options_.voter_count);
+    outbox_.push_back(std::move(outgoing));
+    schedule_delivery();
+  }
+
+  void start_writing() {
+    if (is_writing_ || has_failed_ || !has_unwritten_state()) return;
+    is_writing_ = true;
+    tasks_.spawn(write_log());
+  }
+
+  bool has_unwritten_state() const {
+    return needs_replacement_ || unwritten_index_ != kNoIndex || !is_vote_durable();
+  }
+
+  wire::LogRecord take_unwritten_state() {
+    wire::LogRecord record;
+    record.set_term(state_.term);
+    record.set_voted_for(state_.voted_for);
+    record.set_first_index(std::min(unwritten_index_, state_.get_last_index() + 1));
+    if (needs_replacement_) {
+      *record.mutable_snapshot() = state_.snapshot;
+      record.set_first_index(state_.snapshot.index() + 1);
+    }
+    for (uint64_t index = record.first_index(); index <= state_.get_last_index(); ++index) {
+      *record.add_entries() = state_.get_entry(index);
+    }
+    needs_replacement_ = false;
+    unwritten_index_ = kNoIndex;
+    return record;
+  }
+
+  Task<> write_log() {
+    while (has_unwritten_state()) {
+      const DurableState written{state_.term, state_.voted_for, state_.get_position()};
+      const bool is_received_snapshot = is_installing_;
+      if (const Status status = co_await file_.write_record(take_unwritten_state());
+          !status.is_ok()) {
+        has_failed_ = true;
+        runtime_.stop_with_error(status);
+        co_return;
+      }
+      durable_ = written;
+      if (is_received_snapshot) {
+        is_installing_ = false;
+        core_->confirm_snapshot();
+        runtime_.get_metrics().increment("raft_snapshot_installs_total");
+      } else if (core_ && !is_installing_) {
+        // Entries that were replaced during the write are not durable yet.
+        core_->confirm_entries(std::min(written.position.index, unwritten_index_ - 1));
+      }
+      if (core_) handle_core_output();
+      advance_recovery();
+      schedule_delivery();
+    }
+    is_writing_ = false;
+  }
+
+  void schedule_delivery() {
+    if (delivery_timer_) return;
+    delivery_timer_ = runtime_.start_timer(Duration::zero(), [this] {
+      delivery_timer_.reset();
+      if (has_failed_) return;
+      send_messages();
+      apply_entries();
+    });
+  }
+
+  void send_messages() {
+    if (!is_vote_durable()) return;
+    for (const OutgoingMessage& outgoing : std::exchange(outbox_, {})) {
+      listener_.send_message(outgoing.voter, outgoing.message.SerializeAsString());
+    }
+  }
+
+  void apply_entries() {
+    if (announced_term_ != 0 && !is_leading(announced_term_)) {
+      announced_term_ = 0;
+      listener_.change_leadership(false);
+    }
+    if (!core_ || is_installing_) return;
+    if (applied_index_ < state_.snapshot.index()) {
+      applied_index_ = state_.snapshot.index();
+      listener_.restore_snapshot(applied_index_, state_.snapshot.state());
+    }
+    while (applied_index_ < core_->get_commit_index()) {
+      const std::string& command = state_.get_entry(++applied_index_).command();
+      applied_bytes_ += command.size();
+      if (!command.empty()) listener_.apply_command(applied_index_, command);
+    }
+    if (announced_term_ == 0 && is_leading(leader_term_) && applied_index_ >= first_leader_index_) {
+      announced_term_ = leader_term_;
+      listener_.change_leadership(true);
+    }
+    compact_log_if_due();
+  }
+
+  void compact_log_if_due() {
+    const bool is_due = applied_index_ - state_.snapshot.index() >=
+                            std::max<uint64_t>(1, options_.snapshot_entry_count) ||
+                        applied_bytes_ > std::max(kCompactionBytes, state_.snapshot.state().size());
+    if (!is_due || applied_index_ > core_->get_durable_index() ||
+        applied_index_ == state_.snapshot.index()) {
+      return;
+    }
+    core_->compact_log(applied_index_, listener_.save_snapshot());
+    applied_bytes_ = 0;
+    needs_replacement_ = true;
+    runtime_.get_metrics().increment("raft_compactions_total");
+    runtime_.get_metrics().set_gauge("raft_snapshot_bytes",
+                                     static_cast<double>(state_.snapshot.state().size()));
+    handle_core_output();
+  }
+
+  Runtime& runtime_;
+  const LogOptions options_;
+  LogListener& listener_;
+  LogState state_;
+  LogFile file_;
+  std::optional<Recovery> recovery_;
+  bool has_new_term_ = false;
+  std::optional<RaftCore> core_;  // Starts once the new term is durable.
+
+  DurableState durable_;
+  uint64_t unwritten_index_ = kNoIndex;
+  // True at first: after a process crash, what was loaded may be neither synced nor well ended.
+  bool needs_replacement_ = true;
+  bool is_writing_ = false;
+  bool is_installing_ = false;
+  bool has_failed_ = false;
+
+  std::vector<OutgoingMessage> outbox_;
+  uint64_t applied_index_ = kInitialPosition.index;
+  size_t applied_bytes_ = 0;  // Since the last compaction.
+  uint64_t leader_term_ = 0;  // The last term that this voter won.
+  uint64_t first_leader_index_ = 0;
+  uint64_t announced_term_ = 0;  // The term in which the listener believes that it leads, or 0.
+
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> delivery_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ReplicatedLog>>> ReplicatedLog::open(Runtime& runtime, Disk& disk,
+                                                                 LogOptions options,
+                                                                 LogListener& listener) {
+  Result<LoadedLog> loaded = co_await load_log(disk);
+  CO_RETURN_IF_ERROR(loaded);
+  if (loaded->is_damaged) {
+    if (options.voter_count == 1) {
+      co_return make_error(ErrorCode::kCorruption,
+                           "the log is damaged after index {}, and no other coordinator has a copy",
+                           loaded->state.get_last_index());
+    }
+    runtime.get_metrics().increment("raft_damaged_logs_total");
+    runtime.log(LogLevel::kWarning, "the log is damaged after index {}; recovering it from peers",
+                loaded->state.get_last_index());
+  }
+  co_return std::unique_ptr<ReplicatedLog>(
+      std::make_unique<RaftLog>(runtime, disk, options, listener, std::move(loaded->state)));
+}
+
+}  // namespace epochstore::consensus
