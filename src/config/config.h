@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "epochstore/status.h"
@@ -10,15 +11,22 @@
 
 namespace epochstore {
 
+inline constexpr std::string_view kConfigFileName = "cluster.toml";
+inline constexpr uint32_t kMaxGroupCount = uint32_t{1} << 20;
+
 struct NodeConfig {
-  std::string address;  // "host:port", where the node listens and where others reach it.
+  std::string address;  // "host:port", where others reach the node.
   std::filesystem::path data_directory;
   std::string failure_domain;  // Servers only.
+  std::string listen_address;  // Empty: `address`.
+  bool is_removed = false;     // The entry only reserves a retired server id.
 };
 
 // The contents of cluster.toml and of the key file that it names.
 struct Config {
   std::filesystem::path path;
+  // Empty for a credential file, which holds its own secret.
+  std::filesystem::path key_file;
   Credentials credentials;
   std::vector<NodeConfig> coordinators;
   std::vector<NodeConfig> servers;  // Indexed by server id. A client's file may have none.
@@ -28,7 +36,15 @@ struct Config {
   ClusterDefinition get_cluster_definition() const;
 };
 
-// An empty `path` means the value of EPOCHSTORE_CONFIG.
+// An empty `path` means the value of EPOCHSTORE_CONFIG. The result's paths are absolute.
 Result<Config> load_config(const std::filesystem::path& path);
+
+// Atomically replaces `config.path`. Creates `config.key_file` if it is missing.
+Status save_config(const Config& config);
+
+// Checks that `config` describes nodes that can form a cluster.
+Status validate_topology(const Config& config);
+
+uint32_t get_default_group_count(size_t server_count);
 
 }  // namespace epochstore

@@ -1,0 +1,1 @@
+epochstore_add_module(cluster DEPENDS epochstore_config)

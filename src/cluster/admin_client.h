@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/node.h"
+#include "config/config.h"
+#include "protocol/leader_channel.h"
+#include "runtime/system_runtime.h"
+
+namespace epochstore::cluster {
+
+struct NodeCall {
+  std::string address;
+  wire::Message request;
+};
+
+struct NodeHealth {
+  NodeId id;
+  std::string address;
+  Result<wire::NodeStatus> status;  // An error if the node did not answer.
+};
+
+struct ClusterHealth {
+  Result<wire::ClusterStatus> cluster_status;  // An error if no leader answered.
+  std::vector<NodeHealth> nodes;               // Coordinators, then servers that are not removed.
+  std::vector<std::string> problems;
+
+  // Every node is up, and every group has three complete replicas.
+  bool is_healthy() const { return problems.empty(); }
+  std::optional<NodeId> find_leader() const;
+};
+
+// Blocking requests to a cluster, for operators and tests. It runs an event loop on the calling
+// thread during each call. Not thread-safe.
+class AdminClient {
+ public:
+  static constexpr Duration kCallTimeout = std::chrono::seconds(10);
+  static constexpr Duration kStatusTimeout = std::chrono::seconds(2);
+
+  static Result<std::unique_ptr<AdminClient>> create(Config config);
+
+  const Config& get_config() const { return config_; }
+  // For the `token` field of requests.
+  uint64_t generate_token() { return runtime_->generate_random(); }
+
+  // After kTimeout the request may still take effect.
+  Result<wire::Message> call_leader(wire::Message request, Duration timeout = kCallTimeout);
+  Result<wire::Message> call_node(const std::string& address, wire::Message request,
+                                  Duration timeout = kCallTimeout);
+  // Runs `calls` concurrently, with one connection per address. Results are in the order of
+  // `calls`. Without `timeout`, a call fails only if its node is silent for kCallTimeout.
+  std::vector<Result<wire::Message>> call_nodes(std::vector<NodeCall> calls,
+                                                std::optional<Duration> timeout);
+
+  Result<wire::ClusterStatus> get_cluster_status(Duration timeout = kStatusTimeout);
+  // Asks the leader, then every node concurrently. Works without a leader.
+  ClusterHealth get_health(Duration timeout = kStatusTimeout);
+
+ private:
+  AdminClient(Config config, std::unique_ptr<SystemRuntime> runtime);
+
+  Config config_;
+  std::unique_ptr<SystemRuntime> runtime_;
+  LeaderChannel leader_;
+};
+
+}  // namespace epochstore::cluster

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/admin_client.h"
+#include "cluster/node.h"
+#include "config/config.h"
+
+namespace epochstore::cluster {
+
+// The shape of a new cluster on loopback.
+struct ClusterShape {
+  uint32_t server_count = 3;
+  uint32_t coordinator_count = 3;
+  uint32_t group_count = 0;  // 0: get_default_group_count(server_count).
+  Settings settings;
+};
+
+struct LocalClusterOptions {
+  std::filesystem::path directory;
+  // The `epochstore` executable. Empty: the one in the directory of the running executable.
+  std::filesystem::path executable;
+  // Kills the nodes when the LocalCluster is destroyed or this process dies.
+  bool stop_with_parent = false;
+};
+
+// The nodes of directory/cluster.toml whose addresses belong to this host, as processes. Each logs
+// to directory/logs/<node name>.log. Not thread-safe, but any thread may use it.
+class LocalCluster {
+ public:
+  using HealthCallback = std::function<void(const ClusterHealth&)>;
+  static constexpr Duration kStartTimeout = std::chrono::minutes(2);
+  static constexpr Duration kStopTimeout = std::chrono::seconds(20);
+
+  // Writes the config and the key, with free ports. Starts nothing.
+  static Result<std::unique_ptr<LocalCluster>> create(LocalClusterOptions options,
+                                                      const ClusterShape& shape);
+  static Result<std::unique_ptr<LocalCluster>> open(LocalClusterOptions options);
+  virtual ~LocalCluster() = default;
+
+  // Clients connect with get_config().path.
+  virtual const Config& get_config() const = 0;
+  virtual AdminClient& get_admin_client() = 0;
+  // Coordinators, then servers that are not removed.
+  virtual std::vector<NodeId> list_nodes() const = 0;
+  // Empty if the node has no process.
+  virtual std::optional<pid_t> get_pid(NodeId node) const = 0;
+
+  // Starts the missing nodes and waits until the cluster is healthy. Fails early, with the last
+  // line of the node's log, if a node exits.
+  virtual Status start(Duration timeout = kStartTimeout, const HealthCallback& on_poll = {}) = 0;
+  virtual Status wait_until_healthy(Duration timeout = kStartTimeout,
+                                    const HealthCallback& on_poll = {}) = 0;
+  // These two return once the processes exist, and skip nodes that have one.
+  virtual Status start_missing_nodes() = 0;
+  virtual Status start_node(NodeId node) = 0;
+
+  // Fails with kNotFound if the node has no process.
+  virtual Status signal_node(NodeId node, int signal_number) = 0;
+  // These wait for the exit, and accept a node that has no process. Stopping sends SIGTERM and
+  // SIGCONT, and SIGKILL after kStopTimeout.
+  virtual Status kill_node(NodeId node) = 0;
+  virtual Status stop_node(NodeId node) = 0;
+  virtual Status stop() = 0;
+  // stop_node(), then start_node().
+  virtual Status restart_node(NodeId node) = 0;
+
+  // Adds a server to the cluster map and to the config. Empty fields get a free loopback port, a
+  // data directory under `directory` and a failure domain of their own. Starts it if it is local.
+  virtual Result<NodeId> add_server(NodeConfig server = {}) = 0;
+  // Stops a server that the cluster map lists as removed, and marks it so in the config.
+  virtual Status retire_server(uint32_t index) = 0;
+};
+
+}  // namespace epochstore::cluster
