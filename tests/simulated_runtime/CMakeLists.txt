@@ -1,0 +1,2 @@
+epochstore_add_module(simulated_runtime DEPENDS epochstore_common)
+target_include_directories(epochstore_simulated_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,275 @@
+#include "simulated_runtime/simulated_disk.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::simulation {
+namespace {
+
+constexpr size_t kSectorBytes = 512;
+
+Status make_injected_error(std::string_view operation, std::string_view name) {
+  return make_error(ErrorCode::kIoError, "injected failure to {} '{}'", operation, name);
+}
+
+void overwrite_bytes(std::string& contents, uint64_t offset, std::string_view bytes) {
+  if (contents.size() < offset + bytes.size()) contents.resize(offset + bytes.size());
+  std::ranges::copy(bytes, contents.data() + offset);
+}
+
+}  // namespace
+
+template <typename T, typename Operation>
+Completion<T> SimulatedDisk::start_operation(Operation operation) {
+  Completion<T> completion;
+  if (!process_->is_alive) return completion;
+  const uint64_t sequence = next_sequence_++;
+  operations_in_flight_[sequence] = [operation = std::move(operation),
+                                     complete = completion.make_callback()](bool should_complete) {
+    T result = operation();
+    if (should_complete) complete(std::move(result));
+  };
+  const Duration latency =
+      queue_.get_random().generate_duration(options_.min_latency, options_.max_latency);
+  queue_.schedule(process_, latency,
+                  [this, sequence] { operations_in_flight_.extract(sequence).mapped()(true); });
+  return completion;
+}
+
+Completion<Status> SimulatedDisk::create_file(const std::string& name) {
+  EPOCHSTORE_CHECK(!name.empty() && name.find('/') == std::string::npos);
+  return start_operation<Status>([this, name] {
+    change_directory({.target = name, .file = std::make_shared<File>()});
+    return Status();
+  });
+}
+
+Completion<Status> SimulatedDisk::write_file(const std::string& name, uint64_t offset,
+                                             Buffer data) {
+  EPOCHSTORE_CHECK(offset % kDiskBlockBytes == 0 && data.size() % kDiskBlockBytes == 0);
+  EPOCHSTORE_CHECK(reinterpret_cast<uintptr_t>(data.data()) % kDiskBlockBytes == 0);
+  return start_operation<Status>([this, name, offset, data = std::move(data)] {
+    if (data.empty()) return find_file(name).status();
+    FileChange change{.offset = offset, .bytes = std::string(data.view())};
+    written_bytes_ += data.size();
+    Random& random = queue_.get_random();
+    if (!random.generate_bool(options_.write_failure_probability)) {
+      return change_file(name, std::move(change));
+    }
+    change.bytes.resize(random.generate_below(data.size() / kSectorBytes) * kSectorBytes);
+    if (!change.bytes.empty()) RETURN_IF_ERROR(change_file(name, std::move(change)));
+    return make_injected_error("write", name);
+  });
+}
+
+Completion<Result<Buffer>> SimulatedDisk::read_file(const std::string& name, uint64_t offset,
+                                                    size_t size) {
+  return start_operation<Result<Buffer>>([this, name, offset, size]() -> Result<Buffer> {
+    const auto file = find_file(name);
+    RETURN_IF_ERROR(file);
+    if (queue_.get_random().generate_bool(options_.read_failure_probability)) {
+      return make_injected_error("read", name);
+    }
+    const std::string_view contents = (*file)->contents;
+    const std::string_view bytes = contents.substr(std::min(offset, contents.size()), size);
+    read_bytes_ += bytes.size();
+    return Buffer::copy_from(bytes);
+  });
+}
+
+Completion<Status> SimulatedDisk::sync_file(const std::string& name) {
+  return start_operation<Status>([this, name, sequence_limit = next_sequence_] {
+    const auto found = find_file(name);
+    RETURN_IF_ERROR(found);
+    File& file = **found;
+    ++sync_count_;
+    if (queue_.get_random().generate_bool(options_.sync_failure_probability)) {
+      tear_unsynced_changes(file, 0.5);
+      return make_injected_error("sync", name);
+    }
+    auto& changes = file.unsynced_changes;
+    for (; !changes.empty() && changes.front().sequence < sequence_limit; changes.pop_front()) {
+      apply_change(file.durable_contents, changes.front());
+    }
+    return Status();
+  });
+}
+
+Completion<Status> SimulatedDisk::resize_file(const std::string& name, uint64_t size) {
+  return start_operation<Status>(
+      [this, name, size] { return change_file(name, {.offset = size}); });
+}
+
+Completion<Status> SimulatedDisk::rename_file(const std::string& source,
+                                              const std::string& target) {
+  return start_operation<Status>([this, source, target] { return move_file(source, target); });
+}
+
+Completion<Status> SimulatedDisk::remove_file(const std::string& name) {
+  return start_operation<Status>([this, name] { return move_file(name, ""); });
+}
+
+Completion<Status> SimulatedDisk::sync_directory() {
+  return start_operation<Status>([this, sequence_limit = next_sequence_] {
+    ++sync_count_;
+    if (queue_.get_random().generate_bool(options_.sync_failure_probability)) {
+      return make_injected_error("sync", ".");
+    }
+    auto& changes = unsynced_directory_changes_;
+    for (; !changes.empty() && changes.front().sequence < sequence_limit; changes.pop_front()) {
+      apply_change(durable_directory_, changes.front());
+    }
+    return Status();
+  });
+}
+
+Completion<Result<std::vector<FileInfo>>> SimulatedDisk::list_files() {
+  return start_operation<Result<std::vector<FileInfo>>>([this] {
+    std::vector<FileInfo> files;
+    files.reserve(directory_.size());
+    for (const auto& [name, file] : directory_) files.push_back({name, file->contents.size()});
+    return files;
+  });
+}
+
+Completion<Result<DiskSpace>> SimulatedDisk::get_space() {
+  return start_operation<Result<DiskSpace>>([this] {
+    const uint64_t capacity_bytes = options_.capacity_bytes;
+    return DiskSpace{capacity_bytes, capacity_bytes - std::min(capacity_bytes, get_used_bytes())};
+  });
+}
+
+uint64_t SimulatedDisk::get_used_bytes() const {
+  uint64_t used_bytes = 0;
+  for (const auto& [name, file] : directory_) {
+    used_bytes += round_up(file->contents.size(), kDiskBlockBytes);
+  }
+  return used_bytes;
+}
+
+DiskImage SimulatedDisk::capture_image() const {
+  DiskImage image;
+  for (const auto& [name, file] : directory_) image[name] = file->contents;
+  return image;
+}
+
+void SimulatedDisk::restore_image(const DiskImage& image) {
+  EPOCHSTORE_CHECK(operations_in_flight_.empty());
+  directory_.clear();
+  for (const auto& [name, contents] : image) {
+    directory_[name] = std::make_shared<File>(File{contents, contents});
+  }
+  durable_directory_ = directory_;
+  unsynced_directory_changes_.clear();
+}
+
+void SimulatedDisk::flip_bit(const std::string& name, uint64_t offset, unsigned bit_index) {
+  File& file = **find_file(name);
+  EPOCHSTORE_CHECK(offset < file.contents.size());
+  for (std::string* contents : {&file.contents, &file.durable_contents}) {
+    if (offset >= contents->size()) continue;
+    (*contents)[offset] = static_cast<char>((*contents)[offset] ^ (1 << bit_index));
+  }
+}
+
+void SimulatedDisk::interrupt_operations() {
+  for (auto& [sequence, operation] : std::exchange(operations_in_flight_, {})) {
+    if (queue_.get_random().generate_bool()) operation(false);
+  }
+}
+
+void SimulatedDisk::lose_power() {
+  Random& random = queue_.get_random();
+  const double entry_survival_probability = random.pick_value({0.0, 0.5, 1.0});
+  for (const DirectoryChange& change : std::exchange(unsynced_directory_changes_, {})) {
+    if (random.generate_bool(entry_survival_probability)) apply_change(durable_directory_, change);
+  }
+  directory_ = durable_directory_;
+  for (const auto& [name, file] : directory_) {
+    tear_unsynced_changes(*file, random.pick_value({0.0, 0.5, 0.9, 1.0}));
+  }
+}
+
+Result<std::shared_ptr<SimulatedDisk::File>> SimulatedDisk::find_file(
+    const std::string& name) const {
+  const auto entry = directory_.find(name);
+  if (entry == directory_.end()) return make_error(ErrorCode::kNotFound, "no file '{}'", name);
+  return entry->second;
+}
+
+Status SimulatedDisk::change_file(const std::string& name, FileChange change) {
+  const auto found = find_file(name);
+  RETURN_IF_ERROR(found);
+  File& file = **found;
+  const uint64_t end_offset = change.offset + change.bytes.size();
+  if (end_offset > file.contents.size() &&
+      get_used_bytes() + end_offset - file.contents.size() > options_.capacity_bytes) {
+    return make_error(ErrorCode::kNoSpace, "cannot extend '{}' to {} bytes: capacity_bytes is {}",
+                      name, end_offset, options_.capacity_bytes);
+  }
+  change.sequence = next_sequence_++;
+  apply_change(file.contents, change);
+  file.unsynced_changes.push_back(std::move(change));
+  return {};
+}
+
+Status SimulatedDisk::move_file(const std::string& source, const std::string& target) {
+  const auto file = find_file(source);
+  RETURN_IF_ERROR(file);
+  change_directory({.source = source, .target = target, .file = *file});
+  return {};
+}
+
+void SimulatedDisk::change_directory(DirectoryChange change) {
+  change.sequence = next_sequence_++;
+  apply_change(directory_, change);
+  unsynced_directory_changes_.push_back(std::move(change));
+}
+
+void SimulatedDisk::tear_unsynced_changes(File& file, double survival_probability) {
+  if (file.unsynced_changes.empty()) return;
+  for (const FileChange& change : std::exchange(file.unsynced_changes, {})) {
+    apply_torn_change(file.durable_contents, change, survival_probability);
+  }
+  // The file size may reach the medium before the blocks do.
+  if (file.durable_contents.size() < file.contents.size() && queue_.get_random().generate_bool()) {
+    file.durable_contents.resize(file.contents.size());
+  }
+  file.contents = file.durable_contents;
+}
+
+void SimulatedDisk::apply_torn_change(std::string& contents, const FileChange& change,
+                                      double survival_probability) {
+  Random& random = queue_.get_random();
+  if (change.bytes.empty() && random.generate_bool(survival_probability)) {
+    apply_change(contents, change);
+  }
+  for (size_t start = 0; start < change.bytes.size(); start += kDiskBlockBytes) {
+    std::string_view block = std::string_view(change.bytes).substr(start, kDiskBlockBytes);
+    if (!random.generate_bool(survival_probability)) {
+      if (!random.generate_bool(survival_probability / 2)) continue;
+      block = block.substr(0, random.generate_below(kDiskBlockBytes));
+    }
+    overwrite_bytes(contents, change.offset + start, block);
+    contents.resize(round_up(contents.size(), kSectorBytes));
+  }
+}
+
+void SimulatedDisk::apply_change(std::string& contents, const FileChange& change) {
+  if (change.bytes.empty()) {
+    contents.resize(change.offset);
+  } else {
+    overwrite_bytes(contents, change.offset, change.bytes);
+  }
+}
+
+void SimulatedDisk::apply_change(Directory& directory, const DirectoryChange& change) {
+  // A file has at most one name, even if an earlier rename was undone.
+  if (!change.source.empty()) {
+    std::erase_if(directory, [&](const auto& entry) { return entry.second == change.file; });
+  }
+  if (!change.target.empty()) directory[change.target] = change.file;
+}
+
+}  // namespace epochstore::simulation

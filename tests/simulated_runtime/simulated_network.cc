@@ -1,0 +1,290 @@
+#include "simulated_runtime/simulated_network.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "common/error.h"
+#include "common/hash.h"
+
+namespace epochstore::simulation {
+namespace {
+
+constexpr Duration kHandshakeRetryInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+struct SimulatedNetwork::Frame {
+  std::string header;
+  Buffer payload;
+  bool is_end_of_stream = false;
+  Duration arrival_time{0};
+
+  size_t get_size() const { return header.size() + payload.size(); }
+};
+
+struct SimulatedNetwork::Endpoint {
+  const Host* host = nullptr;
+  const Host* peer_host = nullptr;  // Null until the handshake ends.
+  std::shared_ptr<Process> process;
+  std::weak_ptr<Endpoint> peer;
+  Principal peer_principal;
+  std::shared_ptr<ConnectionHandlers> handlers;
+  std::deque<Frame> inbound_frames;
+  std::vector<Frame> frames_before_handshake;
+  size_t queued_bytes = 0;
+  uint64_t received_bytes = 0;
+  bool is_open = true;
+  bool is_broken = false;  // Delivers and sends nothing; `on_close` is scheduled.
+  bool is_delivery_scheduled = false;
+};
+
+class SimulatedNetwork::ConnectionHandle final : public Connection {
+ public:
+  ConnectionHandle(SimulatedNetwork& network, EndpointPointer endpoint)
+      : network_(network), endpoint_(std::move(endpoint)) {}
+  ~ConnectionHandle() override {
+    network_.close_endpoint(*endpoint_);
+    endpoint_->handlers.reset();
+  }
+
+  void set_handlers(ConnectionHandlers handlers) override {
+    endpoint_->handlers = std::make_shared<ConnectionHandlers>(std::move(handlers));
+  }
+  void send_frame(std::string header, BufferList payload) override {
+    network_.send_frame(endpoint_, std::move(header), payload);
+  }
+  size_t get_queued_bytes() const override { return endpoint_->queued_bytes; }
+  uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
+  const Principal& get_principal() const override { return endpoint_->peer_principal; }
+
+ private:
+  SimulatedNetwork& network_;
+  EndpointPointer endpoint_;
+};
+
+class SimulatedNetwork::ListenerHandle final : public Listener {
+ public:
+  explicit ListenerHandle(std::shared_ptr<AcceptCallback> on_accept)
+      : on_accept_(std::move(on_accept)) {}
+
+ private:
+  std::shared_ptr<AcceptCallback> on_accept_;
+};
+
+void SimulatedNetwork::block_link(const Host& source, const Host& target) {
+  blocked_links_.emplace(source.index, target.index);
+}
+
+void SimulatedNetwork::unblock_link(const Host& source, const Host& target) {
+  if (blocked_links_.erase({source.index, target.index}) != 0) resume_deliveries();
+}
+
+void SimulatedNetwork::unblock_all_links() {
+  blocked_links_.clear();
+  resume_deliveries();
+}
+
+void SimulatedNetwork::reset_connections(const Host& host) {
+  for (const EndpointPointer& endpoint : list_open_endpoints()) {
+    if (endpoint->host != &host && endpoint->peer_host != &host) continue;
+    fail_endpoint(endpoint, generate_latency(), "connection reset");
+  }
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::connect(const Host& host,
+                                                      const std::string& address) {
+  const EndpointPointer client = create_endpoint(host);
+  const Duration deadline = queue_.get_elapsed() + options_.handshake_timeout;
+  queue_.schedule(3 * generate_latency(), [this, client, address, deadline] {
+    attempt_handshake(client, address, deadline);
+  });
+  return std::make_unique<ConnectionHandle>(*this, client);
+}
+
+Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(const Host& host,
+                                                           const std::string& address,
+                                                           AcceptCallback on_accept) {
+  Binding& binding = bindings_[address];
+  if (!binding.on_accept.expired() && binding.process->is_alive) {
+    return make_error(ErrorCode::kIoError, "address {} is already in use", address);
+  }
+  auto shared_callback = std::make_shared<AcceptCallback>(std::move(on_accept));
+  binding = {&host, host.process, shared_callback};
+  return std::unique_ptr<Listener>(std::make_unique<ListenerHandle>(std::move(shared_callback)));
+}
+
+void SimulatedNetwork::close_endpoints(const Host& host) {
+  for (const EndpointPointer& endpoint : list_open_endpoints()) {
+    if (endpoint->host == &host) close_endpoint(*endpoint);
+  }
+}
+
+SimulatedNetwork::EndpointPointer SimulatedNetwork::create_endpoint(const Host& host) {
+  auto endpoint = std::make_shared<Endpoint>();
+  endpoint->host = &host;
+  endpoint->process = host.process;
+  endpoint->is_open = host.process->is_alive;
+  if (endpoints_.size() == endpoints_.capacity()) list_open_endpoints();
+  endpoints_.push_back(endpoint);
+  return endpoint;
+}
+
+std::vector<SimulatedNetwork::EndpointPointer> SimulatedNetwork::list_open_endpoints() {
+  std::vector<EndpointPointer> open_endpoints;
+  for (const auto& reference : endpoints_) {
+    EndpointPointer endpoint = reference.lock();
+    if (endpoint && endpoint->is_open) open_endpoints.push_back(std::move(endpoint));
+  }
+  endpoints_.assign(open_endpoints.begin(), open_endpoints.end());
+  return open_endpoints;
+}
+
+void SimulatedNetwork::attempt_handshake(const EndpointPointer& client, const std::string& address,
+                                         Duration deadline) {
+  if (!client->is_open || client->is_broken) return;
+  const Binding& binding = bindings_[address];
+  const Host* host = binding.host;
+  if (host && (!host->has_power || host->process->is_paused || is_blocked(*client->host, *host) ||
+               is_blocked(*host, *client->host))) {
+    if (queue_.get_elapsed() >= deadline) {
+      fail_endpoint(client, {}, fmt::format("handshake with {} timed out", address));
+      return;
+    }
+    queue_.schedule(kHandshakeRetryInterval, [this, client, address, deadline] {
+      attempt_handshake(client, address, deadline);
+    });
+    return;
+  }
+  const auto on_accept = binding.on_accept.lock();
+  if (!host || !on_accept || !binding.process->is_alive) {
+    fail_endpoint(client, {}, fmt::format("connection to {} refused", address));
+    return;
+  }
+  const EndpointPointer server = create_endpoint(*host);
+  server->peer = client;
+  server->peer_host = client->host;
+  server->peer_principal = client->host->principal;
+  client->peer = server;
+  client->peer_host = host;
+  for (Frame& frame : std::exchange(client->frames_before_handshake, {})) {
+    transmit_frame(server, std::move(frame));
+  }
+  (*on_accept)(std::make_unique<ConnectionHandle>(*this, server));
+}
+
+void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string header,
+                                  const BufferList& payload) {
+  EPOCHSTORE_CHECK(header.size() <= kMaxFrameHeaderBytes);
+  EPOCHSTORE_CHECK(get_total_size(payload) <= kMaxFramePayloadBytes);
+  if (!sender->is_open || sender->is_broken) return;
+  ++frame_count_;
+  queue_.add_to_trace(compute_hash64(header));
+  Frame frame{std::move(header), payload.empty() ? Buffer() : concatenate_buffers(payload)};
+  Random& random = queue_.get_random();
+  if (!frame.payload.empty() && random.generate_bool(options_.corruption_probability)) {
+    frame.payload = Buffer::copy_from(frame.payload.view());
+    char& byte = frame.payload.data()[random.generate_below(frame.payload.size())];
+    byte = static_cast<char>(byte ^ (1 << random.generate_below(8)));
+  }
+  sender->queued_bytes += frame.get_size();
+  if (!sender->peer_host) {
+    sender->frames_before_handshake.push_back(std::move(frame));
+    return;
+  }
+  const EndpointPointer receiver = sender->peer.lock();
+  if (!receiver || !receiver->is_open) {
+    // A host that has restarted answers a segment of an unknown connection with a reset.
+    if (sender->peer_host->has_power && !is_blocked(*sender->host, *sender->peer_host)) {
+      transmit_frame(sender, {.is_end_of_stream = true});
+    }
+    return;
+  }
+  if (random.generate_bool(options_.reset_probability)) {
+    fail_endpoint(sender, generate_latency(), "connection reset");
+    fail_endpoint(receiver, random.generate_duration({}, options_.max_stall), "connection reset");
+    return;
+  }
+  if (random.generate_bool(options_.duplication_probability)) {
+    sender->queued_bytes += frame.get_size();
+    transmit_frame(receiver, frame);
+  }
+  transmit_frame(receiver, std::move(frame));
+}
+
+void SimulatedNetwork::transmit_frame(const EndpointPointer& receiver, Frame frame) {
+  Random& random = queue_.get_random();
+  frame.arrival_time = queue_.get_elapsed() + generate_latency();
+  if (random.generate_bool(options_.stall_probability)) {
+    frame.arrival_time += random.generate_duration({}, options_.max_stall);
+  }
+  receiver->inbound_frames.push_back(std::move(frame));
+  schedule_delivery(receiver);
+}
+
+void SimulatedNetwork::schedule_delivery(const EndpointPointer& receiver) {
+  if (receiver->is_delivery_scheduled || receiver->inbound_frames.empty()) return;
+  receiver->is_delivery_scheduled = true;
+  const Duration delay = receiver->inbound_frames.front().arrival_time - queue_.get_elapsed();
+  queue_.schedule(receiver->process, delay, [this, receiver] { deliver_frame(receiver); });
+}
+
+void SimulatedNetwork::deliver_frame(const EndpointPointer& receiver) {
+  receiver->is_delivery_scheduled = false;
+  if (!receiver->is_open || receiver->is_broken) return;
+  if (is_blocked(*receiver->peer_host, *receiver->host)) return;
+  Frame frame = std::move(receiver->inbound_frames.front());
+  receiver->inbound_frames.pop_front();
+  if (frame.is_end_of_stream) {
+    fail_endpoint(receiver, {}, "connection closed by the peer");
+    return;
+  }
+  if (const auto sender = receiver->peer.lock()) sender->queued_bytes -= frame.get_size();
+  receiver->received_bytes += frame.get_size() + 1;
+  schedule_delivery(receiver);
+  const auto handlers = receiver->handlers;  // The callback may destroy the connection.
+  EPOCHSTORE_CHECK(handlers != nullptr);
+  handlers->on_frame(frame.header, std::move(frame.payload));
+}
+
+void SimulatedNetwork::close_endpoint(Endpoint& endpoint) {
+  if (!std::exchange(endpoint.is_open, false)) return;
+  const EndpointPointer peer = endpoint.peer.lock();
+  if (!peer || !peer->is_open) return;
+  // Frames that had not left the host are lost.
+  auto& frames = peer->inbound_frames;
+  Random& random = queue_.get_random();
+  if (!endpoint.process->is_alive && frames.size() > 1) {
+    frames.resize(random.generate_between(1, frames.size()));
+  }
+  if (endpoint.host->has_power) {
+    transmit_frame(peer, {.is_end_of_stream = true});
+  } else {
+    queue_.schedule(options_.keepalive_timeout,
+                    [this, peer] { fail_endpoint(peer, {}, "keepalive timed out"); });
+  }
+}
+
+void SimulatedNetwork::fail_endpoint(const EndpointPointer& endpoint, Duration delay,
+                                     std::string reason) {
+  if (std::exchange(endpoint->is_broken, true)) return;
+  queue_.schedule(endpoint->process, delay, [this, endpoint, reason = std::move(reason)] {
+    if (!endpoint->is_open) return;
+    close_endpoint(*endpoint);
+    const auto handlers = endpoint->handlers;
+    if (handlers && handlers->on_close) handlers->on_close({ErrorCode::kUnavailable, reason});
+  });
+}
+
+void SimulatedNetwork::resume_deliveries() {
+  for (const EndpointPointer& endpoint : list_open_endpoints()) schedule_delivery(endpoint);
+}
+
+bool SimulatedNetwork::is_blocked(const Host& source, const Host& target) const {
+  return blocked_links_.contains({source.index, target.index});
+}
+
+Duration SimulatedNetwork::generate_latency() {
+  return queue_.get_random().generate_duration(options_.min_latency, options_.max_latency);
+}
+
+}  // namespace epochstore::simulation

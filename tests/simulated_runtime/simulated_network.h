@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "runtime/network.h"
+#include "simulated_runtime/event_queue.h"
+
+namespace epochstore::simulation {
+
+struct NetworkOptions {
+  Duration min_latency = std::chrono::microseconds(20);
+  Duration max_latency = std::chrono::microseconds(300);
+  Duration handshake_timeout = std::chrono::seconds(5);
+  // Until a connection whose peer lost power is reported as closed.
+  Duration keepalive_timeout = std::chrono::seconds(30);
+  Duration max_stall = std::chrono::seconds(1);
+
+  // Per frame. Packet loss appears as a stall (retransmission) or a reset, as it does over TCP.
+  double stall_probability = 0;
+  double reset_probability = 0;
+  double duplication_probability = 0;
+  double corruption_probability = 0;  // Flips one bit of the payload.
+};
+
+// What the network knows of a node.
+struct Host {
+  size_t index = 0;
+  Principal principal;
+  std::shared_ptr<Process> process = std::make_shared<Process>();
+  bool has_power = true;
+};
+
+// Ordered frame streams between hosts. Any string is an address.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(EventQueue& queue) : queue_(queue) {}
+
+  // May be changed at any time.
+  NetworkOptions& get_options() { return options_; }
+  uint64_t get_frame_count() const { return frame_count_; }
+
+  // Frames from `source` to `target` wait until the link is unblocked; new connections between the
+  // two time out.
+  void block_link(const Host& source, const Host& target);
+  void unblock_link(const Host& source, const Host& target);
+  void unblock_all_links();
+  // Both ends of each connection of `host` get `on_close`, and frames in transit are lost.
+  void reset_connections(const Host& host);
+
+  // For SimulatedNode.
+  std::unique_ptr<Connection> connect(const Host& host, const std::string& address);
+  Result<std::unique_ptr<Listener>> listen(const Host& host, const std::string& address,
+                                           Callback<std::unique_ptr<Connection>> on_accept);
+  void close_endpoints(const Host& host);
+
+ private:
+  struct Frame;
+  struct Endpoint;
+  class ConnectionHandle;
+  class ListenerHandle;
+  using EndpointPointer = std::shared_ptr<Endpoint>;
+  using AcceptCallback = Callback<std::unique_ptr<Connection>>;
+  struct Binding {
+    const Host* host = nullptr;
+    std::shared_ptr<Process> process;
+    std::weak_ptr<AcceptCallback> on_accept;
+  };
+
+  EndpointPointer create_endpoint(const Host& host);
+  std::vector<EndpointPointer> list_open_endpoints();
+  void attempt_handshake(const EndpointPointer& client, const std::string& address,
+                         Duration deadline);
+  void send_frame(const EndpointPointer& sender, std::string header, const BufferList& payload);
+  void transmit_frame(const EndpointPointer& receiver, Frame frame);
+  void schedule_delivery(const EndpointPointer& receiver);
+  void deliver_frame(const EndpointPointer& receiver);
+  void close_endpoint(Endpoint& endpoint);
+  void fail_endpoint(const EndpointPointer& endpoint, Duration delay, std::string reason);
+  void resume_deliveries();
+  bool is_blocked(const Host& source, const Host& target) const;
+  Duration generate_latency();
+
+  EventQueue& queue_;
+  NetworkOptions options_;
+  std::map<std::string, Binding> bindings_;
+  std::set<std::pair<size_t, size_t>> blocked_links_;
+  std::vector<std::weak_ptr<Endpoint>> endpoints_;
+  uint64_t frame_count_ = 0;
+};
+
+}  // namespace epochstore::simulation
