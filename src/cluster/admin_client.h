@@ -33,6 +33,9 @@ struct ClusterHealth {
   std::optional<NodeId> find_leader() const;
 };
 
+// Returns the first problem and the number of others. `health` must have a problem.
+std::string summarize_problems(const ClusterHealth& health);
+
 // Blocking requests to a cluster, for operators and tests. It runs an event loop on the calling
 // thread during each call. Not thread-safe.
 class AdminClient {
@@ -64,6 +67,7 @@ class AdminClient {
 
   Config config_;
   std::unique_ptr<SystemRuntime> runtime_;
+  ClusterDefinition cluster_;
   LeaderChannel leader_;
 };
 

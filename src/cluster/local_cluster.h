@@ -28,6 +28,7 @@ struct LocalClusterOptions {
   std::filesystem::path executable;
   // Kills the nodes when the LocalCluster is destroyed or this process dies.
   bool stop_with_parent = false;
+  std::filesystem::path config_file_name = kConfigFileName;  // For open() only.
 };
 
 // The nodes of directory/cluster.toml whose addresses belong to this host, as processes. Each logs
@@ -71,8 +72,9 @@ class LocalCluster {
   // stop_node(), then start_node().
   virtual Status restart_node(NodeId node) = 0;
 
-  // Adds a server to the cluster map and to the config. Empty fields get a free loopback port, a
-  // data directory under `directory` and a failure domain of their own. Starts it if it is local.
+  // Adds a server to the cluster map and to the config. The defaults are a free loopback port, a
+  // data directory under `directory`, and as failure domain the given host or else the node name.
+  // Starts the server if it is local.
   virtual Result<NodeId> add_server(NodeConfig server = {}) = 0;
   // Stops a server that the cluster map lists as removed, and marks it so in the config.
   virtual Status retire_server(uint32_t index) = 0;

@@ -33,4 +33,25 @@ inline const std::vector<NodeConfig>& get_node_configs(const Config& config, Rol
   return role == Role::kServer ? config.servers : config.coordinators;
 }
 
+inline const NodeConfig& get_node_config(const Config& config, NodeId node) {
+  return get_node_configs(config, node.role).at(node.index);
+}
+
+// Locked by the node's process if LocalCluster started it.
+inline std::filesystem::path get_lock_file(const Config& config, NodeId node) {
+  return config.path.parent_path() / "run" / (get_node_name(node) + ".lock");
+}
+
+// Coordinators, then servers that are not removed.
+inline std::vector<NodeId> list_configured_nodes(const Config& config) {
+  std::vector<NodeId> nodes;
+  for (const Role role : {Role::kCoordinator, Role::kServer}) {
+    const auto& configs = get_node_configs(config, role);
+    for (uint32_t index = 0; index < configs.size(); ++index) {
+      if (!configs[index].is_removed) nodes.push_back({role, index});
+    }
+  }
+  return nodes;
+}
+
 }  // namespace epochstore::cluster

@@ -12,6 +12,7 @@
 namespace epochstore {
 
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
+inline constexpr uint32_t kMaxServerCount = 10'000;
 inline constexpr uint32_t kMaxGroupCount = uint32_t{1} << 20;
 
 struct NodeConfig {
@@ -41,6 +42,11 @@ Result<Config> load_config(const std::filesystem::path& path);
 
 // Atomically replaces `config.path`. Creates `config.key_file` if it is missing.
 Status save_config(const Config& config);
+
+// Returns the config of a new cluster in `directory`, with a random id and key and no nodes.
+Config generate_config(const std::filesystem::path& directory);
+// Validates `config` and creates its directory. Fails with kAlreadyExists if the file exists.
+Status save_new_config(const Config& config);
 
 // Checks that `config` describes nodes that can form a cluster.
 Status validate_topology(const Config& config);

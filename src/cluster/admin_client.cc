@@ -1,0 +1,200 @@
+#include "cluster/admin_client.h"
+
+#include <map>
+
+#include "cluster/process.h"
+#include "common/error.h"
+
+namespace epochstore::cluster {
+namespace {
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+Result<wire::Message> take_message(Response response) {
+  RETURN_IF_ERROR(response);
+  return std::move(response->message);
+}
+
+// Calls in progress on the connections of one call_nodes().
+class CallSet {
+ public:
+  CallSet(SystemRuntime& runtime, const Settings& settings, std::vector<NodeCall> calls)
+      : runtime_(runtime), results_(calls.size(), Status()), remaining_count_(calls.size()) {
+    for (size_t index = 0; index < calls.size(); ++index) {
+      auto& channel = channels_[calls[index].address];
+      if (!channel) {
+        channel =
+            std::make_unique<Channel>(runtime, runtime.get_network().connect(calls[index].address),
+                                      settings, Channel::Handlers{});
+      }
+      channel->call(std::move(calls[index].request), {}, [this, index](Response response) {
+        results_[index] = take_message(std::move(response));
+        if (--remaining_count_ == 0) runtime_.stop();
+      });
+    }
+  }
+
+  std::vector<Result<wire::Message>> wait_for_results(std::optional<Duration> timeout) {
+    schedule_timeout_check(timeout);
+    while (remaining_count_ != 0) {
+      if (const Status status = runtime_.run(); !status.is_ok()) return {results_.size(), status};
+    }
+    return std::move(results_);
+  }
+
+ private:
+  void schedule_timeout_check(std::optional<Duration> timeout) {
+    timer_ = runtime_.start_timer(timeout.value_or(std::chrono::seconds(1)), [this, timeout] {
+      for (auto& [address, channel] : channels_) {
+        if (channel->is_closed()) continue;
+        if (!timeout && channel->get_silence() < AdminClient::kCallTimeout) continue;
+        channel->close(make_error(ErrorCode::kTimeout, "{} did not answer within {} s", address,
+                                  to_seconds(timeout.value_or(AdminClient::kCallTimeout))));
+      }
+      schedule_timeout_check(timeout);
+    });
+  }
+
+  SystemRuntime& runtime_;
+  std::vector<Result<wire::Message>> results_;
+  size_t remaining_count_;
+  std::map<std::string, std::unique_ptr<Channel>> channels_;
+  std::unique_ptr<Timer> timer_;
+};
+
+// The cluster map is authoritative for servers; the config substitutes while there is no leader.
+std::vector<NodeHealth> list_expected_nodes(const Config& config,
+                                            const Result<wire::ClusterStatus>& cluster_status) {
+  std::vector<NodeHealth> nodes;
+  for (const NodeId node : list_configured_nodes(config)) {
+    if (node.role == Role::kServer && cluster_status.is_ok()) break;
+    nodes.push_back({node, get_node_config(config, node).address, Status()});
+  }
+  if (!cluster_status.is_ok()) return nodes;
+  for (int index = 0; index < cluster_status->servers_size(); ++index) {
+    const wire::ServerEntry& entry = cluster_status->servers(index).entry();
+    if (entry.state() == wire::ServerEntry::REMOVED) continue;
+    nodes.push_back({{Role::kServer, static_cast<uint32_t>(index)}, entry.address(), Status()});
+  }
+  return nodes;
+}
+
+std::optional<std::string> find_node_problem(const NodeHealth& node,
+                                             const Result<wire::ClusterStatus>& cluster_status) {
+  if (!node.status.is_ok()) return "is down: " + node.status.status().message();
+  if (!node.status->is_ready()) return "is not ready: " + node.status->detail();
+  if (node.id.role == Role::kCoordinator || !cluster_status.is_ok()) return std::nullopt;
+  // With another pid, the leader's replica counts describe the server's previous process.
+  const auto& server = cluster_status->servers(static_cast<int>(node.id.index));
+  if (server.is_up() && server.pid() == node.status->pid()) return std::nullopt;
+  return "is not reporting to the leader";
+}
+
+std::vector<std::string> find_problems(const ClusterHealth& health) {
+  std::vector<std::string> problems;
+  const auto& cluster_status = health.cluster_status;
+  if (!cluster_status.is_ok()) problems.push_back(cluster_status.status().message());
+  for (const NodeHealth& node : health.nodes) {
+    if (const auto problem = find_node_problem(node, cluster_status)) {
+      problems.push_back(fmt::format("{} {}", get_node_name(node.id), *problem));
+    }
+  }
+  if (!cluster_status.is_ok()) return problems;
+  if (!health.find_leader()) problems.emplace_back("a leader election is in progress");
+  if (const uint32_t count = cluster_status->unavailable_group_count(); count != 0) {
+    problems.push_back(fmt::format("{} groups have no complete replica up", count));
+  }
+  if (const uint32_t count = cluster_status->degraded_group_count(); count != 0) {
+    problems.push_back(fmt::format("{} of {} groups have fewer than three complete replicas up",
+                                   count, cluster_status->group_count()));
+  }
+  return problems;
+}
+
+}  // namespace
+
+std::optional<NodeId> ClusterHealth::find_leader() const {
+  for (const NodeHealth& node : nodes) {
+    if (node.status.is_ok() && node.status->is_leader()) return node.id;
+  }
+  return std::nullopt;
+}
+
+std::string summarize_problems(const ClusterHealth& health) {
+  if (health.problems.size() == 1) return health.problems.front();
+  return fmt::format("{} (and {} more problems)", health.problems.at(0),
+                     health.problems.size() - 1);
+}
+
+Result<std::unique_ptr<AdminClient>> AdminClient::create(Config config) {
+  raise_descriptor_limit();
+  auto runtime = SystemRuntime::create(
+      {.credentials = config.credentials, .log_name = "admin", .log_level = LogLevel::kError});
+  RETURN_IF_ERROR(runtime);
+  return std::unique_ptr<AdminClient>(new AdminClient(std::move(config), *std::move(runtime)));
+}
+
+AdminClient::AdminClient(Config config, std::unique_ptr<SystemRuntime> runtime)
+    : config_(std::move(config)),
+      runtime_(std::move(runtime)),
+      cluster_(config_.get_cluster_definition()),
+      leader_(*runtime_, cluster_) {}
+
+Result<wire::Message> AdminClient::call_leader(wire::Message request, Duration timeout) {
+  std::optional<Result<wire::Message>> result;
+  const auto call = leader_.call(std::move(request), std::nullopt, [&](Response response) {
+    result = take_message(std::move(response));
+    runtime_->stop();
+  });
+  const auto timer = runtime_->start_timer(timeout, [&] {
+    if (result) return;
+    result = make_error(ErrorCode::kTimeout, "no coordinator leader answered within {} s",
+                        to_seconds(timeout));
+    runtime_->stop();
+  });
+  while (!result) {
+    if (Status status = runtime_->run(); !status.is_ok()) result = std::move(status);
+  }
+  leader_.cancel_call(call);
+  return *std::move(result);
+}
+
+Result<wire::Message> AdminClient::call_node(const std::string& address, wire::Message request,
+                                             Duration timeout) {
+  return std::move(call_nodes({{address, std::move(request)}}, timeout).front());
+}
+
+std::vector<Result<wire::Message>> AdminClient::call_nodes(std::vector<NodeCall> calls,
+                                                           std::optional<Duration> timeout) {
+  return CallSet(*runtime_, config_.settings, std::move(calls)).wait_for_results(timeout);
+}
+
+Result<wire::ClusterStatus> AdminClient::get_cluster_status(Duration timeout) {
+  wire::Message request;
+  request.mutable_get_cluster_status();
+  const auto response = call_leader(std::move(request), timeout);
+  RETURN_IF_ERROR(response);
+  return response->cluster_status();
+}
+
+ClusterHealth AdminClient::get_health(Duration timeout) {
+  ClusterHealth health{.cluster_status = get_cluster_status(timeout)};
+  health.nodes = list_expected_nodes(config_, health.cluster_status);
+  wire::Message request;
+  request.mutable_get_node_status();
+  std::vector<NodeCall> calls;
+  calls.reserve(health.nodes.size());
+  for (const NodeHealth& node : health.nodes) calls.push_back({node.address, request});
+  auto responses = call_nodes(std::move(calls), timeout);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    if (responses[index].is_ok()) {
+      health.nodes[index].status = std::move(*responses[index]->mutable_node_status());
+    } else {
+      health.nodes[index].status = responses[index].status();
+    }
+  }
+  health.problems = find_problems(health);
+  return health;
+}
+
+}  // namespace epochstore::cluster

@@ -1,0 +1,335 @@
+#include "cluster/local_cluster.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "cluster/ports.h"
+#include "cluster/process.h"
+#include "common/error.h"
+#include "config/address.h"
+#include "config/file.h"
+
+namespace epochstore::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+// A retry covers a port or a data directory that a dying process still holds.
+constexpr int kMaxStartAttemptCount = 3;
+
+std::string format_loopback_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
+
+fs::path get_default_data_directory(const Config& config, NodeId node) {
+  return config.path.parent_path() / "data" / get_node_name(node);
+}
+
+std::string read_last_line(const fs::path& path) {
+  std::ifstream stream(path);
+  std::string last_line;
+  for (std::string line; std::getline(stream, line);) last_line = std::move(line);
+  return last_line;
+}
+
+class ProcessCluster final : public LocalCluster {
+ public:
+  ProcessCluster(LocalClusterOptions options, Config config, PortAllocator ports,
+                 std::unique_ptr<AdminClient> admin)
+      : executable_(std::move(options.executable)),
+        config_(std::move(config)),
+        directory_(config_.path.parent_path()),
+        ports_(std::move(ports)),
+        admin_(std::move(admin)),
+        spawner_(options.stop_with_parent) {}
+
+  const Config& get_config() const override { return config_; }
+  AdminClient& get_admin_client() override { return *admin_; }
+
+  std::vector<NodeId> list_nodes() const override {
+    auto nodes = list_configured_nodes(config_);
+    std::erase_if(nodes, [this](NodeId node) { return !is_local_node(node); });
+    return nodes;
+  }
+
+  std::optional<pid_t> get_pid(NodeId node) const override {
+    return is_local_node(node) ? find_lock_holder(get_lock_file(config_, node)) : std::nullopt;
+  }
+
+  Status start(Duration timeout, const HealthCallback& on_poll) override {
+    RETURN_IF_ERROR(start_missing_nodes());
+    std::map<NodeId, int> retry_counts;
+    return poll_health(timeout, [&](const ClusterHealth& health) -> Status {
+      if (on_poll) on_poll(health);
+      for (const NodeHealth& node : health.nodes) {
+        if (node.status.is_ok() || !is_local_node(node.id) || get_pid(node.id)) continue;
+        if (++retry_counts[node.id] == kMaxStartAttemptCount) return describe_exit(node.id);
+        RETURN_IF_ERROR(start_node(node.id));
+      }
+      return {};
+    });
+  }
+
+  Status wait_until_healthy(Duration timeout, const HealthCallback& on_poll) override {
+    return poll_health(timeout, [&](const ClusterHealth& health) {
+      if (on_poll) on_poll(health);
+      return Status();
+    });
+  }
+
+  Status start_missing_nodes() override {
+    const auto nodes = list_nodes();
+    if (nodes.empty()) {
+      return make_error(ErrorCode::kNotFound, "no node in {} has an address of this host",
+                        config_.path.native());
+    }
+    for (const NodeId node : nodes) RETURN_IF_ERROR(spawn_node(node));
+    return {};
+  }
+
+  Status start_node(NodeId node) override {
+    RETURN_IF_ERROR(check_local_node(node));
+    spawner_.reap_exited_children();
+    return spawn_node(node);
+  }
+
+  Status signal_node(NodeId node, int signal_number) override {
+    RETURN_IF_ERROR(check_local_node(node));
+    const auto process = ProcessHandle::open_lock_holder(get_lock_file(config_, node));
+    RETURN_IF_ERROR(process);
+    return process->send_signal(signal_number);
+  }
+
+  Status kill_node(NodeId node) override { return end_nodes({node}, SIGKILL); }
+  Status stop_node(NodeId node) override { return end_nodes({node}, SIGTERM); }
+  Status stop() override { return end_nodes(list_nodes(), SIGTERM); }
+
+  Status restart_node(NodeId node) override {
+    RETURN_IF_ERROR(stop_node(node));
+    return start_node(node);
+  }
+
+  Result<NodeId> add_server(NodeConfig server) override {
+    const auto lock = lock_and_reload_config();
+    RETURN_IF_ERROR(lock);
+    const NodeId node{Role::kServer, static_cast<uint32_t>(config_.servers.size())};
+    RETURN_IF_ERROR(fill_server_defaults(node, server));
+    Config extended_config = config_;
+    extended_config.servers.push_back(server);
+    RETURN_IF_ERROR(validate_topology(extended_config));
+    RETURN_IF_ERROR(register_server(node, server));
+    RETURN_IF_ERROR(save_config(extended_config));
+    config_ = std::move(extended_config);
+    if (is_local_node(node)) RETURN_IF_ERROR(start_node(node));
+    return node;
+  }
+
+  Status retire_server(uint32_t index) override {
+    const auto lock = lock_and_reload_config();
+    RETURN_IF_ERROR(lock);
+    if (index >= config_.servers.size()) return {};
+    const NodeId node{Role::kServer, index};
+    if (is_local_node(node)) RETURN_IF_ERROR(stop_node(node));
+    config_.servers[index].is_removed = true;
+    return save_config(config_);
+  }
+
+ private:
+  fs::path get_log_file(NodeId node) const {
+    return directory_ / "logs" / (get_node_name(node) + ".log");
+  }
+
+  bool is_local_node(NodeId node) const {
+    const auto& configs = get_node_configs(config_, node.role);
+    if (node.index >= configs.size() || configs[node.index].is_removed) return false;
+    const auto [entry, is_new] =
+        host_locality_.try_emplace(split_address(configs[node.index].address)->host);
+    if (is_new) entry->second = is_local_host(entry->first);
+    return entry->second;
+  }
+
+  Status check_local_node(NodeId node) const {
+    if (is_local_node(node)) return {};
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a node of this host in {}",
+                      get_node_name(node), config_.path.native());
+  }
+
+  Status spawn_node(NodeId node) {
+    if (get_pid(node)) return {};
+    const SpawnRequest request{
+        .arguments = {executable_, std::string(get_role_name(node.role)), "--config", config_.path,
+                      "--id", std::to_string(node.index)},
+        .lock_file = get_lock_file(config_, node),
+        .log_file = get_log_file(node)};
+    RETURN_IF_ERROR(ensure_directory(request.lock_file.parent_path()));
+    RETURN_IF_ERROR(ensure_directory(request.log_file.parent_path()));
+    const Status status = spawner_.spawn_process(request);
+    return status.code() == ErrorCode::kAlreadyExists ? Status() : status;
+  }
+
+  Status describe_exit(NodeId node) const {
+    return make_error(ErrorCode::kUnavailable, "{} exited; {} ends with: {}", get_node_name(node),
+                      get_log_file(node).native(), read_last_line(get_log_file(node)));
+  }
+
+  Status poll_health(Duration timeout, const std::function<Status(const ClusterHealth&)>& inspect) {
+    const auto deadline = Clock::now() + timeout;
+    while (true) {
+      const ClusterHealth health = admin_->get_health();
+      if (health.is_healthy()) return {};
+      RETURN_IF_ERROR(inspect(health));
+      if (Clock::now() >= deadline) {
+        return make_error(ErrorCode::kTimeout, "the cluster is not healthy after {} s: {}",
+                          std::chrono::duration<double>(timeout).count(),
+                          summarize_problems(health));
+      }
+      // A poll connects to every node, so the interval grows with the cluster.
+      std::this_thread::sleep_for(std::chrono::milliseconds(25 + health.nodes.size() / 2));
+    }
+  }
+
+  Status end_nodes(const std::vector<NodeId>& nodes, int signal_number) {
+    std::vector<std::pair<NodeId, ProcessHandle>> processes;
+    for (const NodeId node : nodes) {
+      RETURN_IF_ERROR(check_local_node(node));
+      auto process = ProcessHandle::open_lock_holder(get_lock_file(config_, node));
+      if (process.status().code() == ErrorCode::kNotFound) continue;
+      RETURN_IF_ERROR(process);
+      RETURN_IF_ERROR(process->send_signal(signal_number));
+      RETURN_IF_ERROR(process->send_signal(SIGCONT));
+      processes.emplace_back(node, *std::move(process));
+    }
+    const auto deadline = Clock::now() + kStopTimeout;
+    for (const auto& [node, process] : processes) {
+      if (!process.wait_for_exit(deadline)) RETURN_IF_ERROR(process.send_signal(SIGKILL));
+    }
+    for (const auto& [node, process] : processes) {
+      if (process.wait_for_exit(Clock::now() + kStopTimeout)) continue;
+      return make_error(ErrorCode::kTimeout, "{} has not exited after SIGKILL",
+                        get_node_name(node));
+    }
+    spawner_.reap_exited_children();
+    return {};
+  }
+
+  Result<ScopedDescriptor> lock_and_reload_config() {
+    auto lock = lock_directory(directory_);
+    RETURN_IF_ERROR(lock);
+    auto config = load_config(config_.path);
+    RETURN_IF_ERROR(config);
+    config_ = *std::move(config);
+    return lock;
+  }
+
+  Status fill_server_defaults(NodeId node, NodeConfig& server) {
+    if (server.data_directory.empty()) {
+      server.data_directory = get_default_data_directory(config_, node);
+    }
+    if (!server.listen_address.empty()) RETURN_IF_ERROR(split_address(server.listen_address));
+    if (!server.address.empty()) {
+      const auto address = split_address(server.address);
+      RETURN_IF_ERROR(address);
+      if (server.failure_domain.empty()) server.failure_domain = address->host;
+      return {};
+    }
+    std::set<uint16_t> used_ports;
+    for (const NodeId other_node : list_configured_nodes(config_)) {
+      const auto address = split_address(get_node_config(config_, other_node).address);
+      if (!address->host.starts_with("127.")) {
+        return {ErrorCode::kInvalidArgument, "a server of a multi-host cluster needs an address"};
+      }
+      used_ports.insert(address->port);
+    }
+    const auto ports = ports_.allocate_ports(1, used_ports);
+    RETURN_IF_ERROR(ports);
+    server.address = format_loopback_address(ports->front());
+    if (server.failure_domain.empty()) server.failure_domain = get_node_name(node);
+    return {};
+  }
+
+  // Changes nothing if the config lacks servers of the cluster map, except for a retry whose first
+  // attempt reached the map but not the file.
+  Status register_server(NodeId node, const NodeConfig& server) {
+    const auto cluster_status = admin_->get_cluster_status(AdminClient::kCallTimeout);
+    RETURN_IF_ERROR(cluster_status);
+    const auto& servers = cluster_status->servers();
+    const auto next_id = static_cast<int>(node.index);
+    if (servers.size() > next_id && servers[next_id].entry().address() != server.address) {
+      return make_error(ErrorCode::kConflict,
+                        "{} lacks server {} of the cluster map: use the newest config, or add its "
+                        "address {} again",
+                        config_.path.native(), next_id, servers[next_id].entry().address());
+    }
+    wire::Message request;
+    request.mutable_add_server()->set_address(server.address);
+    request.mutable_add_server()->set_failure_domain(server.failure_domain);
+    const auto response = admin_->call_leader(std::move(request));
+    RETURN_IF_ERROR(response);
+    const uint32_t assigned_id = response->add_server_response().server();
+    if (assigned_id == node.index) return {};
+    return make_error(ErrorCode::kConflict, "{} got server id {}, but the next id in {} is {}",
+                      server.address, assigned_id, config_.path.native(), node.index);
+  }
+
+  const fs::path executable_;
+  Config config_;
+  const fs::path directory_;
+  PortAllocator ports_;
+  std::unique_ptr<AdminClient> admin_;
+  mutable std::map<std::string, bool> host_locality_;
+  ProcessSpawner spawner_;
+};
+
+Result<std::unique_ptr<LocalCluster>> open_cluster(LocalClusterOptions options, Config config,
+                                                   PortAllocator ports) {
+  if (options.executable.empty()) {
+    std::error_code error;
+    options.executable = fs::read_symlink("/proc/self/exe", error).parent_path() / "epochstore";
+  }
+  options.executable = get_absolute_path(options.executable);
+  auto admin = AdminClient::create(config);
+  RETURN_IF_ERROR(admin);
+  return {std::make_unique<ProcessCluster>(std::move(options), std::move(config), std::move(ports),
+                                           *std::move(admin))};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LocalCluster>> LocalCluster::create(LocalClusterOptions options,
+                                                           const ClusterShape& shape) {
+  if (shape.server_count > kMaxServerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "server count is {}: the limit is {}",
+                      shape.server_count, kMaxServerCount);
+  }
+  PortAllocator allocator;
+  const auto ports = allocator.allocate_ports(size_t{shape.server_count} + shape.coordinator_count);
+  RETURN_IF_ERROR(ports);
+  Config config = generate_config(options.directory);
+  config.settings = shape.settings;
+  config.group_count =
+      shape.group_count != 0 ? shape.group_count : get_default_group_count(shape.server_count);
+  auto port = ports->begin();
+  for (uint32_t index = 0; index < shape.coordinator_count; ++index) {
+    config.coordinators.push_back(
+        {format_loopback_address(*port++),
+         get_default_data_directory(config, {Role::kCoordinator, index})});
+  }
+  for (uint32_t index = 0; index < shape.server_count; ++index) {
+    const NodeId node{Role::kServer, index};
+    config.servers.push_back({format_loopback_address(*port++),
+                              get_default_data_directory(config, node), get_node_name(node)});
+  }
+  RETURN_IF_ERROR(save_new_config(config));
+  return open_cluster(std::move(options), std::move(config), std::move(allocator));
+}
+
+Result<std::unique_ptr<LocalCluster>> LocalCluster::open(LocalClusterOptions options) {
+  auto config = load_config(options.directory / options.config_file_name);
+  RETURN_IF_ERROR(config);
+  RETURN_IF_ERROR(validate_topology(*config));
+  return open_cluster(std::move(options), *std::move(config), {});
+}
+
+}  // namespace epochstore::cluster

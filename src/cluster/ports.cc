@@ -1,0 +1,95 @@
+#include "cluster/ports.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+
+#include "common/error.h"
+
+namespace epochstore::cluster {
+namespace {
+
+constexpr int kBlockPortCount = 16;
+constexpr int kFirstPort = 10'000;  // Most well-known services listen below this.
+
+// The result is closed if the port is in use.
+ScopedDescriptor bind_loopback(int socket_type, int port) {
+  ScopedDescriptor socket(::socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
+  // Like a node's listener, a TCP probe ignores connections in TIME_WAIT.
+  const int reuse_address = socket_type == SOCK_STREAM ? 1 : 0;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse_address, sizeof(reuse_address));
+  const sockaddr_in address{.sin_family = AF_INET,
+                            .sin_port = htons(static_cast<uint16_t>(port)),
+                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return ScopedDescriptor();
+  }
+  return socket;
+}
+
+// Returns each block's first port. The random order makes it unlikely that a new cluster takes the
+// ports of a stopped one. Ephemeral blocks come last, for hosts whose range covers everything.
+std::vector<int> list_candidate_blocks() {
+  int first_ephemeral_port = 32768;
+  int last_ephemeral_port = 60999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port >>
+      last_ephemeral_port;
+  std::vector<int> blocks;
+  for (int port = kFirstPort; port + kBlockPortCount <= UINT16_MAX; port += kBlockPortCount) {
+    blocks.push_back(port);
+  }
+  std::ranges::shuffle(blocks, std::mt19937(std::random_device()()));
+  std::ranges::partition(blocks, [&](int port) {
+    return port + kBlockPortCount <= first_ephemeral_port || port > last_ephemeral_port;
+  });
+  return blocks;
+}
+
+bool is_block_free(int first_port, const std::set<uint16_t>& excluded_ports) {
+  for (int port = first_port; port < first_port + kBlockPortCount; ++port) {
+    if (excluded_ports.contains(static_cast<uint16_t>(port))) return false;
+    if (!bind_loopback(SOCK_STREAM, port).is_open()) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<std::vector<uint16_t>> PortAllocator::allocate_ports(
+    size_t port_count, const std::set<uint16_t>& excluded_ports) {
+  std::vector<uint16_t> ports;
+  for (const int first_port : list_candidate_blocks()) {
+    if (ports.size() >= port_count) break;
+    ScopedDescriptor reservation = bind_loopback(SOCK_DGRAM, first_port);
+    if (!reservation.is_open() || !is_block_free(first_port, excluded_ports)) continue;
+    reservations_.push_back(std::move(reservation));
+    for (int offset = 0; offset < kBlockPortCount; ++offset) {
+      ports.push_back(static_cast<uint16_t>(first_port + offset));
+    }
+  }
+  if (ports.size() < port_count) {
+    return make_error(ErrorCode::kLimitExceeded, "{} loopback ports are needed, but {} are free",
+                      port_count, ports.size());
+  }
+  ports.resize(port_count);
+  return ports;
+}
+
+bool is_local_host(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* addresses = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
+  bool is_local = false;
+  for (const addrinfo* entry = addresses; entry != nullptr && !is_local; entry = entry->ai_next) {
+    const ScopedDescriptor socket(::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    is_local = ::bind(socket.get(), entry->ai_addr, entry->ai_addrlen) == 0;
+  }
+  ::freeaddrinfo(addresses);
+  return is_local;
+}
+
+}  // namespace epochstore::cluster

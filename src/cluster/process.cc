@@ -1,0 +1,187 @@
+#include "cluster/process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <csignal>
+
+#include "common/error.h"
+
+namespace epochstore::cluster {
+namespace {
+
+constexpr int kLockDescriptor = 3;
+
+struct ChildContext {
+  char* const* arguments;
+  // Become descriptors 0 to 3 in the child. All are above 3, so that no dup2() overwrites one.
+  std::array<int, 4> descriptors;
+  pid_t required_parent;  // 0 if the child may outlive its parent.
+  volatile int error_number = 0;
+  volatile bool is_lock_busy = false;
+};
+
+// Runs between vfork() and exec, so it makes only system calls. Returns on failure.
+void execute_child(ChildContext& context) {
+  ::setsid();
+  if (context.required_parent != 0 &&
+      (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != context.required_parent)) {
+    return;
+  }
+  for (int target = 0; target <= kLockDescriptor; ++target) {
+    if (::dup2(context.descriptors[target], target) < 0) return;
+  }
+  // Closing any descriptor of a file releases the lock on it, so the duplicates are closed first.
+  if (::close_range(kLockDescriptor + 1, ~0U, 0) != 0 || ::chdir("/") != 0) return;
+  struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(kLockDescriptor, F_SETLK, &lock) != 0) {
+    context.is_lock_busy = errno == EAGAIN || errno == EACCES;
+    return;
+  }
+  sigset_t no_signals;
+  ::sigemptyset(&no_signals);
+  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  ::execv(context.arguments[0], context.arguments);
+}
+
+// posix_spawn() can neither take the lock nor set the parent-death signal, and fork() would copy
+// the page tables of a large parent for each node.
+pid_t start_child(ChildContext& context) {
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t pid = ::vfork();
+  if (pid == 0) {
+    execute_child(context);
+    context.error_number = errno;
+    ::_exit(127);
+  }
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  if (pid < 0) context.error_number = errno;
+  return pid;
+}
+
+Result<ScopedDescriptor> open_for_child(const std::filesystem::path& path, int flags) {
+  const auto file = open_file(path, flags, 0600);
+  RETURN_IF_ERROR(file);
+  ScopedDescriptor duplicate(::fcntl(file->get(), F_DUPFD_CLOEXEC, kLockDescriptor + 1));
+  if (!duplicate.is_open()) return make_system_error(errno, "open " + path.native());
+  return duplicate;
+}
+
+}  // namespace
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_file) {
+  const auto file = open_file(lock_file, O_RDONLY);
+  struct flock lock = {.l_type = F_WRLCK};
+  if (!file.is_ok() || ::fcntl(file->get(), F_GETLK, &lock) != 0) return std::nullopt;
+  // The pid is 0 if the holder is in another PID namespace.
+  if (lock.l_type == F_UNLCK || lock.l_pid <= 0) return std::nullopt;
+  return lock.l_pid;
+}
+
+Result<ProcessHandle> ProcessHandle::open_lock_holder(const std::filesystem::path& lock_file) {
+  // An unreadable lock file must not be mistaken for a stopped process.
+  RETURN_IF_ERROR(open_file(lock_file, O_RDONLY));
+  while (const auto pid = find_lock_holder(lock_file)) {
+    ScopedDescriptor pidfd(static_cast<int>(::syscall(SYS_pidfd_open, *pid, 0)));
+    if (!pidfd.is_open() && errno != ESRCH) return make_system_error(errno, "pidfd_open");
+    // If the pid still holds the lock, it was not recycled before pidfd_open().
+    if (pidfd.is_open() && find_lock_holder(lock_file) == pid) {
+      return ProcessHandle(std::move(pidfd));
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "no process holds {}", lock_file.native());
+}
+
+Status ProcessHandle::send_signal(int signal_number) const {
+  if (::syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0) == 0) return {};
+  return errno == ESRCH ? Status() : make_system_error(errno, "pidfd_send_signal");
+}
+
+bool ProcessHandle::wait_for_exit(std::chrono::steady_clock::time_point deadline) const {
+  while (true) {
+    const auto timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    pollfd request{.fd = pidfd_.get(), .events = POLLIN};
+    const int ready_count = ::poll(&request, 1, std::max(0, static_cast<int>(timeout.count())));
+    if (ready_count >= 0 || errno != EINTR) return ready_count > 0;
+  }
+}
+
+ProcessSpawner::ProcessSpawner(bool kill_with_parent)
+    : kill_with_parent_(kill_with_parent), thread_([this] { run_jobs(); }) {}
+
+ProcessSpawner::~ProcessSpawner() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  changed_.notify_all();
+  thread_.join();
+  if (!kill_with_parent_) return;
+  for (const pid_t child : children_) {
+    while (::waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+    }
+  }
+}
+
+void ProcessSpawner::run_jobs() {
+  // The parent's signal handlers must not run in a child that shares its memory.
+  sigset_t all_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return is_stopping_ || job_; });
+    if (is_stopping_) return;
+    std::exchange(job_, {})();
+    changed_.notify_all();
+  }
+}
+
+Status ProcessSpawner::spawn_process(const SpawnRequest& request) {
+  const auto input = open_for_child("/dev/null", O_RDONLY);
+  RETURN_IF_ERROR(input);
+  const auto log = open_for_child(request.log_file, O_WRONLY | O_CREAT | O_APPEND);
+  RETURN_IF_ERROR(log);
+  const auto lock_file = open_for_child(request.lock_file, O_RDWR | O_CREAT);
+  RETURN_IF_ERROR(lock_file);
+  std::vector<std::string> arguments = request.arguments;
+  std::vector<char*> pointers(arguments.size() + 1, nullptr);
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](std::string& text) { return text.data(); });
+  ChildContext context{.arguments = pointers.data(),
+                       .descriptors = {input->get(), log->get(), log->get(), lock_file->get()},
+                       .required_parent = kill_with_parent_ ? ::getpid() : 0};
+
+  pid_t pid = -1;
+  std::unique_lock lock(mutex_);
+  job_ = [&] { pid = start_child(context); };
+  changed_.notify_all();
+  changed_.wait(lock, [this] { return !job_; });
+  if (pid > 0) children_.push_back(pid);
+  if (context.is_lock_busy) {
+    return make_error(ErrorCode::kAlreadyExists, "{} is locked", request.lock_file.native());
+  }
+  if (context.error_number == 0) return {};
+  return make_system_error(context.error_number, "execute " + arguments.front());
+}
+
+void ProcessSpawner::reap_exited_children() {
+  std::erase_if(children_, [](pid_t child) { return ::waitpid(child, nullptr, WNOHANG) != 0; });
+}
+
+}  // namespace epochstore::cluster

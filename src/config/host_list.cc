@@ -1,0 +1,109 @@
+#include "config/host_list.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "common/error.h"
+#include "config/address.h"
+
+namespace epochstore {
+namespace {
+
+// Orders the hosts so that every failure domain appears once before any appears twice.
+std::vector<const Host*> interleave_failure_domains(const std::vector<Host>& hosts) {
+  std::map<std::string_view, size_t> host_counts;
+  std::multimap<size_t, const Host*> hosts_by_round;
+  for (const Host& host : hosts) hosts_by_round.emplace(host_counts[host.failure_domain]++, &host);
+  std::vector<const Host*> ordered_hosts;
+  ordered_hosts.reserve(hosts.size());
+  for (const auto& [round, host] : hosts_by_round) ordered_hosts.push_back(host);
+  return ordered_hosts;
+}
+
+NodeConfig make_node(const Host& host, const HostLayout& layout, uint32_t port, uint32_t drive,
+                     const std::string& node_name) {
+  constexpr std::string_view kPlaceholder = "{drive}";
+  std::string parent = layout.data_directory;
+  if (const size_t offset = parent.find(kPlaceholder); offset != std::string::npos) {
+    parent.replace(offset, kPlaceholder.size(), std::to_string(drive));
+  }
+  NodeConfig node{.address = fmt::format("{}:{}", host.name, port),
+                  .data_directory = std::filesystem::path(parent) / node_name};
+  if (!layout.listen_host.empty()) {
+    node.listen_address = fmt::format("{}:{}", layout.listen_host, port);
+  }
+  return node;
+}
+
+Status validate_layout(const HostLayout& layout, size_t host_count) {
+  if (layout.coordinator_count > host_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} coordinators need as many hosts: found {}",
+                      layout.coordinator_count, host_count);
+  }
+  if (host_count * layout.servers_per_host > kMaxServerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "server count is {}: the limit is {}",
+                      host_count * layout.servers_per_host, kMaxServerCount);
+  }
+  if (layout.base_port == 0 || uint64_t{layout.base_port} + layout.servers_per_host > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "ports {} to {} are not within 1 to 65535",
+                      layout.base_port, uint64_t{layout.base_port} + layout.servers_per_host);
+  }
+  if (layout.listen_host.empty()) return {};
+  return split_address(fmt::format("{}:{}", layout.listen_host, layout.base_port)).status();
+}
+
+}  // namespace
+
+Result<std::vector<Host>> parse_host_list(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::istringstream lines{std::string(text)};
+  std::vector<Host> hosts;
+  std::set<std::string> names;
+  std::string line;
+  for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
+    std::istringstream stream(line.substr(0, line.find('#')));
+    const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+    if (fields.empty()) continue;
+    if (fields.size() > 2 || !std::ranges::all_of(fields, is_valid_host_name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {}: expected HOST [FAILURE_DOMAIN] in ASCII letters, digits, '.', "
+                        "'-' and '_', but found {:?}",
+                        line_number, line.substr(0, 80));
+    }
+    if (!names.insert(fields.front()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "line {}: host {} is listed twice",
+                        line_number, fields.front());
+    }
+    hosts.push_back({fields.front(), fields.back()});
+  }
+  if (hosts.empty()) return make_error(ErrorCode::kInvalidArgument, "the host list is empty");
+  return hosts;
+}
+
+Status assign_nodes_to_hosts(const std::vector<Host>& hosts, const HostLayout& layout,
+                             Config& config) {
+  RETURN_IF_ERROR(validate_layout(layout, hosts.size()));
+  size_t coordinator_count = layout.coordinator_count;
+  if (coordinator_count == 0) {
+    coordinator_count = std::min<size_t>(5, hosts.size() - (hosts.size() + 1) % 2);
+  }
+  const auto ordered_hosts = interleave_failure_domains(hosts);
+  for (size_t index = 0; index < coordinator_count; ++index) {
+    config.coordinators.push_back(make_node(*ordered_hosts[index], layout, layout.base_port, 0,
+                                            fmt::format("coordinator-{}", index)));
+  }
+  for (const Host& host : hosts) {
+    for (uint32_t drive = 0; drive < layout.servers_per_host; ++drive) {
+      config.servers.push_back(make_node(host, layout, layout.base_port + 1 + drive, drive,
+                                         fmt::format("server-{}", config.servers.size())));
+      config.servers.back().failure_domain = host.failure_domain;
+    }
+  }
+  return {};
+}
+
+}  // namespace epochstore
