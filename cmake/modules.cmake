@@ -7,8 +7,27 @@ function(epochstore_add_subdirectories parent)
   endforeach()
 endfunction()
 
+add_custom_target(fuzzers)
+
+# Builds each *_fuzzer.cc of the current directory with libFuzzer, linked with the arguments.
+# Without EPOCHSTORE_BUILD_FUZZERS they are only compiled, so that the linters see them.
+function(epochstore_add_fuzzers)
+  file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source STEM name)
+    if(EPOCHSTORE_BUILD_FUZZERS)
+      add_executable(${name} ${source})
+      target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+      add_dependencies(fuzzers ${name})
+    else()
+      add_library(${name} OBJECT ${source})
+    endif()
+    target_link_libraries(${name} PRIVATE ${ARGN})
+  endforeach()
+endfunction()
+
 # Builds the current directory's sources as the library `epochstore_<name>`, and its *_test.cc
-# files as the test `<name>_test`. main.cc and *_fuzzer.cc are left to the caller.
+# files as the test `<name>_test`. Each *_fuzzer.cc is a fuzzer; main.cc is left to the caller.
 function(epochstore_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -23,6 +42,9 @@ function(epochstore_add_module name)
     target_link_libraries(epochstore_${name} INTERFACE ${module_DEPENDS})
   endif()
 
+  if(EPOCHSTORE_BUILD_TESTS)
+    epochstore_add_fuzzers(epochstore_${name} ${module_TEST_DEPENDS})
+  endif()
   if(EPOCHSTORE_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})

@@ -1,3 +1,6 @@
+# Generates the headers that the linters need.
+add_custom_target(schemas)
+
 # Compiles the current directory's .proto files, and sets `output_variable` to the C++ sources.
 function(epochstore_generate_schemas output_variable)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
@@ -12,5 +15,8 @@ function(epochstore_generate_schemas output_variable)
       DEPENDS ${schemas} ${shared_schemas})
     list(APPEND sources ${output}.cc)
   endforeach()
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME module_name)
+  add_custom_target(${module_name}_schemas DEPENDS ${sources})
+  add_dependencies(schemas ${module_name}_schemas)
   set(${output_variable} ${sources} PARENT_SCOPE)
 endfunction()

@@ -1,0 +1,103 @@
+#!/usr/bin/env bash
+# Installs the missing dependencies on Debian 12 or 13.
+# Usage: install_dependencies.sh [build|test]    The test set includes the build set.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# shellcheck disable=SC1091
+codename=$(. /etc/os-release && echo "${VERSION_CODENAME:-unknown}")
+boost_package=libboost-dev
+[[ $codename != bookworm ]] || boost_package=libboost1.81-dev  # The default there is 1.74.
+
+readonly build_packages=(
+  clang-19 cmake lld-19 ninja-build protobuf-compiler "$boost_package"
+  libabsl-dev libcli11-dev libfmt-dev libprotobuf-dev libsodium-dev
+  libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+)
+readonly test_packages=(
+  ccache clang-format-19 clang-tidy-19 gcc iproute2 llvm-19 nftables python3 shellcheck spin
+  libclang-rt-19-dev libgmock-dev libgtest-dev librapidcheck-dev
+)
+# Pinned, because later versions change the memory ownership rules of raft_step().
+readonly raft_version=0.22.1
+readonly dependency_directory=$PWD/build/dependencies
+
+exit_with_error() {
+  echo "install_dependencies.sh: $*" >&2
+  exit 1
+}
+
+run_apt_get_as_root() {
+  local command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@")
+  if ((EUID != 0)); then
+    command -v sudo >/dev/null || exit_with_error "sudo is missing; run as root: apt-get $*"
+    command=(sudo "${command[@]}")
+  fi
+  "${command[@]}"
+}
+
+update_package_lists() {
+  # An unreachable third-party source fails the update, yet leaves Debian's lists usable.
+  run_apt_get_as_root update || echo "apt-get update failed; using the existing lists" >&2
+}
+
+install_missing_packages() {
+  local package missing_packages=()
+  for package in "$@"; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      missing_packages+=("$package")
+    fi
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing ${missing_packages[*]}"
+  update_package_lists
+  run_apt_get_as_root install -y --no-install-recommends "${missing_packages[@]}"
+}
+
+get_debian_mirror() {
+  # shellcheck disable=SC2016  # apt expands $(REPO_URI).
+  apt-get indextargets --format '$(REPO_URI)' "Label: Debian" "Codename: $1" | sed -n 1p
+}
+
+# Unpacks libraft-dev into the build tree. A private sources list leaves the system's apt
+# configuration unchanged and needs no root.
+install_raft() (
+  case $codename in
+    bookworm) suite=bookworm-backports ;;
+    trixie) suite=trixie ;;
+    *) exit_with_error "release $codename is not Debian 12 or 13; build libraft $raft_version" \
+      "with the prefix $dependency_directory/usr" ;;
+  esac
+  [[ -n $(get_debian_mirror "$codename") ]] || update_package_lists
+  mirror=$(get_debian_mirror "$codename")
+  [[ -n $mirror ]] || exit_with_error "the apt sources name no Debian mirror for $codename"
+
+  echo "Unpacking libraft $raft_version into $dependency_directory"
+  mkdir -p "$dependency_directory"
+  download_directory=$(mktemp -d "$dependency_directory/download.XXXXXX")
+  trap 'rm -rf "$download_directory"' EXIT
+  cd "$download_directory"
+  mkdir -p lists/partial cache sources.list.d
+  echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror $suite main" \
+    >sources.list
+  options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o "Dir::State::Lists=$PWD/lists"
+    -o "Dir::Etc::SourceParts=$PWD/sources.list.d" -o "Dir::Cache=$PWD/cache")
+  apt-get "${options[@]}" update
+  apt-get "${options[@]}" download "libraft-dev/$suite"
+  version=$(dpkg-deb --field libraft-dev_*.deb Version)
+  [[ $version == "$raft_version"-* ]] ||
+    exit_with_error "$suite has libraft-dev $version; expected $raft_version"
+  dpkg-deb --extract libraft-dev_*.deb root
+  # The rename comes last, so that an interrupted run is repeated.
+  rm -rf "${dependency_directory:?}/usr"
+  mv root/usr "$dependency_directory/usr"
+)
+
+command -v apt-get >/dev/null ||
+  exit_with_error "apt-get is missing; install the equivalents of: ${build_packages[*]}"
+case ${1:-build} in
+  build) install_missing_packages "${build_packages[@]}" ;;
+  test) install_missing_packages "${build_packages[@]}" "${test_packages[@]}" ;;
+  *) exit_with_error "unknown dependency set '$1'; expected build or test" ;;
+esac
+[[ -f $dependency_directory/usr/include/raft.h ]] || install_raft

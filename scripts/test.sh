@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Installs what is missing, builds and runs the tests. A failed stage does not stop the later ones.
+# Usage: test.sh [STAGE...]    Stages: release, asan, tsan, fuzz, lint. The default is all.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+readonly all_stages=(release asan tsan fuzz lint)
+readonly fuzz_seconds=${EPOCHSTORE_FUZZ_SECONDS:-15}
+# Many tests start a cluster of several processes.
+readonly test_job_count=$((($(nproc) + 3) / 4))
+
+run_tests() {
+  local preset=$1
+  shift
+  scripts/build.sh --tests --preset "$preset" &&
+    ctest --test-dir "build/$preset" --parallel "$test_job_count" --output-on-failure \
+      --no-tests=error --timeout 1800 "$@"
+}
+
+run_fuzzers() {
+  scripts/build.sh --preset fuzz fuzzers || return
+  local fuzzer corpus_directory
+  for fuzzer in build/fuzz/bin/*_fuzzer; do
+    corpus_directory=build/fuzz/corpus/${fuzzer##*/}
+    mkdir -p "$corpus_directory"
+    "$fuzzer" -seed=1 -max_total_time="$fuzz_seconds" -verbosity=0 -print_final_stats=1 \
+      -artifact_prefix="$fuzzer-" "$corpus_directory" || return
+  done
+}
+
+run_stage() {
+  case $1 in
+    release) run_tests release ;;
+    asan | tsan) run_tests "$1" --label-exclude release_only ;;
+    fuzz) run_fuzzers ;;
+    lint) scripts/lint.sh ;;
+  esac
+}
+
+stages=("${@:-${all_stages[@]}}")
+for stage in "${stages[@]}"; do
+  if [[ " ${all_stages[*]} " != *" $stage "* ]]; then
+    echo "test.sh: unknown stage '$stage'; expected one of: ${all_stages[*]}" >&2
+    exit 2
+  fi
+done
+
+exit_code=0
+summary=()
+for stage in "${stages[@]}"; do
+  echo "=== $stage ==="
+  SECONDS=0
+  if run_stage "$stage"; then
+    summary+=("$stage: passed in $SECONDS s")
+  else
+    summary+=("$stage: FAILED after $SECONDS s")
+    exit_code=1
+  fi
+done
+printf '%s\n' "${summary[@]}"
+exit "$exit_code"
