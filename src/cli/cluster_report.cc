@@ -1,0 +1,167 @@
+#include "cli/cluster_report.h"
+
+#include <algorithm>
+
+#include "cluster/process.h"
+
+namespace epochstore::cli {
+namespace {
+
+using cluster::ClusterHealth;
+using cluster::NodeHealth;
+using cluster::Role;
+
+constexpr size_t kMaxFullListingNodeCount = 40;
+constexpr size_t kMaxPrintedProblemCount = 10;
+
+std::string_view get_node_state(const NodeHealth& node) {
+  if (!node.status.is_ok()) return "down";
+  if (node.status->is_ready()) return "up";
+  return node.id.role == Role::kCoordinator ? "recovering" : "starting";
+}
+
+std::optional<double> estimate_rebuild_seconds(const wire::ClusterStatus& status) {
+  if (status.rebuild_remaining_bytes() == 0 || status.rebuild_bytes_per_second() <= 0) return {};
+  return static_cast<double>(status.rebuild_remaining_bytes()) / status.rebuild_bytes_per_second();
+}
+
+void add_server_fields(const wire::ClusterStatus::Server& server, Json& record) {
+  record["failure_domain"] = server.entry().failure_domain();
+  record["is_draining"] = server.entry().state() == wire::ServerEntry::DRAINING;
+  record["group_count"] = server.group_count();
+  record["incomplete_group_count"] = server.incomplete_group_count();
+  record["used_bytes"] = server.used_bytes();
+  record["available_bytes"] = server.available_bytes();
+}
+
+Json describe_node(const Config& config, const ClusterHealth& health, const NodeHealth& node) {
+  Json record{{"name", get_node_name(node.id)},
+              {"role", get_role_name(node.id.role)},
+              {"id", node.id.index},
+              {"address", node.address},
+              {"state", get_node_state(node)},
+              {"pid", nullptr},
+              {"data_directory", nullptr}};
+  if (node.status.is_ok()) {
+    record["pid"] = node.status->pid();
+    record["data_directory"] = node.status->data_directory();
+    record["host"] = node.status->host();
+    record["detail"] = node.status->detail();
+  } else {
+    // A paused process does not answer, but still holds its lock.
+    if (const auto pid = cluster::find_lock_holder(get_lock_file(config, node.id))) {
+      record["pid"] = *pid;
+    }
+    if (node.id.index < get_node_configs(config, node.id.role).size()) {
+      record["data_directory"] = get_node_config(config, node.id).data_directory.native();
+    }
+    record["detail"] = node.status.status().message();
+  }
+  if (node.id.role == Role::kCoordinator) {
+    record["is_leader"] = node.status.is_ok() && node.status->is_leader();
+  } else if (health.cluster_status.is_ok()) {
+    add_server_fields(health.cluster_status->servers(static_cast<int>(node.id.index)), record);
+  }
+  return record;
+}
+
+std::optional<std::string> find_recovery_hint(const ClusterHealth& health) {
+  std::vector<std::string> down_names;
+  bool is_any_recovering = false;
+  for (const NodeHealth& node : health.nodes) {
+    if (node.id.role != Role::kCoordinator) continue;
+    if (!node.status.is_ok()) down_names.push_back(get_node_name(node.id));
+    is_any_recovering |= node.status.is_ok() && !node.status->is_ready();
+  }
+  if (!is_any_recovering || down_names.empty()) return std::nullopt;
+  return fmt::format(
+      "a restarted coordinator waits until every other coordinator answers: start {}; if its disk "
+      "is lost, start it on an empty data directory at the same address",
+      fmt::join(down_names, ", "));
+}
+
+Json describe_rebuild(const wire::ClusterStatus& status) {
+  const auto seconds = estimate_rebuild_seconds(status);
+  return {{"remaining_bytes", status.rebuild_remaining_bytes()},
+          {"bytes_per_second", status.rebuild_bytes_per_second()},
+          {"remaining_seconds", seconds ? Json(*seconds) : Json()},
+          {"summary", format_rebuild_progress(status)}};
+}
+
+std::string format_node_table(const Json& nodes, bool include_all_nodes) {
+  Json rows = Json::array();
+  for (Json node : nodes) {
+    const bool is_draining = node.value("is_draining", false);
+    const bool is_normal = node["role"] == "server" && node["state"] == "up" && !is_draining &&
+                           node.value("incomplete_group_count", 0) == 0;
+    if (is_normal && !include_all_nodes && nodes.size() > kMaxFullListingNodeCount) continue;
+    if (node.value("is_leader", false)) node["state"] = "leader";
+    if (is_draining && node["state"] == "up") node["state"] = "draining";
+    node["groups"] = node["group_count"];
+    node["incomplete"] = node["incomplete_group_count"];
+    rows.push_back(std::move(node));
+  }
+  std::string table = format_table(rows, {"name", "address", "state", "pid", "groups", "incomplete",
+                                          "used_bytes", "available_bytes"});
+  if (rows.size() < nodes.size()) {
+    table += fmt::format("{} more servers are up; --all lists them\n", nodes.size() - rows.size());
+  }
+  return table;
+}
+
+}  // namespace
+
+std::string format_rebuild_progress(const wire::ClusterStatus& status) {
+  if (status.moving_group_count() == 0 && status.rebuild_remaining_bytes() == 0) return "idle";
+  std::string text =
+      fmt::format("{} groups moving, {} remaining", status.moving_group_count(),
+                  format_bytes(static_cast<double>(status.rebuild_remaining_bytes())));
+  if (const auto seconds = estimate_rebuild_seconds(status)) {
+    text += fmt::format(" at {}/s, about {}", format_bytes(status.rebuild_bytes_per_second()),
+                        format_seconds(*seconds));
+  }
+  return text;
+}
+
+Json describe_cluster(const Config& config, const ClusterHealth& health) {
+  const auto leader = health.find_leader();
+  const auto hint = find_recovery_hint(health);
+  Json report{{"healthy", health.is_healthy()},
+              {"leader", leader ? Json(get_node_name(*leader)) : Json()},
+              {"problems", health.problems},
+              {"hint", hint ? Json(*hint) : Json()}};
+  if (const auto& status = health.cluster_status; status.is_ok()) {
+    report["map_version"] = status->map_version();
+    report["group_count"] = status->group_count();
+    report["degraded_group_count"] = status->degraded_group_count();
+    report["unavailable_group_count"] = status->unavailable_group_count();
+    report["moving_group_count"] = status->moving_group_count();
+    report["rebuild"] = describe_rebuild(*status);
+  }
+  Json& nodes = report["nodes"] = Json::array();
+  for (const NodeHealth& node : health.nodes) nodes.push_back(describe_node(config, health, node));
+  return report;
+}
+
+std::string format_cluster_report(const Json& report, bool include_all_nodes) {
+  std::string text = fmt::format("cluster  {}\n", report["healthy"] ? "healthy" : "not healthy");
+  if (report.contains("rebuild")) {
+    text += fmt::format("groups   {} ({} degraded, {} unavailable)\nrebuild  {}\n",
+                        report["group_count"].dump(), report["degraded_group_count"].dump(),
+                        report["unavailable_group_count"].dump(),
+                        report["rebuild"]["summary"].get<std::string>());
+  }
+  const Json& problems = report["problems"];
+  for (size_t index = 0; index < std::min(problems.size(), kMaxPrintedProblemCount); ++index) {
+    text += fmt::format("problem  {}\n", escape_message(problems[index].get<std::string>()));
+  }
+  if (problems.size() > kMaxPrintedProblemCount) {
+    text += fmt::format("problem  and {} more\n", problems.size() - kMaxPrintedProblemCount);
+  }
+  if (!report["hint"].is_null()) {
+    text += fmt::format("hint     {}\n", report["hint"].get<std::string>());
+  }
+  return text + '\n' + format_node_table(report["nodes"], include_all_nodes);
+}
+
+}  // namespace epochstore::cli

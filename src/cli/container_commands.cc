@@ -1,0 +1,129 @@
+#include "cli/command.h"
+#include "cli/output.h"
+
+namespace epochstore::cli {
+namespace {
+
+// 0 keeps the default or the current value.
+struct ContainerArguments {
+  std::string name;
+  uint32_t retain_count = 0;
+  uint64_t writer_timeout_ms = 0;
+  uint64_t stall_timeout_ms = 0;
+  uint64_t epoch_timeout_ms = 0;
+};
+
+wire::ContainerSettings encode_settings(const ContainerArguments& arguments) {
+  wire::ContainerSettings settings;
+  settings.set_retain_count(arguments.retain_count);
+  settings.set_writer_timeout_ms(arguments.writer_timeout_ms);
+  settings.set_stall_timeout_ms(arguments.stall_timeout_ms);
+  settings.set_epoch_timeout_ms(arguments.epoch_timeout_ms);
+  return settings;
+}
+
+Json describe_container(const wire::ContainerInfo& container) {
+  const bool has_commit = container.highest_committed_epoch() != 0;
+  return {{"name", container.name()},
+          {"id", container.id()},
+          {"committed_epoch", container.highest_committed_epoch()},
+          {"commit_age_seconds",
+           has_commit ? Json(get_age_seconds(container.commit_unix_ms())) : Json()},
+          {"next_epoch", container.next_epoch()},
+          {"open_epochs", container.open_epochs()},
+          {"retained_epochs", container.retained_epochs()},
+          {"retain_count", container.settings().retain_count()},
+          {"writer_timeout_ms", container.settings().writer_timeout_ms()},
+          {"stall_timeout_ms", container.settings().stall_timeout_ms()},
+          {"epoch_timeout_ms", container.settings().epoch_timeout_ms()}};
+}
+
+Status run_create(Session& session, const ContainerArguments& arguments) {
+  wire::Message request;
+  auto& body = *request.mutable_create_container();
+  body.set_name(arguments.name);
+  *body.mutable_settings() = encode_settings(arguments);
+  body.set_token(session.generate_token());
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  print_result(describe_container(response->container_info()), session.use_json(),
+               fmt::format("created container {}", escape_text(arguments.name)));
+  return {};
+}
+
+Status run_list(Session& session, const ContainerArguments& /*arguments*/) {
+  const auto containers = session.list_containers();
+  RETURN_IF_ERROR(containers);
+  ListPrinter printer({"name", "committed_epoch", "commit_age_seconds", "open_epochs"},
+                      session.use_json());
+  for (const auto& container : *containers) printer.add_record(describe_container(container));
+  printer.finish_list();
+  return {};
+}
+
+Status run_show(Session& session, const ContainerArguments& arguments) {
+  const auto container = session.get_container(arguments.name);
+  RETURN_IF_ERROR(container);
+  print_record(describe_container(*container), session.use_json());
+  return {};
+}
+
+Status run_set(Session& session, const ContainerArguments& arguments) {
+  const wire::ContainerSettings settings = encode_settings(arguments);
+  if (settings.ByteSizeLong() == 0) {
+    return {ErrorCode::kInvalidArgument, "no setting was given (see --help)"};
+  }
+  const auto container = session.get_container(arguments.name);
+  RETURN_IF_ERROR(container);
+  wire::Message request;
+  auto& body = *request.mutable_update_container();
+  body.set_container(container->id());
+  *body.mutable_settings() = settings;
+  body.set_token(session.generate_token());
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  print_record(describe_container(response->container_info()), session.use_json());
+  return {};
+}
+
+Status run_delete(Session& session, const ContainerArguments& arguments) {
+  const auto container = session.get_container(arguments.name);
+  RETURN_IF_ERROR(container);
+  wire::Message request;
+  request.mutable_delete_container()->set_container(container->id());
+  request.mutable_delete_container()->set_token(session.generate_token());
+  RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  print_result({{"name", arguments.name}}, session.use_json(),
+               fmt::format("deleted container {}", escape_text(arguments.name)));
+  return {};
+}
+
+void add_name(const CommandTable::Command<ContainerArguments>& command) {
+  command.parser.add_option("container", command.options.name, "Container name")->required();
+}
+
+void add_name_and_settings(const CommandTable::Command<ContainerArguments>& command) {
+  add_name(command);
+  const auto& [parser, arguments] = command;
+  add_number(parser, "--retain-count", arguments.retain_count,
+             "Newest committed epochs that stay readable", 1, UINT32_MAX);
+  add_number(parser, "--writer-timeout-ms", arguments.writer_timeout_ms,
+             "Abort an epoch when an unfinished rank is silent for this long", 1, kMaxTimeoutValue);
+  add_number(parser, "--stall-timeout-ms", arguments.stall_timeout_ms,
+             "Abort an epoch when no unfinished rank writes for this long", 1, kMaxTimeoutValue);
+  add_number(parser, "--epoch-timeout-ms", arguments.epoch_timeout_ms,
+             "Abort an epoch that is undecided for this long", 1, kMaxTimeoutValue);
+}
+
+}  // namespace
+
+void add_container_commands(CommandTable& table) {
+  CLI::App& group = table.add_group("container", "Manage containers");
+  add_name_and_settings(table.add_json_command(group, "create", "Create a container", run_create));
+  table.add_json_command(group, "list", "List the containers", run_list);
+  add_name(table.add_json_command(group, "show", "Show a container", run_show));
+  add_name_and_settings(table.add_json_command(group, "set", "Change settings", run_set));
+  add_name(table.add_json_command(group, "delete", "Delete a container and its data", run_delete));
+}
+
+}  // namespace epochstore::cli

@@ -1,0 +1,118 @@
+#include <fcntl.h>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "config/file.h"
+
+namespace epochstore::cli {
+namespace {
+
+struct IssueOptions {
+  std::string container;
+  std::string access = "read-only";
+  std::string label;
+  std::string output_path;
+};
+
+struct CredentialOptions {
+  uint64_t id = 0;
+};
+
+Json describe_credential(const wire::CredentialInfo& credential, Json container_name) {
+  return {{"id", credential.id()},
+          {"container", std::move(container_name)},
+          {"access", credential.can_write() ? "read-write" : "read-only"},
+          {"label", credential.label()},
+          {"is_revoked", credential.is_revoked()}};
+}
+
+Config make_client_config(const Config& cluster_config, const wire::CredentialInfo& credential,
+                          const std::filesystem::path& path) {
+  const Principal principal{
+      .access = credential.can_write() ? Access::kReadWrite : Access::kReadOnly,
+      .container = ContainerId(credential.container()),
+      .credential_id = credential.id()};
+  Config config{.path = path,
+                .credentials = derive_credentials(cluster_config.credentials, principal),
+                .settings = cluster_config.settings};
+  for (const NodeConfig& node : cluster_config.coordinators) {
+    config.coordinators.push_back({.address = node.address});
+  }
+  return config;
+}
+
+Status issue_credential(Session& session, const IssueOptions& options) {
+  const auto admin = session.get_admin_client();
+  RETURN_IF_ERROR(admin);
+  const auto container = session.get_container(options.container);
+  RETURN_IF_ERROR(container);
+  wire::Message request;
+  auto& body = *request.mutable_issue_credential();
+  body.set_container(container->id());
+  body.set_can_write(options.access == "read-write");
+  body.set_label(options.label);
+  body.set_token(session.generate_token());
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::CredentialInfo& credential = response->credential_info();
+  RETURN_IF_ERROR(
+      save_config(make_client_config((*admin)->get_config(), credential, options.output_path)));
+  print_result(describe_credential(credential, options.container), session.use_json(),
+               fmt::format("wrote {} credential {} to {}", options.access, credential.id(),
+                           options.output_path));
+  return {};
+}
+
+Status run_issue(Session& session, const IssueOptions& options) {
+  // Creating the file first refuses an existing or unwritable path before anything is issued.
+  RETURN_IF_ERROR(open_file(options.output_path, O_WRONLY | O_CREAT | O_EXCL, 0600));
+  Status status = issue_credential(session, options);
+  if (!status.is_ok()) ::unlink(options.output_path.c_str());
+  return status;
+}
+
+Status run_list(Session& session, const CredentialOptions& /*options*/) {
+  wire::Message request;
+  request.mutable_list_credentials();
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const auto containers = session.list_containers();
+  RETURN_IF_ERROR(containers);
+  std::map<uint64_t, Json> names;  // A deleted container's name is null.
+  for (const auto& container : *containers) names[container.id()] = container.name();
+  ListPrinter printer({"id", "container", "access", "is_revoked", "label"}, session.use_json());
+  for (const auto& credential : response->credential_list().credentials()) {
+    printer.add_record(describe_credential(credential, names[credential.container()]));
+  }
+  printer.finish_list();
+  return {};
+}
+
+Status run_revoke(Session& session, const CredentialOptions& options) {
+  wire::Message request;
+  request.mutable_revoke_credential()->set_credential(options.id);
+  RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  print_result({{"id", options.id}, {"is_revoked", true}}, session.use_json(),
+               fmt::format("revoked credential {}", options.id));
+  return {};
+}
+
+}  // namespace
+
+void add_credential_commands(CommandTable& table) {
+  CLI::App& group = table.add_group("credential", "Manage per-container credentials");
+  auto [parser, options] = table.add_json_command(
+      group, "issue", "Write a self-contained client config for one container", run_issue);
+  parser.add_option("container", options.container, "Container name")->required();
+  parser.add_option("--output", options.output_path, "New file, with mode 0600")->required();
+  parser.add_option("--access", options.access)
+      ->check(CLI::IsMember({"read-only", "read-write"}))
+      ->capture_default_str();
+  parser.add_option("--label", options.label, "Who holds it");
+  table.add_json_command(group, "list", "List the credentials", run_list);
+  const auto revoke = table.add_json_command(group, "revoke", "Revoke a credential", run_revoke);
+  add_number(revoke.parser, "id", revoke.options.id, "From `credential list`", 1, UINT64_MAX)
+      ->required();
+}
+
+}  // namespace epochstore::cli

@@ -1,0 +1,92 @@
+#include "cli/data_access.h"
+
+#include <fmt/ranges.h>
+
+#include <atomic>
+#include <csignal>
+
+namespace epochstore::cli {
+namespace {
+
+std::atomic<bool> has_pending_signal = false;
+
+void install_interrupt_handlers() {
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal_number*/) { has_pending_signal = true; };
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    struct sigaction previous{};
+    ::sigaction(signal_number, nullptr, &previous);
+    if (previous.sa_handler == SIG_IGN) continue;  // As under nohup.
+    // A closed pipe raises its signal on every write; the others end the process the second time.
+    action.sa_flags = signal_number == SIGPIPE ? 0 : static_cast<int>(SA_RESETHAND);
+    ::sigaction(signal_number, &action, nullptr);
+  }
+}
+
+}  // namespace
+
+void add_snapshot_selector(CLI::App& parser, SnapshotSelector& selector) {
+  parser.add_option("container", selector.container, "Container name")->required();
+  add_number(parser, "--epoch", selector.snapshot.epoch,
+             "A retained epoch (default: the highest committed one)", 0, kMaxEpoch);
+  parser.add_option("--snapshot", selector.snapshot.name, "A named snapshot")->excludes("--epoch");
+}
+
+Status check_interrupt() {
+  // Consuming the signal lets the cleanup calls that follow run to completion.
+  if (!has_pending_signal.exchange(false)) return {};
+  return {ErrorCode::kInterrupted, "a signal arrived"};
+}
+
+Result<Container> open_container(const Session& session, const std::string& name) {
+  install_interrupt_handlers();
+  const auto client = Client::connect(
+      session.get_config_path(), {.unreachable_timeout = std::chrono::minutes(1),
+                                  .should_interrupt = [] { return !check_interrupt().is_ok(); }});
+  RETURN_IF_ERROR(client);
+  return client->open_container(name);
+}
+
+Status read_snapshot(const Session& session, const SnapshotSelector& selector,
+                     const std::function<Status(const Snapshot&)>& read) {
+  const auto container = open_container(session, selector.container);
+  RETURN_IF_ERROR(container);
+  auto snapshot = container->acquire_snapshot(selector.snapshot);
+  RETURN_IF_ERROR(snapshot);
+  const Status read_status = read(*snapshot);
+  has_pending_signal = false;
+  const Status release_status = snapshot->release();
+  return read_status.is_ok() ? release_status : read_status;
+}
+
+void add_index_option(CLI::App& parser, const std::string& name, Shape& values,
+                      const std::string& description) {
+  add_number(parser, name, values, description, 0, kMaxDimensionLength)
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+Result<Hyperslab> resolve_box(const Shape& shape, Shape start, Shape count) {
+  if (start.empty()) start.resize(shape.size());
+  if (count.empty() && start.size() == shape.size()) {
+    for (size_t dimension = 0; dimension < shape.size(); ++dimension) {
+      count.push_back(shape[dimension] - std::min(shape[dimension], start[dimension]));
+    }
+  }
+  bool is_inside = start.size() == shape.size() && count.size() == shape.size();
+  for (size_t dimension = 0; is_inside && dimension < shape.size(); ++dimension) {
+    is_inside = start[dimension] <= shape[dimension] &&
+                count[dimension] <= shape[dimension] - start[dimension];
+  }
+  if (is_inside) return Hyperslab{std::move(start), std::move(count)};
+  return make_error(ErrorCode::kInvalidArgument, "start {} and count {} do not fit shape {}", start,
+                    count, shape);
+}
+
+double get_byte_count(const Shape& shape, uint32_t element_bytes) {
+  double byte_count = element_bytes;
+  for (const uint64_t length : shape) byte_count *= static_cast<double>(length);
+  return byte_count;
+}
+
+}  // namespace epochstore::cli

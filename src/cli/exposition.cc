@@ -1,0 +1,151 @@
+#include "cli/exposition.h"
+
+#include <algorithm>
+
+#include "cli/output.h"
+
+namespace epochstore::cli {
+namespace {
+
+void add_cluster_samples(const wire::ClusterStatus& status, Exposition& exposition) {
+  exposition.add_sample("cluster_groups", {}, status.group_count());
+  exposition.add_sample("cluster_degraded_groups", {}, status.degraded_group_count());
+  exposition.add_sample("cluster_unavailable_groups", {}, status.unavailable_group_count());
+  exposition.add_sample("cluster_moving_groups", {}, status.moving_group_count());
+  exposition.add_sample("cluster_rebuild_remaining_bytes", {},
+                        static_cast<double>(status.rebuild_remaining_bytes()));
+  exposition.add_sample("cluster_rebuild_bytes_per_second", {}, status.rebuild_bytes_per_second());
+  uint32_t id = 0;
+  for (const auto& server : status.servers()) {
+    const auto label = format_label("node", cluster::get_node_name({cluster::Role::kServer, id++}));
+    if (!server.is_up() || server.entry().state() == wire::ServerEntry::REMOVED) continue;
+    exposition.add_sample("node_used_bytes", label, static_cast<double>(server.used_bytes()));
+    exposition.add_sample("node_available_bytes", label,
+                          static_cast<double>(server.available_bytes()));
+  }
+}
+
+void add_node_samples(const cluster::NodeHealth& node, Exposition& exposition) {
+  const std::string label = format_label("node", get_node_name(node.id));
+  exposition.add_sample("node_up", label, node.status.is_ok() ? 1 : 0);
+  if (!node.status.is_ok()) return;
+  exposition.add_sample("node_ready", label, node.status->is_ready() ? 1 : 0);
+  for (const auto& metric : node.status->metrics()) {
+    exposition.add_sample(metric.name(), label, metric.value());
+  }
+}
+
+void add_epoch_samples(const wire::EpochList& epochs, const std::string& label,
+                       Exposition& exposition) {
+  double missing_rank_count = 0;
+  double oldest_age_seconds = 0;
+  for (const auto& epoch : epochs.epochs()) {
+    if (epoch.state() != wire::EpochInfo::OPEN && epoch.state() != wire::EpochInfo::SEALING) {
+      continue;
+    }
+    missing_rank_count += epoch.writer_count() - epoch.finished_count();
+    oldest_age_seconds = std::max(oldest_age_seconds, get_age_seconds(epoch.open_unix_ms()));
+  }
+  exposition.add_sample("container_missing_ranks", label, missing_rank_count);
+  exposition.add_sample("container_oldest_open_epoch_age_seconds", label, oldest_age_seconds);
+}
+
+void add_pin_samples(const wire::PinList& pins, const std::string& label, Exposition& exposition) {
+  double pin_count = 0;
+  double oldest_age_seconds = 0;
+  std::map<uint64_t, uint64_t> held_bytes_by_epoch;  // Pins of one epoch hold the same bytes.
+  for (const auto& pin : pins.pins()) {
+    held_bytes_by_epoch[pin.epoch()] = pin.held_bytes();
+    if (pin.pin() == 0) continue;
+    ++pin_count;
+    oldest_age_seconds = std::max(oldest_age_seconds, get_age_seconds(pin.acquire_unix_ms()));
+  }
+  double held_bytes = 0;
+  for (const auto& [epoch, bytes] : held_bytes_by_epoch) held_bytes += static_cast<double>(bytes);
+  exposition.add_sample("container_pins", label, pin_count);
+  exposition.add_sample("container_oldest_pin_age_seconds", label, oldest_age_seconds);
+  exposition.add_sample("container_held_bytes", label, held_bytes);
+}
+
+Status add_container_samples(Session& session, const wire::ContainerInfo& container,
+                             Exposition& exposition) {
+  const auto epochs = session.list_epochs(container.id());
+  RETURN_IF_ERROR(epochs);
+  const auto pins = session.list_pins(container.id());
+  RETURN_IF_ERROR(pins);
+  const std::string label = format_label("container", container.name());
+  exposition.add_sample("container_committed_epoch", label,
+                        static_cast<double>(container.highest_committed_epoch()));
+  if (container.highest_committed_epoch() != 0) {
+    exposition.add_sample("container_committed_epoch_age_seconds", label,
+                          get_age_seconds(container.commit_unix_ms()));
+  }
+  exposition.add_sample("container_open_epochs", label, container.open_epochs_size());
+  add_epoch_samples(*epochs, label, exposition);
+  add_pin_samples(*pins, label, exposition);
+  return {};
+}
+
+Status add_leader_samples(Session& session, const cluster::ClusterHealth& health,
+                          Exposition& exposition) {
+  RETURN_IF_ERROR(health.cluster_status);
+  add_cluster_samples(*health.cluster_status, exposition);
+  const auto containers = session.list_containers();
+  RETURN_IF_ERROR(containers);
+  for (const auto& container : *containers) {
+    // A container may have been deleted since it was listed.
+    Status status = add_container_samples(session, container, exposition);
+    if (!status.is_ok() && status.code() != ErrorCode::kNotFound) return status;
+  }
+  return {};
+}
+
+}  // namespace
+
+void Exposition::add_sample(std::string_view series, std::string_view label, double value) {
+  const std::string_view name = series.substr(0, series.find('{'));
+  std::string labels(label);
+  if (series.size() > name.size() + 2) {
+    if (!labels.empty()) labels += ',';
+    labels += series.substr(name.size() + 1, series.size() - name.size() - 2);
+  }
+  std::string_view family_name = name;
+  std::string_view type = name.ends_with("_total") ? "counter" : "gauge";
+  for (const std::string_view suffix : {"_seconds_bucket", "_seconds_sum", "_seconds_count"}) {
+    if (!name.ends_with(suffix)) continue;
+    family_name = name.substr(0, name.rfind('_'));
+    type = "histogram";
+  }
+  Family& family = families_[std::string(family_name)];
+  family.type = type;
+  family.samples +=
+      fmt::format("epochstore_{}{} {}\n", name, labels.empty() ? "" : '{' + labels + '}', value);
+}
+
+std::string Exposition::format_text() const {
+  std::string text;
+  for (const auto& [name, family] : families_) {
+    text += fmt::format("# TYPE epochstore_{} {}\n{}", name, family.type, family.samples);
+  }
+  return text;
+}
+
+std::string format_label(std::string_view name, std::string_view value) {
+  // The escaped text is printable, so quoting it again escapes only quotes and backslashes.
+  return fmt::format("{}={:?}", name, escape_text(value));
+}
+
+Result<std::string> collect_metrics(Session& session) {
+  const auto admin = session.get_admin_client();
+  RETURN_IF_ERROR(admin);
+  const cluster::ClusterHealth health = (*admin)->get_health();
+  Exposition exposition;
+  const Status leader_status = add_leader_samples(session, health, exposition);
+  if (leader_status.code() == ErrorCode::kPermissionDenied) return leader_status;
+  exposition.add_sample("cluster_healthy", {}, health.is_healthy() ? 1 : 0);
+  exposition.add_sample("cluster_has_leader", {}, leader_status.is_ok() ? 1 : 0);
+  for (const auto& node : health.nodes) add_node_samples(node, exposition);
+  return exposition.format_text();
+}
+
+}  // namespace epochstore::cli

@@ -1,0 +1,71 @@
+#include <iostream>
+
+#include "cli/command.h"
+#include "cli/output.h"
+
+namespace epochstore::cli {
+namespace {
+
+// The exit codes are listed in docs/cli.md.
+int get_exit_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kOk:
+      return 0;
+    case ErrorCode::kInvalidArgument:
+      return 2;
+    case ErrorCode::kNotFound:
+      return 3;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kTimeout:
+      return 4;
+    case ErrorCode::kPermissionDenied:
+      return 5;
+    case ErrorCode::kCorruption:
+      return 6;
+    case ErrorCode::kInterrupted:
+      return 130;
+    default:
+      return 1;
+  }
+}
+
+Status run_command_line(int argument_count, char** arguments) {
+  CLI::App root("EpochStore: a sharded object store with atomic, numbered epochs", "epochstore");
+  root.require_subcommand(1);
+  root.set_version_flag("--version", EPOCHSTORE_VERSION);
+  CommandTable table(root);
+  add_cluster_commands(table);
+  add_node_process_commands(table);
+  add_membership_commands(table);
+  add_container_commands(table);
+  add_epoch_commands(table);
+  add_snapshot_commands(table);
+  add_list_command(table);
+  add_get_command(table);
+  add_put_command(table);
+  add_verify_command(table);
+  add_credential_commands(table);
+  add_metrics_command(table);
+  try {
+    root.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    root.exit(request);
+    return {};
+  } catch (const CLI::ParseError& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{} (see --help)", error.what());
+  }
+  RETURN_IF_ERROR(table.run_selected_command());
+  if (std::cout.flush()) return {};
+  return {ErrorCode::kIoError, "cannot write to standard output"};
+}
+
+}  // namespace
+}  // namespace epochstore::cli
+
+int main(int argument_count, char** arguments) {
+  const epochstore::Status status = epochstore::cli::run_command_line(argument_count, arguments);
+  if (!status.is_ok()) {
+    std::cerr << "epochstore: " << epochstore::cli::escape_message(status.to_string()) << '\n';
+  }
+  return epochstore::cli::get_exit_code(status.code());
+}

@@ -1,0 +1,157 @@
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <map>
+
+#include "cli/command.h"
+#include "cluster/process.h"
+#include "coordinator/coordinator.h"
+#include "server/server.h"
+
+namespace epochstore::cli {
+namespace {
+
+using cluster::NodeId;
+using cluster::Role;
+
+struct NodeOptions {
+  NodeId node;
+  std::string log_level = "info";
+};
+
+const std::map<std::string, LogLevel>& get_log_levels() {
+  static const std::map<std::string, LogLevel> levels{{"debug", LogLevel::kDebug},
+                                                      {"info", LogLevel::kInfo},
+                                                      {"warning", LogLevel::kWarning},
+                                                      {"error", LogLevel::kError}};
+  return levels;
+}
+
+wire::NodeStatus get_identity(const NodeConfig& node) {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  wire::NodeStatus identity;
+  identity.set_pid(static_cast<uint32_t>(::getpid()));
+  identity.set_host(host.data());
+  identity.set_data_directory(node.data_directory.native());
+  return identity;
+}
+
+// Runs one node until a termination signal or a fatal error.
+class NodeProcess {
+ public:
+  NodeProcess(SystemRuntime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
+
+  Status run_node(const Config& config, NodeId node) {
+    runtime_.set_termination_handler([this] { handle_termination(); });
+    runtime_.post([&] {
+      tasks_.spawn(start_node(config, node), [this](const Status& status) {
+        if (!status.is_ok()) stop_loop(status);
+      });
+    });
+    RETURN_IF_ERROR(runtime_.run());
+    return exit_status_;
+  }
+
+ private:
+  Task<Status> start_node(const Config& config, NodeId id) {
+    const NodeConfig& node = get_node_config(config, id);
+    const std::string& address = node.listen_address.empty() ? node.address : node.listen_address;
+    if (id.role == Role::kServer) {
+      auto server = co_await server::Server::start(runtime_, disk_,
+                                                   {.cluster = config.get_cluster_definition(),
+                                                    .id = ServerId(id.index),
+                                                    .listen_address = address,
+                                                    .identity = get_identity(node)});
+      CO_RETURN_IF_ERROR(server);
+      server_ = *std::move(server);
+    } else {
+      auto coordinator =
+          co_await coordinator::Coordinator::start(runtime_, disk_,
+                                                   {.cluster = config.get_cluster_definition(),
+                                                    .index = id.index,
+                                                    .listen_address = address,
+                                                    .identity = get_identity(node)});
+      CO_RETURN_IF_ERROR(coordinator);
+      coordinator_ = *std::move(coordinator);
+    }
+    runtime_.log(LogLevel::kInfo, "listening on {} with pid {}", address, ::getpid());
+    co_return Status();
+  }
+
+  // Only a started server has anything to flush. A second signal does not wait for the flush.
+  void handle_termination() {
+    runtime_.log(LogLevel::kInfo, "shutting down");
+    if (!server_ || std::exchange(is_shutting_down_, true)) return stop_loop({});
+    tasks_.spawn(server_->shut_down(), [this](const Status& status) { stop_loop(status); });
+  }
+
+  void stop_loop(const Status& status) {
+    if (exit_status_.is_ok()) exit_status_ = status;
+    runtime_.stop();
+  }
+
+  SystemRuntime& runtime_;
+  Disk& disk_;
+  std::unique_ptr<server::Server> server_;
+  std::unique_ptr<coordinator::Coordinator> coordinator_;
+  bool is_shutting_down_ = false;
+  Status exit_status_;
+  TaskScope tasks_;
+};
+
+Status check_node_config(const Config& config, NodeId node) {
+  RETURN_IF_ERROR(validate_topology(config));
+  const auto& nodes = get_node_configs(config, node.role);
+  std::string_view problem;
+  if (node.index >= nodes.size()) {
+    problem = "is not listed";
+  } else if (nodes[node.index].is_removed) {
+    problem = "is marked as removed";
+  } else if (nodes[node.index].data_directory.empty()) {
+    problem = "has no data_directory";
+  } else {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} {} in {}", get_node_name(node), problem,
+                    config.path.native());
+}
+
+Status run_node_process(Session& session, const NodeOptions& options) {
+  const auto config = load_config(session.get_config_path());
+  RETURN_IF_ERROR(config);
+  RETURN_IF_ERROR(check_node_config(*config, options.node));
+  cluster::raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  const std::string name = get_node_name(options.node);
+  const auto runtime = SystemRuntime::create({.credentials = config->credentials,
+                                              .log_name = name,
+                                              .log_level = get_log_levels().at(options.log_level)});
+  RETURN_IF_ERROR(runtime);
+  const auto disk =
+      (*runtime)->open_disk(get_node_config(*config, options.node).data_directory, name);
+  RETURN_IF_ERROR(disk);
+  return NodeProcess(**runtime, **disk).run_node(*config, options.node);
+}
+
+}  // namespace
+
+void add_node_process_commands(CommandTable& table) {
+  for (const Role role : {Role::kServer, Role::kCoordinator}) {
+    const std::string name(get_role_name(role));
+    auto [parser, options] =
+        table.add_command(table.get_root(), name, fmt::format("Run one {} in the foreground", name),
+                          run_node_process);
+    options.node.role = role;
+    add_number(parser, "--id", options.node.index, "The node's id in the config", 0, UINT32_MAX)
+        ->required();
+    parser.add_option("--log-level", options.log_level)
+        ->check(CLI::IsMember(get_log_levels()))
+        ->envname("EPOCHSTORE_LOG_LEVEL")
+        ->capture_default_str();
+  }
+}
+
+}  // namespace epochstore::cli

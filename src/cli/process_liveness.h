@@ -1,0 +1,11 @@
+#pragma once
+
+#include "protocol/common.pb.h"
+
+namespace epochstore::cli {
+
+// True only if `process` ran in this boot and PID namespace and has exited. A paused process, or
+// one that cannot be inspected, is not proven dead.
+bool is_proven_dead(const wire::ProcessIdentity& process);
+
+}  // namespace epochstore::cli

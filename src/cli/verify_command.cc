@@ -1,0 +1,149 @@
+#include <set>
+
+#include "cli/data_access.h"
+#include "cli/output.h"
+
+namespace epochstore::cli {
+namespace {
+
+constexpr size_t kMaxListedProblemCount = 100;
+
+// Has every full member of each group read and checksum its view, and compares the digests.
+class Verifier {
+ public:
+  Verifier(cluster::AdminClient& admin, wire::ClusterMap map, wire::ReadView view)
+      : admin_(admin), map_(std::move(map)), view_(std::move(view)) {}
+
+  Status verify_groups() {
+    ProgressBar progress("verifying");
+    // About three requests per server are in progress at a time.
+    const int round_size = map_.servers_size();
+    for (int first = 0; first < map_.groups_size(); first += round_size) {
+      RETURN_IF_ERROR(check_interrupt());
+      verify_round(first, std::min(first + round_size, map_.groups_size()));
+      progress.show_progress(first + round_size, map_.groups_size(),
+                             format_bytes(static_cast<double>(verified_bytes_)));
+    }
+    return {};
+  }
+
+  Json get_report() const {
+    return {{"epoch", view_.epoch()},
+            {"group_count", map_.groups_size()},
+            {"verified_replica_count", verified_replica_count_},
+            {"verified_bytes", verified_bytes_},
+            {"mismatched_group_count", mismatched_groups_.size()},
+            {"corrupt_replica_count", corrupt_replica_count_},
+            {"unverified_replica_count", unverified_replica_count_},
+            {"problems", problems_}};
+  }
+
+  Status get_verdict() const {
+    if (!mismatched_groups_.empty() || corrupt_replica_count_ != 0) {
+      return make_error(ErrorCode::kCorruption, "{} groups differ and {} replicas are corrupt",
+                        mismatched_groups_.size(), corrupt_replica_count_);
+    }
+    if (unverified_replica_count_ == 0) return {};
+    return make_error(ErrorCode::kUnavailable, "{} replicas could not be verified",
+                      unverified_replica_count_);
+  }
+
+ private:
+  struct Replica {
+    int group;
+    uint32_t server;
+  };
+
+  void verify_round(int first_group, int end_group) {
+    std::vector<Replica> replicas;
+    std::vector<cluster::NodeCall> calls;
+    wire::Message request;
+    *request.mutable_verify()->mutable_view() = view_;
+    for (int group = first_group; group < end_group; ++group) {
+      request.mutable_verify()->set_group(static_cast<uint32_t>(group));
+      for (const wire::Member& member : map_.groups(group).members()) {
+        if (member.is_learner()) continue;
+        if (member.server() >= static_cast<uint32_t>(map_.servers_size()) ||
+            silent_servers_.contains(member.server())) {
+          record_error({group, member.server()}, {ErrorCode::kTimeout, "the server is silent"});
+          continue;
+        }
+        replicas.push_back({group, member.server()});
+        calls.push_back({map_.servers(static_cast<int>(member.server())).address(), request});
+      }
+    }
+    compare_responses(replicas, admin_.call_nodes(std::move(calls), std::nullopt));
+  }
+
+  void compare_responses(const std::vector<Replica>& replicas,
+                         const std::vector<Result<wire::Message>>& responses) {
+    std::map<int, std::pair<uint32_t, std::string>> first_digests;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      const Replica& replica = replicas[index];
+      if (!responses[index].is_ok()) {
+        record_error(replica, responses[index].status());
+        continue;
+      }
+      const wire::VerifyResponse& response = responses[index]->verify_response();
+      ++verified_replica_count_;
+      verified_bytes_ += response.byte_count();
+      const std::string digest = response.view_digest().SerializeAsString();
+      const auto& [first_server, first_digest] =
+          first_digests.try_emplace(replica.group, replica.server, digest).first->second;
+      if (digest == first_digest) continue;
+      mismatched_groups_.insert(replica.group);
+      record_problem(replica, fmt::format("digest differs from that of server {}", first_server));
+    }
+  }
+
+  void record_error(const Replica& replica, const Status& error) {
+    if (error.code() == ErrorCode::kTimeout) silent_servers_.insert(replica.server);
+    ++(error.code() == ErrorCode::kCorruption ? corrupt_replica_count_ : unverified_replica_count_);
+    record_problem(replica, error.to_string());
+  }
+
+  void record_problem(const Replica& replica, const std::string& detail) {
+    if (problems_.size() == kMaxListedProblemCount) return;
+    problems_.push_back({{"group", replica.group}, {"server", replica.server}, {"detail", detail}});
+  }
+
+  cluster::AdminClient& admin_;
+  const wire::ClusterMap map_;
+  const wire::ReadView view_;
+  std::set<uint32_t> silent_servers_;
+  std::set<int> mismatched_groups_;
+  uint64_t verified_replica_count_ = 0;
+  uint64_t verified_bytes_ = 0;
+  uint64_t corrupt_replica_count_ = 0;
+  uint64_t unverified_replica_count_ = 0;
+  Json problems_ = Json::array();
+};
+
+Status run_verify(Session& session, const SnapshotSelector& selector) {
+  return read_snapshot(session, selector, [&](const Snapshot& snapshot) -> Status {
+    // The pin prevents deletion, so the name still refers to the pinned container.
+    const auto container = session.get_container(selector.container);
+    RETURN_IF_ERROR(container);
+    wire::Message request;
+    request.mutable_get_cluster_map();
+    const auto response = session.call_leader(std::move(request));
+    RETURN_IF_ERROR(response);
+    wire::ReadView view;
+    view.set_container(container->id());
+    view.set_epoch(snapshot.get_epoch());
+    Verifier verifier(**session.get_admin_client(), response->cluster_map(), view);
+    RETURN_IF_ERROR(verifier.verify_groups());
+    print_record(verifier.get_report(), session.use_json());
+    return verifier.get_verdict();
+  });
+}
+
+}  // namespace
+
+void add_verify_command(CommandTable& table) {
+  auto [parser, selector] = table.add_json_command(
+      table.get_root(), "verify", "Read and compare all replicas of a snapshot", run_verify);
+  add_snapshot_selector(parser, selector);
+}
+
+}  // namespace epochstore::cli
