@@ -1,0 +1,96 @@
+# The thresholds suit one checkpoint every 15 minutes. A container that has been idle for a day
+# counts as finished.
+groups:
+  - name: epochstore
+    rules:
+      - alert: EpochStoreExporterDown
+        expr: up{job="epochstore"} == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The exporter does not answer, so no other EpochStore alert can fire."
+      - alert: EpochStoreNoLeader
+        expr: epochstore_cluster_has_leader == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No coordinator leads, so no epoch can commit."
+          runbook: docs/operators.md#lost-coordinator
+      - alert: EpochStoreCoordinatorDown
+        expr: epochstore_node_up{node=~"coordinator-.*"} == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.node }} is down."
+          runbook: docs/operators.md#lost-coordinator
+      - alert: EpochStoreServerDown
+        expr: epochstore_node_up{node=~"server-.*"} == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.node }} is down."
+          runbook: docs/operators.md#lost-server
+      - alert: EpochStoreNodeNotReady
+        expr: epochstore_node_ready == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.node }} runs but has not finished recovery."
+          runbook: docs/operators.md#lost-coordinator
+      - alert: EpochStoreGroupsUnavailable
+        expr: epochstore_cluster_unavailable_groups > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} groups have no complete replica up."
+          runbook: docs/operators.md#lost-server
+      - alert: EpochStoreGroupsDegraded
+        expr: epochstore_cluster_degraded_groups > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} groups have fewer than three complete replicas."
+          runbook: docs/operators.md#lost-server
+      - alert: EpochStoreEpochStalled
+        expr: epochstore_container_oldest_open_epoch_age_seconds > 300
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "An epoch of {{ $labels.container }} has been open for more than 5 minutes."
+          runbook: docs/operators.md#stalled-epoch
+      - alert: EpochStoreCheckpointOverdue
+        expr: >-
+          epochstore_container_committed_epoch_age_seconds > 2700
+          and epochstore_container_committed_epoch_age_seconds < 86400
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.container }} has committed nothing for 45 minutes."
+          runbook: docs/operators.md#stalled-epoch
+      - alert: EpochStoreDiskNearlyFull
+        expr: >-
+          epochstore_node_available_bytes
+          / (epochstore_node_available_bytes + epochstore_node_used_bytes) < 0.15
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.node }} has less than 15% of its space left."
+          runbook: docs/operators.md#full-disk
+      - alert: EpochStoreOldPin
+        expr: epochstore_container_oldest_pin_age_seconds > 86400
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A pin on {{ $labels.container }} is more than a day old."
+          runbook: docs/operators.md#leaked-pin
