@@ -28,6 +28,7 @@ void Metrics::observe_seconds(std::string_view name, double seconds) {
 
 Metrics::Values Metrics::get_values() const {
   Values values = values_;
+  if (collector_) collector_(values);
   for (const auto& [name, histogram] : histograms_) {
     for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
       values[fmt::format("{}_bucket{{le=\"{}\"}}", name, get_bucket_bound(bucket))] =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -20,6 +21,9 @@ class Metrics {
   // Adds a sample to the histogram `name`, which ends in "_seconds".
   void observe_seconds(std::string_view name, double seconds);
 
+  // `collector` adds series that are costly to keep current to each result of get_values().
+  void set_collector(std::function<void(Values&)> collector) { collector_ = std::move(collector); }
+
   // Histograms appear as their _bucket, _sum and _count series.
   Values get_values() const;
 
@@ -32,6 +36,7 @@ class Metrics {
   };
 
   Values values_;
+  std::function<void(Values&)> collector_;
   std::map<std::string, Histogram, std::less<>> histograms_;
 };
 

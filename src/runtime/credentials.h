@@ -2,6 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
 
 #include "runtime/network.h"
 
@@ -16,6 +19,12 @@ struct Credentials {
   Principal principal;
   Secret secret{};  // The cluster key for Access::kCluster, otherwise derived from it.
 };
+
+// Cryptographically secure.
+void generate_random_bytes(std::span<uint8_t> output);
+// HMAC-SHA-256.
+Secret compute_mac(const Secret& key, std::string_view message);
+void append_principal(std::string& output, const Principal& principal);
 
 // Returns a random cluster id and cluster key.
 Credentials generate_cluster_credentials();

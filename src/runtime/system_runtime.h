@@ -14,6 +14,7 @@ struct SystemRuntimeOptions {
   Credentials credentials;
   std::string log_name;  // Prefix of the lines on standard error.
   LogLevel log_level = LogLevel::kWarning;
+  bool should_try_io_uring = true;  // False uses the threads that replace a blocked io_uring.
 };
 
 // The Runtime over real sockets and clocks.

@@ -1,0 +1,99 @@
+#include "runtime/data_directory.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <fstream>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+constexpr uint32_t kDirectoryVersion = 1;
+
+Status sync_path(const std::filesystem::path& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (descriptor.is_open() && fsync(descriptor.get()) == 0) return {};
+  return make_system_error(errno, "sync " + path.string());
+}
+
+Status create_directories_durably(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (std::filesystem::exists(directory, error)) return {};
+  RETURN_IF_ERROR(create_directories_durably(directory.parent_path()));
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_system_error(errno, "create " + directory.string());
+  }
+  return sync_path(directory.parent_path());
+}
+
+Status write_identity(const std::filesystem::path& path, const std::string& cluster_id,
+                      const std::string& node_name) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  std::ofstream file(temporary_path);
+  file << fmt::format("version {}\ncluster {}\nnode {}\n", kDirectoryVersion, cluster_id,
+                      node_name);
+  file.close();
+  if (!file) return make_system_error(errno, "write " + temporary_path.string());
+  RETURN_IF_ERROR(sync_path(temporary_path));
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "create " + path.string());
+  }
+  RETURN_IF_ERROR(sync_path(path.parent_path()));
+  return sync_path(path.parent_path().parent_path());
+}
+
+Status check_identity(const std::filesystem::path& path, const std::string& cluster_id,
+                      const std::string& node_name) {
+  std::ifstream file(path);
+  std::string label;
+  uint32_t version = 0;
+  std::string stored_cluster_id;
+  std::string stored_node_name;
+  if (!(file >> label >> version)) {
+    return make_error(ErrorCode::kCorruption, "{} is unreadable", path.string());
+  }
+  if (version != kDirectoryVersion) {
+    return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
+                      path.string(), version, kDirectoryVersion);
+  }
+  file >> label >> stored_cluster_id >> label >> stored_node_name;
+  if (stored_cluster_id != cluster_id || stored_node_name != node_name) {
+    return make_error(ErrorCode::kConflict,
+                      "data directory {} belongs to {:?} of cluster id {:?}, not to {:?} of {:?}",
+                      path.parent_path().string(), stored_node_name, stored_cluster_id, node_name,
+                      cluster_id);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<FileDescriptor> open_data_directory(const std::filesystem::path& directory,
+                                           const ClusterId& cluster_id,
+                                           const std::string& node_name) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(directory, error);
+  if (error) return make_system_error(error.value(), "resolve " + directory.string());
+  RETURN_IF_ERROR(create_directories_durably(path));
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_system_error(errno, "open " + path.string());
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error(errno, "lock " + path.string());
+    return make_error(ErrorCode::kConflict, "data directory {} is locked by another process",
+                      path.string());
+  }
+
+  const std::filesystem::path identity_path = path / kIdentityFileName;
+  const std::string cluster_text = fmt::format("{:02x}", fmt::join(cluster_id, ""));
+  RETURN_IF_ERROR(std::filesystem::exists(identity_path, error)
+                      ? check_identity(identity_path, cluster_text, node_name)
+                      : write_identity(identity_path, cluster_text, node_name));
+  return descriptor;
+}
+
+}  // namespace epochstore

@@ -1,0 +1,142 @@
+#include "runtime/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <span>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+constexpr size_t kMaxEventCount = 1024;
+constexpr uint64_t kWakeTag = ~uint64_t{0};
+
+}  // namespace
+
+class EventLoop::LoopTimer final : public Timer {
+ public:
+  LoopTimer(TimerQueue& queue, Time due_time, Callback<> callback)
+      : queue_(&queue), position_(queue.emplace(due_time, this)), callback_(std::move(callback)) {}
+  ~LoopTimer() override {
+    if (queue_ != nullptr) queue_->erase(position_);
+  }
+
+  Callback<> dequeue() {
+    std::exchange(queue_, nullptr)->erase(position_);
+    return std::move(callback_);
+  }
+
+ private:
+  TimerQueue* queue_;
+  TimerQueue::iterator position_;
+  Callback<> callback_;
+};
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create() {
+  std::unique_ptr<EventLoop> loop(new EventLoop());
+  loop->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  loop->wake_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = kWakeTag}};
+  if (!loop->epoll_.is_open() || !loop->wake_event_.is_open() ||
+      epoll_ctl(loop->epoll_.get(), EPOLL_CTL_ADD, loop->wake_event_.get(), &event) != 0) {
+    return make_system_error(errno, "create the event loop");
+  }
+  return loop;
+}
+
+void EventLoop::drop_callbacks() {
+  while (!take_posted_callbacks().empty()) continue;
+  while (!timers_.empty()) timers_.begin()->second->dequeue();
+}
+
+void EventLoop::run() {
+  while (!is_stopping_.exchange(false)) {
+    wait_for_events();
+    run_due_timers();
+  }
+}
+
+void EventLoop::stop() {
+  is_stopping_ = true;
+  wake();
+}
+
+void EventLoop::post(Callback<> callback) {
+  const std::scoped_lock lock(posted_mutex_);
+  if (posted_callbacks_.empty()) wake();
+  posted_callbacks_.push_back(std::move(callback));
+}
+
+void EventLoop::wake() const { eventfd_write(wake_event_.get(), 1); }
+
+std::unique_ptr<Timer> EventLoop::start_timer(Duration delay, Callback<> callback) {
+  const Time now = std::chrono::steady_clock::now();
+  const Duration clamped_delay = std::clamp(delay, Duration::zero(), Time::max() - now);
+  return std::make_unique<LoopTimer>(timers_, now + clamped_delay, std::move(callback));
+}
+
+void EventLoop::set_handler(int descriptor, uint32_t epoll_events, EventHandler& handler) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= subscriptions_.size()) subscriptions_.resize(index + 1);
+  Subscription& subscription = subscriptions_[index];
+  const int operation = subscription.handler == nullptr ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  subscription.handler = &handler;
+  epoll_event event{.events = epoll_events,
+                    .data = {.u64 = uint64_t{subscription.generation} << 32 | index}};
+  EPOCHSTORE_CHECK(epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0);
+}
+
+void EventLoop::remove_handler(int descriptor) {
+  Subscription& subscription = subscriptions_[static_cast<size_t>(descriptor)];
+  subscription = {nullptr, subscription.generation + 1};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+void EventLoop::wait_for_events() {
+  int timeout_ms = -1;
+  if (!timers_.empty()) {
+    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(
+        timers_.begin()->first - std::chrono::steady_clock::now());
+    timeout_ms = static_cast<int>(std::clamp<int64_t>(remaining.count(), 0, 60'000));
+  }
+  std::array<epoll_event, kMaxEventCount> events;
+  int count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, timeout_ms);
+  // SIGCONT interrupts the wait, and the input that arrived during the pause goes before timers.
+  if (count < 0) count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, 0);
+
+  bool is_woken = false;
+  for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
+    const uint64_t tag = event.data.u64;
+    if (tag == kWakeTag) {
+      is_woken = true;
+      continue;
+    }
+    const Subscription subscription = subscriptions_[static_cast<uint32_t>(tag)];
+    if (subscription.generation == tag >> 32) subscription.handler->handle_events(event.events);
+  }
+  if (is_woken) run_posted_callbacks();
+}
+
+void EventLoop::run_posted_callbacks() {
+  eventfd_t ignored = 0;
+  eventfd_read(wake_event_.get(), &ignored);
+  for (Callback<>& callback : take_posted_callbacks()) std::exchange(callback, nullptr)();
+}
+
+std::vector<Callback<>> EventLoop::take_posted_callbacks() {
+  const std::scoped_lock lock(posted_mutex_);
+  return std::exchange(posted_callbacks_, {});
+}
+
+void EventLoop::run_due_timers() {
+  // Timers started from here on wait for the next iteration, so they cannot starve input.
+  const Time now = std::chrono::steady_clock::now();
+  while (!timers_.empty() && timers_.begin()->first < now) timers_.begin()->second->dequeue()();
+}
+
+}  // namespace epochstore

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/runtime.h"
+
+namespace epochstore {
+
+class EventHandler {
+ public:
+  virtual ~EventHandler() = default;
+  virtual void handle_events(uint32_t epoll_events) = 0;
+};
+
+// Level-triggered epoll with timers. Each iteration handles ready descriptors, then posted
+// callbacks, then due timers, so a timeout never fires ahead of input that is already waiting.
+class EventLoop {
+ public:
+  static Result<std::unique_ptr<EventLoop>> create();
+
+  void run();
+  void stop();                     // Thread-safe.
+  void post(Callback<> callback);  // Thread-safe.
+
+  // Destroys the pending callbacks, which can own connections, while the network still exists.
+  void drop_callbacks();
+
+  [[nodiscard]] std::unique_ptr<Timer> start_timer(Duration delay, Callback<> callback);
+
+  // Adds or changes the subscription of `descriptor`. The handler must be removed before the
+  // descriptor is closed.
+  void set_handler(int descriptor, uint32_t epoll_events, EventHandler& handler);
+  void remove_handler(int descriptor);
+
+ private:
+  class LoopTimer;
+  using TimerQueue = std::multimap<Time, LoopTimer*>;
+
+  EventLoop() = default;
+  void wake() const;
+  void wait_for_events();
+  void run_posted_callbacks();
+  std::vector<Callback<>> take_posted_callbacks();
+  void run_due_timers();
+
+  FileDescriptor epoll_;
+  FileDescriptor wake_event_;
+  struct Subscription {
+    EventHandler* handler = nullptr;
+    uint32_t generation = 0;  // Discards events of an earlier descriptor with the same number.
+  };
+  std::vector<Subscription> subscriptions_;  // By descriptor.
+  TimerQueue timers_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex posted_mutex_;
+  std::vector<Callback<>> posted_callbacks_;  // Guarded by posted_mutex_.
+};
+
+}  // namespace epochstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/buffer.h"
+#include "epochstore/status.h"
+
+// frame: header size (4 bytes), payload size (4), checksum of the header seeded with both sizes
+//        (8), header, payload
+// A frame with an empty header only shows that the sender is alive.
+namespace epochstore {
+
+inline constexpr size_t kFramePrefixBytes = 16;
+
+// Returns all of a frame that precedes its payload.
+Buffer encode_frame_head(std::string_view header, size_t payload_bytes);
+
+struct Frame {
+  std::string header;
+  Buffer payload;
+};
+
+// Holds no memory between frames.
+class FrameDecoder {
+ public:
+  // Consumes `input` up to the end of the next frame, and returns that frame once it is complete.
+  // Fails for an oversized or corrupt frame.
+  Result<std::optional<Frame>> decode_frame(std::string_view& input);
+
+  // The part of the current payload that has not arrived, for receiving without a copy. Report
+  // the bytes stored there with add_payload_bytes(), then call decode_frame().
+  std::span<char> get_missing_payload() const;
+  void add_payload_bytes(size_t byte_count) { payload_offset_ += byte_count; }
+
+ private:
+  Status decode_prefix();
+
+  enum class Part : uint8_t { kPrefix, kHeader, kPayload };
+  Part part_ = Part::kPrefix;
+  std::string bytes_;  // The prefix or the header, as far as it has arrived.
+  uint32_t header_bytes_ = 0;
+  uint32_t payload_bytes_ = 0;
+  uint64_t checksum_ = 0;
+  Buffer payload_;
+  size_t payload_offset_ = 0;
+};
+
+}  // namespace epochstore

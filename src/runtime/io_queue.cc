@@ -1,0 +1,136 @@
+#include "runtime/io_queue.h"
+
+#include <liburing.h>
+#include <sys/epoll.h>
+
+#include <cerrno>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+// The ring is small because a machine may host a thousand servers within one memlock limit.
+constexpr unsigned kRingEntryCount = 128;
+constexpr std::array<size_t, 3> kLaneDepths = {64, 32, 16};
+
+int64_t run_blocking_request(const IoRequest& request) {
+  const auto offset = static_cast<off_t>(request.offset);
+  int64_t result = 0;
+  switch (request.kind) {
+    case IoRequest::Kind::kRead:
+      result = pread(request.descriptor, request.buffer.data(), request.buffer.size(), offset);
+      break;
+    case IoRequest::Kind::kWrite:
+      result = pwrite(request.descriptor, request.buffer.data(), request.buffer.size(), offset);
+      break;
+    case IoRequest::Kind::kSync:
+      result = fdatasync(request.descriptor);
+      break;
+  }
+  return result < 0 ? -errno : result;
+}
+
+}  // namespace
+
+IoQueue::IoQueue(EventLoop& loop, bool should_try_io_uring) : loop_(loop) {
+  if (!should_try_io_uring) return;
+  auto ring = std::make_unique<io_uring>();
+  if (io_uring_queue_init(kRingEntryCount, ring.get(), 0) != 0) return;
+  // Kernels without this feature also lack the plain read and write operations.
+  if ((ring->features & IORING_FEAT_RW_CUR_POS) == 0) {
+    io_uring_queue_exit(ring.get());
+    return;
+  }
+  ring_ = std::move(ring);
+  loop_.set_handler(ring_->ring_fd, EPOLLIN, *this);
+}
+
+IoQueue::~IoQueue() {
+  if (!ring_) return;
+  loop_.remove_handler(ring_->ring_fd);
+  size_t running_count = 0;
+  for (const Lane& lane : lanes_) running_count += lane.running_count;
+  while (running_count != 0) {
+    io_uring_submit_and_wait(ring_.get(), 1);
+    for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) == 0;) {
+      const std::unique_ptr<IoRequest> request(
+          static_cast<IoRequest*>(io_uring_cqe_get_data(entry)));
+      io_uring_cqe_seen(ring_.get(), entry);
+      --running_count;
+    }
+  }
+  io_uring_queue_exit(ring_.get());
+}
+
+void IoQueue::submit_request(IoRequest request) {
+  const auto kind = static_cast<size_t>(request.kind);
+  if (lanes_[kind].running_count < kLaneDepths[kind]) {
+    start_request(std::make_unique<IoRequest>(std::move(request)));
+  } else {
+    lanes_[kind].waiting_requests.push_back(std::move(request));
+  }
+}
+
+void IoQueue::start_request(std::unique_ptr<IoRequest> request) {
+  ++lanes_[static_cast<size_t>(request->kind)].running_count;
+  if (!ring_) {
+    threads_.submit_job(
+        [this, lifetime = std::weak_ptr(lifetime_), request = std::move(request)]() mutable {
+          const int64_t result = run_blocking_request(*request);
+          loop_.post([this, lifetime, result, request = std::move(request)]() mutable {
+            if (!lifetime.expired()) finish_request(std::move(request), result);
+          });
+        });
+    return;
+  }
+
+  io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
+  EPOCHSTORE_CHECK(entry != nullptr);
+  const auto size = static_cast<unsigned>(request->buffer.size());
+  switch (request->kind) {
+    case IoRequest::Kind::kRead:
+      io_uring_prep_read(entry, request->descriptor, request->buffer.data(), size, request->offset);
+      break;
+    case IoRequest::Kind::kWrite:
+      io_uring_prep_write(entry, request->descriptor, request->buffer.data(), size,
+                          request->offset);
+      break;
+    case IoRequest::Kind::kSync:
+      io_uring_prep_fsync(entry, request->descriptor, IORING_FSYNC_DATASYNC);
+      break;
+  }
+  io_uring_sqe_set_data(entry, request.release());
+  if (!submit_timer_) submit_timer_ = loop_.start_timer({}, [this] { submit_ring_entries(); });
+}
+
+void IoQueue::submit_ring_entries() {
+  submit_timer_.reset();
+  io_uring_submit(ring_.get());
+  // The kernel can be short of memory for requests, and then takes only some of them.
+  if (io_uring_sq_ready(ring_.get()) != 0) {
+    submit_timer_ =
+        loop_.start_timer(std::chrono::milliseconds(1), [this] { submit_ring_entries(); });
+  }
+}
+
+void IoQueue::finish_request(std::unique_ptr<IoRequest> request, int64_t result) {
+  Lane& lane = lanes_[static_cast<size_t>(request->kind)];
+  --lane.running_count;
+  if (!lane.waiting_requests.empty()) {
+    start_request(std::make_unique<IoRequest>(std::move(lane.waiting_requests.front())));
+    lane.waiting_requests.pop_front();
+  }
+  request->on_complete(result);
+}
+
+void IoQueue::handle_events(uint32_t /*epoll_events*/) {
+  for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) == 0;) {
+    std::unique_ptr<IoRequest> request(static_cast<IoRequest*>(io_uring_cqe_get_data(entry)));
+    const int result = entry->res;
+    io_uring_cqe_seen(ring_.get(), entry);
+    finish_request(std::move(request), result);
+  }
+}
+
+}  // namespace epochstore

@@ -1,0 +1,272 @@
+#include "runtime/system_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <list>
+#include <unordered_map>
+
+#include "common/error.h"
+#include "runtime/data_directory.h"
+#include "runtime/io_queue.h"
+
+namespace epochstore {
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 256;
+constexpr size_t kMaxTransferBytes = size_t{1} << 30;
+
+using SharedFile = std::shared_ptr<FileDescriptor>;
+
+Status make_file_error(int error_number, std::string_view operation, const std::string& name) {
+  const Status status = make_system_error(error_number, fmt::format("{} {}", operation, name));
+  return error_number == ENOENT ? Status(ErrorCode::kNotFound, status.message()) : status;
+}
+
+Status check_result(int result, std::string_view operation, const std::string& name) {
+  return result >= 0 ? Status() : make_file_error(errno, operation, name);
+}
+
+// Shrinking truncates; growing allocates, where the file system can.
+Status resize_open_file(int descriptor, uint64_t size, const std::string& name) {
+  struct stat attributes{};
+  RETURN_IF_ERROR(check_result(fstat(descriptor, &attributes), "stat", name));
+  const auto new_size = static_cast<off_t>(size);
+  if (new_size > attributes.st_size) {
+    const int result = fallocate(descriptor, 0, attributes.st_size, new_size - attributes.st_size);
+    if (result == 0 || errno != EOPNOTSUPP) return check_result(result, "allocate", name);
+  }
+  return check_result(ftruncate(descriptor, new_size), "resize", name);
+}
+
+Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) {
+  std::vector<FileInfo> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code size_error;  // Set for a directory, or for a file removed meanwhile.
+    FileInfo file{entry->path().filename().string(), entry->file_size(size_error)};
+    if (!size_error && !file.name.starts_with(kIdentityFileName)) files.push_back(std::move(file));
+  }
+  if (error) return make_system_error(error.value(), "list " + path.string());
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+}
+
+class SystemDisk final : public Disk {
+ public:
+  SystemDisk(EventLoop& loop, Metrics& metrics, std::filesystem::path path,
+             FileDescriptor directory, bool should_try_io_uring)
+      : loop_(loop),
+        path_(std::move(path)),
+        directory_(std::move(directory)),
+        written_bytes_(metrics.get_series("disk_written_bytes_total")),
+        read_bytes_(metrics.get_series("disk_read_bytes_total")),
+        request_count_(metrics.get_series("disk_requests_total")),
+        io_queue_(loop, should_try_io_uring) {
+    metrics.set_gauge("disk_uses_io_uring", io_queue_.is_using_io_uring() ? 1 : 0);
+  }
+
+  Completion<Status> create_file(const std::string& name) override {
+    return change_directory({name}, [this, name] {
+      unlinkat(directory_.get(), name.c_str(), 0);
+      const FileDescriptor file(openat(directory_.get(), name.c_str(),
+                                       O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+      return check_result(file.get(), "create", name);
+    });
+  }
+
+  Completion<Status> write_file(const std::string& name, uint64_t offset, Buffer data) override {
+    return start_task(write_all(name, offset, std::move(data)));
+  }
+
+  Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,
+                                       size_t size) override {
+    return start_task(read_range(name, offset, size));
+  }
+
+  Completion<Status> sync_file(const std::string& name) override {
+    return start_task(sync_data(name));
+  }
+
+  Completion<Status> resize_file(const std::string& name, uint64_t size) override {
+    return run_on_thread([file = open_file(name), name, size] {
+      return file.is_ok() ? resize_open_file((*file)->get(), size, name) : file.status();
+    });
+  }
+
+  Completion<Status> rename_file(const std::string& source, const std::string& target) override {
+    return change_directory({source, target}, [this, source, target] {
+      return check_result(
+          renameat(directory_.get(), source.c_str(), directory_.get(), target.c_str()), "rename",
+          source);
+    });
+  }
+
+  Completion<Status> remove_file(const std::string& name) override {
+    return change_directory({name}, [this, name] {
+      return check_result(unlinkat(directory_.get(), name.c_str(), 0), "remove", name);
+    });
+  }
+
+  Completion<Status> sync_directory() override {
+    return run_on_thread([this] { return check_result(fsync(directory_.get()), "sync", path_); });
+  }
+
+  Completion<Result<std::vector<FileInfo>>> list_files() override {
+    return run_on_thread([this] { return read_directory(path_); });
+  }
+
+  Completion<Result<DiskSpace>> get_space() override {
+    return run_on_thread([this]() -> Result<DiskSpace> {
+      struct statvfs space{};
+      RETURN_IF_ERROR(check_result(fstatvfs(directory_.get(), &space), "stat", path_));
+      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+    });
+  }
+
+ private:
+  struct CachedFile {
+    std::string name;
+    SharedFile file;
+  };
+
+  template <typename T>
+  Completion<T> start_task(Task<T> task) {
+    Completion<T> completion;
+    tasks_.spawn(std::move(task), completion.make_callback());
+    return completion;
+  }
+
+  template <typename Function, typename T = std::invoke_result_t<Function>>
+  Completion<T> run_on_thread(Function function) {
+    Completion<T> completion;
+    threads_.submit_job([this, lifetime = std::weak_ptr(lifetime_), function = std::move(function),
+                         callback = completion.make_callback()]() mutable {
+      loop_.post([lifetime, result = function(), callback = std::move(callback)]() mutable {
+        if (!lifetime.expired()) callback(std::move(result));
+      });
+    });
+    return completion;
+  }
+
+  template <typename Function>
+  Completion<Status> change_directory(std::vector<std::string> names, Function function) {
+    return start_task(run_directory_change(std::move(names), std::move(function)));
+  }
+
+  // A concurrent operation can open one of `names` again before the change takes effect.
+  template <typename Function>
+  Task<Status> run_directory_change(std::vector<std::string> names, Function function) {
+    for (const std::string& name : names) close_file(name);
+    Status status = co_await run_on_thread(std::move(function));
+    for (const std::string& name : names) close_file(name);
+    co_return status;
+  }
+
+  // Closing a descriptor loses no write error: O_DIRECT reports it at once, and Linux reports an
+  // unseen writeback error to the next fdatasync through any descriptor.
+  Result<SharedFile> open_file(const std::string& name) {
+    if (const auto cached = file_positions_.find(name); cached != file_positions_.end()) {
+      open_files_.splice(open_files_.end(), open_files_, cached->second);
+      return cached->second->file;
+    }
+    constexpr int kFlags = O_RDWR | O_CLOEXEC;
+    int descriptor = openat(directory_.get(), name.c_str(), kFlags | O_DIRECT);
+    if (descriptor < 0 && errno == EINVAL) {
+      descriptor = openat(directory_.get(), name.c_str(), kFlags);
+    }
+    RETURN_IF_ERROR(check_result(descriptor, "open", name));
+    if (open_files_.size() >= kMaxOpenFileCount) close_file(open_files_.front().name);
+    open_files_.push_back({name, std::make_shared<FileDescriptor>(descriptor)});
+    file_positions_[name] = std::prev(open_files_.end());
+    return open_files_.back().file;
+  }
+
+  void close_file(const std::string& name) {
+    if (const auto position = file_positions_.extract(name)) open_files_.erase(position.mapped());
+  }
+
+  Completion<int64_t> submit_request(IoRequest::Kind kind, const SharedFile& file, uint64_t offset,
+                                     Buffer buffer) {
+    ++request_count_;
+    Completion<int64_t> completion;
+    io_queue_.submit_request(
+        {kind, file->get(), offset, std::move(buffer),
+         [file, callback = completion.make_callback()](int64_t result) { callback(result); }});
+    return completion;
+  }
+
+  // Returns the bytes transferred, which are fewer than `buffer.size()` only at the end of a file.
+  Task<Result<size_t>> transfer_buffer(IoRequest::Kind kind, std::string name, uint64_t offset,
+                                       Buffer buffer) {
+    const Result<SharedFile> file = open_file(name);
+    CO_RETURN_IF_ERROR(file);
+    const bool is_read = kind == IoRequest::Kind::kRead;
+    size_t done_bytes = 0;
+    while (done_bytes < buffer.size() && done_bytes % kDiskBlockBytes == 0) {
+      const size_t size = std::min(buffer.size() - done_bytes, kMaxTransferBytes);
+      const int64_t result =
+          co_await submit_request(kind, *file, offset + done_bytes, buffer.slice(done_bytes, size));
+      if (result == -EINTR || result == -EAGAIN) continue;
+      if (result < 0) {
+        co_return make_file_error(static_cast<int>(-result), is_read ? "read" : "write", name);
+      }
+      if (result == 0) break;
+      done_bytes += static_cast<size_t>(result);
+    }
+    (is_read ? read_bytes_ : written_bytes_) += static_cast<double>(done_bytes);
+    co_return done_bytes;
+  }
+
+  Task<Status> write_all(std::string name, uint64_t offset, Buffer data) {
+    const Result<size_t> written =
+        co_await transfer_buffer(IoRequest::Kind::kWrite, name, offset, data);
+    CO_RETURN_IF_ERROR(written);
+    co_return *written == data.size() ? Status() : make_file_error(ENOSPC, "write", name);
+  }
+
+  Task<Result<Buffer>> read_range(std::string name, uint64_t offset, size_t size) {
+    const size_t head_bytes = offset % kDiskBlockBytes;
+    const Buffer buffer = Buffer::allocate_aligned(round_up(head_bytes + size, kDiskBlockBytes));
+    const Result<size_t> read =
+        co_await transfer_buffer(IoRequest::Kind::kRead, name, offset - head_bytes, buffer);
+    CO_RETURN_IF_ERROR(read);
+    co_return *read <= head_bytes ? Buffer()
+                                  : buffer.slice(head_bytes, std::min(size, *read - head_bytes));
+  }
+
+  Task<Status> sync_data(std::string name) {
+    const Result<SharedFile> file = open_file(name);
+    CO_RETURN_IF_ERROR(file);
+    const int64_t result = co_await submit_request(IoRequest::Kind::kSync, *file, 0, {});
+    co_return result >= 0 ? Status() : make_file_error(static_cast<int>(-result), "sync", name);
+  }
+
+  EventLoop& loop_;
+  const std::filesystem::path path_;
+  const FileDescriptor directory_;
+  double& written_bytes_;
+  double& read_bytes_;
+  double& request_count_;
+  std::list<CachedFile> open_files_;  // Least recently used first.
+  std::unordered_map<std::string, std::list<CachedFile>::iterator> file_positions_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for posted completions.
+  IoQueue io_queue_;
+  ThreadPool threads_{4};
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_system_disk(EventLoop& loop, Metrics& metrics,
+                                       std::filesystem::path path, FileDescriptor locked_directory,
+                                       bool should_try_io_uring) {
+  return std::make_unique<SystemDisk>(loop, metrics, std::move(path), std::move(locked_directory),
+                                      should_try_io_uring);
+}
+
+}  // namespace epochstore

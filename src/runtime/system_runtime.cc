@@ -1,0 +1,140 @@
+#include "runtime/system_runtime.h"
+
+#include <fmt/chrono.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include "common/error.h"
+#include "runtime/data_directory.h"
+#include "runtime/system_disk.h"
+#include "runtime/tcp_network.h"
+
+namespace epochstore {
+namespace {
+
+// A signal handler can reach the loop only through a global. The descriptor is never closed.
+int get_termination_event() {
+  static const int event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  return event;
+}
+
+void collect_process_metrics(Metrics::Values& values) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  values["process_cpu_seconds_total"] =
+      static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+      static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+
+  // ru_maxrss would include the process that forked this one.
+  std::ifstream status("/proc/self/status");
+  for (std::string field; status >> field;) {
+    double kibibytes = 0;
+    if (field == "VmHWM:" && status >> kibibytes) {
+      values["process_peak_resident_bytes"] = kibibytes * 1024;
+    } else if (field == "VmRSS:" && status >> kibibytes) {
+      values["process_resident_bytes"] = kibibytes * 1024;
+    }
+  }
+}
+
+std::mt19937_64 make_random_generator() {
+  std::array<uint8_t, 32> entropy{};
+  generate_random_bytes(entropy);
+  std::seed_seq seed(entropy.begin(), entropy.end());
+  return std::mt19937_64(seed);
+}
+
+class EpollRuntime final : public SystemRuntime, EventHandler {
+ public:
+  EpollRuntime(SystemRuntimeOptions options, std::unique_ptr<EventLoop> loop)
+      : options_(std::move(options)),
+        loop_(std::move(loop)),
+        network_(*loop_, options_.credentials, metrics_) {
+    metrics_.set_collector(collect_process_metrics);
+  }
+  ~EpollRuntime() override { loop_->drop_callbacks(); }
+
+  Time get_time() const override { return std::chrono::steady_clock::now(); }
+  uint64_t get_unix_milliseconds() const override {
+    return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() /
+                                 std::chrono::milliseconds(1));
+  }
+  uint64_t generate_random() override { return random_(); }
+  std::unique_ptr<Timer> start_timer(Duration delay, Callback<> callback) override {
+    return loop_->start_timer(delay, std::move(callback));
+  }
+  Network& get_network() override { return network_; }
+  Metrics& get_metrics() override { return metrics_; }
+
+  bool is_logging(LogLevel level) const override { return level >= options_.log_level; }
+  void write_log(LogLevel level, std::string_view message) override {
+    static constexpr auto kLevelNames = std::to_array({"debug", "info", "warning", "error"});
+    const uint64_t milliseconds = get_unix_milliseconds();
+    const std::string line = fmt::format(
+        "{:%FT%T}.{:03}Z {} {}: {}\n", fmt::gmtime(static_cast<std::time_t>(milliseconds / 1000)),
+        milliseconds % 1000, kLevelNames[static_cast<size_t>(level)], options_.log_name, message);
+    // A full log disk must not stop the node, so the result is ignored.
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+  }
+  void stop_with_error(const Status& error) override {
+    if (error_.is_ok()) error_ = error;
+    loop_->stop();
+  }
+
+  Status run() override {
+    loop_->run();
+    return std::exchange(error_, {});
+  }
+  void stop() override { loop_->stop(); }
+  void post(Callback<> callback) override { loop_->post(std::move(callback)); }
+
+  void set_termination_handler(Callback<> callback) override {
+    on_termination_ = std::move(callback);
+    loop_->set_handler(get_termination_event(), EPOLLIN, *this);
+    struct sigaction action{};
+    action.sa_flags = SA_RESTART;
+    action.sa_handler = [](int /*signal*/) { eventfd_write(get_termination_event(), 1); };
+    sigaction(SIGTERM, &action, nullptr);
+    sigaction(SIGINT, &action, nullptr);
+  }
+
+  Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& directory,
+                                          const std::string& node_name) override {
+    Result<FileDescriptor> descriptor =
+        open_data_directory(directory, options_.credentials.cluster_id, node_name);
+    RETURN_IF_ERROR(descriptor);
+    return make_system_disk(*loop_, metrics_, directory, *std::move(descriptor),
+                            options_.should_try_io_uring);
+  }
+
+ private:
+  void handle_events(uint32_t /*epoll_events*/) override {
+    eventfd_t ignored = 0;
+    if (eventfd_read(get_termination_event(), &ignored) == 0) on_termination_();
+  }
+
+  const SystemRuntimeOptions options_;
+  std::unique_ptr<EventLoop> loop_;
+  Metrics metrics_;
+  TcpNetwork network_;
+  std::mt19937_64 random_ = make_random_generator();
+  Callback<> on_termination_;
+  Status error_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SystemRuntime>> SystemRuntime::create(SystemRuntimeOptions options) {
+  Result<std::unique_ptr<EventLoop>> loop = EventLoop::create();
+  RETURN_IF_ERROR(loop);
+  return std::unique_ptr<SystemRuntime>(
+      std::make_unique<EpollRuntime>(std::move(options), *std::move(loop)));
+}
+
+}  // namespace epochstore
