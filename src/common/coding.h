@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -25,6 +26,10 @@ template <typename Integer>
 char* write_fixed(char* output, Integer value) {
   std::memcpy(output, &value, sizeof value);
   return output + sizeof value;
+}
+
+inline char* write_length_prefixed(char* output, std::string_view bytes) {
+  return std::ranges::copy(bytes, write_varint(output, bytes.size())).out;
 }
 
 inline void append_varint(std::string& output, uint64_t value) {

@@ -28,32 +28,6 @@ Hash128 read_hash(ByteReader& reader) {
   return {high, reader.read_fixed<uint64_t>()};
 }
 
-char* write_length_prefixed(char* output, std::string_view bytes) {
-  return std::ranges::copy(bytes, write_varint(output, bytes.size())).out;
-}
-
-bool is_valid_record(const Record& record) {
-  if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
-  switch (record.kind) {
-    case RecordKind::kWrite:
-    case RecordKind::kPunch: {
-      const Result<RegionBounds> bounds = get_region_bounds(record.region);
-      return bounds.is_ok() &&
-             record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
-    }
-    case RecordKind::kPut:
-    case RecordKind::kEraseKey:
-      return record.region.empty();
-    case RecordKind::kDeleteKey:
-      return record.region.empty() && record.payload.empty();
-    case RecordKind::kEraseObject:
-      return record.key.empty() && record.region.empty() && record.payload.empty();
-    case RecordKind::kTruncate:
-      return record.key.empty() && record.payload.empty() && is_valid_truncation(record.region);
-  }
-  return false;
-}
-
 }  // namespace
 
 Result<size_t> get_batch_size(std::string_view bytes) {

@@ -32,6 +32,28 @@ std::optional<Truncation> decode_truncation(std::string_view encoded) {
 
 }  // namespace
 
+bool is_valid_record(const Record& record) {
+  if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
+  switch (record.kind) {
+    case RecordKind::kWrite:
+    case RecordKind::kPunch: {
+      const Result<RegionBounds> bounds = get_region_bounds(record.region);
+      return bounds.is_ok() &&
+             record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
+    }
+    case RecordKind::kPut:
+    case RecordKind::kEraseKey:
+      return record.region.empty();
+    case RecordKind::kDeleteKey:
+      return record.region.empty() && record.payload.empty();
+    case RecordKind::kEraseObject:
+      return record.key.empty() && record.region.empty() && record.payload.empty();
+    case RecordKind::kTruncate:
+      return record.key.empty() && record.payload.empty() && is_valid_truncation(record.region);
+  }
+  return false;
+}
+
 std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates) {
   std::string key;
   for (const uint64_t coordinate : chunk_coordinates) append_varint(key, coordinate);

@@ -45,6 +45,9 @@ struct Record {
   std::string_view payload;
 };
 
+// Whether the fields fit the kind and the limits.
+bool is_valid_record(const Record& record);
+
 // An erasing record applies to earlier epochs and to its own rank's earlier records. Other ranks'
 // records of its epoch count as later, so that ranks need no barrier to re-create an object.
 inline bool is_erased_by(const OrderKey& record, const OrderKey& eraser) {

@@ -1,1 +1,3 @@
-epochstore_add_module(storage DEPENDS epochstore_protocol)
+epochstore_generate_schemas(generated_sources)
+epochstore_add_module(storage DEPENDS epochstore_protocol GENERATED_SOURCES ${generated_sources}
+                      TEST_DEPENDS epochstore_simulated_runtime)

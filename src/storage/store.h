@@ -46,7 +46,8 @@ struct StoreOptions {
 
 struct StoreUsage {
   uint64_t used_bytes = 0;
-  uint64_t available_bytes = 0;  // For new batches, after the reserve for aggregation.
+  uint64_t available_bytes = 0;      // For new batches, after the reserve for aggregation.
+  bool has_background_work = false;  // Aggregation or deletion is under way.
 };
 
 struct ListQuery {
@@ -105,7 +106,7 @@ class Import {
   virtual Task<Status> add_part(Buffer part) = 0;
   // Makes the parts durable, then atomically replaces the replica's versions and pending batches
   // in the range. Fails with kConflict if the replica was dropped meanwhile, or if its
-  // `installed_through` is outside [after_epoch, through_epoch].
+  // `installed_through` no longer fits the range. Returns once the change is durable.
   virtual Task<Status> install() = 0;
 };
 
@@ -114,8 +115,7 @@ class Import {
 // are destroyed before the store.
 class Store {
  public:
-  // Recovers installed and pending data. Pending batches that survived are not known to be durable
-  // until flush_epoch().
+  // Recovers installed and pending data. Pending batches that survived are made durable.
   static Task<Result<std::unique_ptr<Store>>> open(Runtime& runtime, Disk& disk,
                                                    StoreOptions options);
   virtual ~Store() = default;
@@ -139,11 +139,11 @@ class Store {
   // Returns the encodings of a non-empty prefix of `keys`, of about `max_bytes`.
   virtual Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
                                                 std::vector<BatchKey> keys, size_t max_bytes) = 0;
-  // The catalog records of the pending batches, by object name. Needs no disk access.
+  // The catalog records of the durable pending batches, by object name. Needs no disk access.
   virtual std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const = 0;
 
-  // If the pending batches are all durable and match `expected`, makes them visible at once,
+  // If the durable pending batches match `expected`, makes them visible at once,
   // discards the replica's pending batches of lower epochs, and returns true. The caller
   // guarantees that no committed epoch between `installed_through` and `epoch` wrote to the group.
   virtual bool install_epoch(ReplicaId replica, EpochNumber epoch, const Digest& expected) = 0;

@@ -1,0 +1,90 @@
+#include "storage/compaction.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+// Larger records gain little from a merge, in index size or in disk reads.
+constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
+constexpr auto kBusyDelay = std::chrono::milliseconds(20);
+
+}  // namespace
+
+void Compactor::add_key(GroupId group, const LiveKey& key) {
+  const size_t first_index = queue_.size();
+  std::map<int, size_t> merge_indexes;  // By view.
+  for (const LiveVersion& version : key.versions) {
+    if (!input_ids_.contains(version.entry.segment->info.id())) continue;
+    queued_bytes_ += get_read_cost(version.entry);
+    size_t index = queue_.size();
+    if (key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
+        version.payload_bytes <= kMaxMergedRecordBytes) {
+      index = merge_indexes.emplace(version.view_index, index).first->second;
+    }
+    if (index == queue_.size()) queue_.push_back({group, key.sort_key});
+    queue_[index].versions.push_back(version);
+  }
+  if (queue_.size() != first_index) {
+    blocks_.insert(blocks_.end(), key.blocks.begin(), key.blocks.end());
+  }
+}
+
+// The live parts are disjoint from every other live part of their view, so they can all take the
+// highest order key among them.
+Task<Status> Compactor::write_assembled_record(const Output& output) {
+  std::vector<VisiblePart> parts;
+  Record record{.kind = output.versions.front().entry.kind};
+  for (const LiveVersion& version : output.versions) {
+    VisiblePart& part = parts.emplace_back(&version.entry, get_runs(version.entry), version.runs);
+    if (part.runs.empty()) part.runs = part.entry_runs;
+    record.order = std::max(record.order, version.entry.order);
+  }
+  const bool is_write = record.kind == RecordKind::kWrite;
+  const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
+  const Buffer payload = Buffer::allocate(is_write ? count_bytes(runs) : 0);
+  CO_RETURN_IF_ERROR(co_await read_parts(reader_, parts, runs, payload.data()));
+  const std::string region = encode_region(runs);
+  record.region = region;
+  record.payload = payload.view();
+  sink_.add_record(output.group, output.sort_key, record);
+  context_.count_event(parts.size() > 1 ? "storage_merged_chunks_total"
+                                        : "storage_trimmed_records_total");
+  co_return Status();
+}
+
+Task<Status> Compactor::copy_queued_versions() {
+  if (context_.is_busy()) co_await context_.runtime.sleep_for(kBusyDelay);
+  const auto is_verbatim = [](const Output& output) {
+    return output.versions.size() == 1 && output.versions.front().runs.empty();
+  };
+  std::vector<Entry> entries;
+  for (const Output& output : queue_) {
+    if (is_verbatim(output)) entries.push_back(output.versions.front().entry);
+  }
+  const Result<BufferList> payloads = co_await read_whole_payloads(reader_, entries);
+  CO_RETURN_IF_ERROR(payloads);
+
+  size_t index = 0;
+  for (const Output& output : queue_) {
+    if (is_verbatim(output)) {
+      const Entry& entry = entries[index];
+      sink_.add_record(output.group, output.sort_key,
+                       {.kind = entry.kind,
+                        .order = entry.order,
+                        .region = entry.region,
+                        .payload = (*payloads)[index++].view()});
+    } else {
+      CO_RETURN_IF_ERROR(co_await write_assembled_record(output));
+    }
+    if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
+  }
+  queue_.clear();
+  blocks_.clear();
+  queued_bytes_ = 0;
+  co_return Status();
+}
+
+}  // namespace epochstore::storage

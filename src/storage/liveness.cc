@@ -1,0 +1,162 @@
+#include "storage/liveness.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+
+LivenessScan::LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
+                           std::vector<EpochNumber> views, bool has_all_segments)
+    : cursor_(reader, segments, {make_group_prefix(group), make_group_prefix(group)}),
+      views_(std::move(views)),
+      has_all_segments_(has_all_segments),
+      held_bytes_(views_.size()) {}
+
+int LivenessScan::get_view_index(EpochNumber epoch) const {
+  const auto view = std::ranges::lower_bound(views_, epoch);
+  return view == views_.end() ? -1 : static_cast<int>(view - views_.begin());
+}
+
+Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
+  if (!has_unevaluated_key_) {
+    const Result<bool> has_key = co_await cursor_.read_next(versions_);
+    CO_RETURN_IF_ERROR(has_key);
+    has_unevaluated_key_ = *has_key;
+  }
+  key.versions.clear();
+  if (!object_versions_.entries.empty() &&
+      (!has_unevaluated_key_ || versions_.get_object_prefix() != object_versions_.sort_key)) {
+    finish_object(key);
+    co_return true;
+  }
+  if (!std::exchange(has_unevaluated_key_, false)) co_return false;
+  entry_count_ += versions_.entries.size();
+  if (versions_.get_key().empty()) {
+    object_versions_ = versions_;
+    std::erase_if(object_versions_.entries, std::not_fn(is_object_eraser));
+    is_eraser_needed_.assign(object_versions_.entries.size(), false);
+  }
+  evaluate_key(key);
+  co_return true;
+}
+
+void LivenessScan::finish_object(LiveKey& key) {
+  key.sort_key = object_versions_.sort_key;
+  key.blocks = object_versions_.blocks;
+  key.can_merge = false;
+  for (size_t index = 0; index < object_versions_.entries.size(); ++index) {
+    const Entry& eraser = object_versions_.entries[index];
+    keep_or_drop_tombstone({.entry = eraser, .view_index = get_view_index(eraser.order.epoch)},
+                           is_eraser_needed_[index], key);
+  }
+  object_versions_ = {};
+}
+
+void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key) {
+  if (is_needed || !has_all_segments_ || version.view_index < 0) {
+    has_live_tombstones_ = true;
+    key.versions.push_back(std::move(version));
+    return;
+  }
+  EpochNumber& epoch = tombstone_epochs_[version.entry.segment->info.id()];
+  epoch = std::max(epoch, version.entry.order.epoch);
+}
+
+// The views in which the key can look different from the view before.
+std::vector<int> LivenessScan::list_changing_views() const {
+  std::vector<int> indexes;
+  for (const KeyVersions* source : {&versions_, &object_versions_}) {
+    for (const Entry& entry : source->entries) {
+      const int index = get_view_index(entry.order.epoch);
+      if (index >= 0 && (indexes.empty() || indexes.back() != index)) indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  return indexes;
+}
+
+bool LivenessScan::hides_older_version(const Entry& tombstone, const RunList& runs) const {
+  return std::any_of(&tombstone + 1, versions_.entries.data() + versions_.entries.size(),
+                     [&](const Entry& older) {
+                       return tombstone.kind == RecordKind::kDeleteKey
+                                  ? older.kind == RecordKind::kPut
+                                  : older.kind == RecordKind::kWrite &&
+                                        !intersect_runs(runs, get_runs(older)).empty();
+                     });
+}
+
+// Adds the versions that first appear in the view, and charges what it hides to the view before.
+void LivenessScan::evaluate_view(int view_index, LiveKey& key,
+                                 std::map<const Entry*, uint64_t>& visible_bytes) {
+  const EpochNumber epoch = views_[view_index];
+  std::map<const Entry*, uint64_t> current_bytes;
+  const auto add_visible = [&](const Entry& entry, uint64_t payload_bytes, const RunList& runs,
+                               bool is_whole) {
+    current_bytes[&entry] = payload_bytes;
+    if (get_view_index(entry.order.epoch) != view_index) return;
+    LiveVersion version{entry, is_whole ? RunList() : runs, payload_bytes, view_index};
+    if (entry.kind == RecordKind::kPunch || entry.kind == RecordKind::kDeleteKey) {
+      keep_or_drop_tombstone(std::move(version), hides_older_version(entry, runs), key);
+    } else {
+      key.versions.push_back(std::move(version));
+    }
+  };
+
+  if (const Entry* const entry = find_visible_update(versions_, object_versions_, epoch)) {
+    add_visible(*entry, entry->payload_bytes, {}, true);
+  }
+  for (const VisiblePart& part :
+       find_visible_parts(versions_, object_versions_, epoch, get_enclosing_runs(versions_))) {
+    add_visible(*part.entry, part.entry->kind == RecordKind::kWrite ? count_bytes(part.runs) : 0,
+                part.runs, part.runs == part.entry_runs);
+  }
+  for (const auto& [entry, byte_count] : visible_bytes) {
+    const auto current = current_bytes.find(entry);
+    held_bytes_[view_index - 1] +=
+        byte_count - (current != current_bytes.end() ? current->second : 0);
+  }
+  visible_bytes = std::move(current_bytes);
+}
+
+void LivenessScan::evaluate_key(LiveKey& key) {
+  key.sort_key = versions_.sort_key;
+  key.blocks = versions_.blocks;
+  key.can_merge = has_all_segments_ && object_versions_.entries.empty();
+  const std::vector<Entry>& entries = versions_.entries;
+
+  // Most keys of a large container have a single version.
+  if (const Entry& entry = entries.front();
+      entries.size() == 1 && object_versions_.entries.empty() &&
+      (entry.kind == RecordKind::kWrite || entry.kind == RecordKind::kPut)) {
+    key.versions.push_back({entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)});
+    if (key.versions.back().view_index >= 0) held_bytes_.back() += entry.payload_bytes;
+    return;
+  }
+
+  const auto affects_any_version = [&](const Entry& eraser) {
+    return std::ranges::any_of(entries, [&](const Entry& entry) {
+      return is_affected_by(entry, eraser, versions_.get_key());
+    });
+  };
+  for (size_t index = 0; index < object_versions_.entries.size(); ++index) {
+    if (!is_eraser_needed_[index]) {
+      is_eraser_needed_[index] = affects_any_version(object_versions_.entries[index]);
+    }
+  }
+  for (const Entry& entry : entries) {
+    const LiveVersion whole{entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)};
+    if (entry.kind == RecordKind::kEraseKey) {
+      keep_or_drop_tombstone(whole, affects_any_version(entry), key);
+    } else if (whole.view_index < 0 && !is_object_eraser(entry)) {
+      key.versions.push_back(whole);
+    }
+  }
+
+  std::map<const Entry*, uint64_t> visible_bytes;
+  for (const int view_index : list_changing_views()) evaluate_view(view_index, key, visible_bytes);
+  for (const auto& [entry, byte_count] : visible_bytes) held_bytes_.back() += byte_count;
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,244 @@
+#include "storage/pending_batches.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "protocol/placement.h"
+
+namespace epochstore::storage {
+
+const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
+                                                        EpochNumber epoch) const {
+  const auto position = epochs_.find({replica.container, epoch});
+  if (position == epochs_.end()) return nullptr;
+  const auto group = position->second.groups.find(replica.group);
+  return group != position->second.groups.end() ? &group->second : nullptr;
+}
+
+bool PendingBatches::is_new_batch(const BatchHeader& header) const {
+  const Group* const group = find_group({header.container, header.group}, header.epoch);
+  return group == nullptr || !group->batches.contains(header.key);
+}
+
+void PendingBatches::add_batch(const Batch& batch, const std::shared_ptr<Segment>& segment,
+                               uint64_t offset) {
+  const BatchHeader& header = batch.header;
+  Group& group = epochs_[{header.container, header.epoch}].groups[header.group];
+  const uint64_t segment_id = segment->info.id();
+  group.batches[header.key] = {segment_id, offset, static_cast<uint32_t>(batch.bytes.size())};
+  Part& part = group.parts[segment_id];
+  if (!part.segment) {
+    part.segment = segment;
+    ++segment->pending_group_count;
+  }
+  part.digest.add_hash(batch.hash);
+  for (RecordReader reader(batch); reader.read_next();) {
+    const Record& record = reader.get_record();
+    if (record.object != kCatalogObject) continue;
+    part.catalog_updates.emplace_back(record.key,
+                                      CatalogUpdate{record.order, std::string(record.payload)});
+  }
+}
+
+Status PendingBatches::append_batch(const Batch& batch) {
+  const BatchHeader& header = batch.header;
+  const EpochNumber installed_through =
+      table_.get_replica({header.container, header.group}).state.installed_through;
+  if (header.epoch <= installed_through) {
+    return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
+                      header.epoch, installed_through);
+  }
+  if (!is_new_batch(header)) return {};
+  if (batch.bytes.size() > context_.get_available_bytes()) {
+    context_.count_event("storage_no_space_total");
+    return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
+                      batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes());
+  }
+
+  const EpochKey key{header.container, header.epoch};
+  Epoch& epoch = epochs_[key];
+  if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
+  if (!epoch.writer) {
+    epoch.writer = std::make_unique<SegmentWriter>(context_, header.container, header.epoch);
+  }
+  add_batch(batch, epoch.writer->get_segment(), epoch.writer->add_batch(batch));
+  if (epoch.writer->is_full()) close_segment(key, epoch);
+  context_.last_append_time = context_.runtime.get_time();
+  return {};
+}
+
+void PendingBatches::add_recovered_batch(const Batch& batch,
+                                         const std::shared_ptr<Segment>& segment, uint64_t offset) {
+  const BatchHeader& header = batch.header;
+  if (header.epoch > table_.get_replica({header.container, header.group}).state.installed_through &&
+      is_new_batch(header)) {
+    add_batch(batch, segment, offset);
+    context_.count_event("storage_recovered_batches_total");
+  }
+}
+
+void PendingBatches::forget_segment(const Segment& segment) {
+  const ContainerId container(segment.info.container());
+  const auto epoch = epochs_.find({container, segment.info.batch_epoch()});
+  if (epoch == epochs_.end()) return;
+  const uint64_t segment_id = segment.info.id();
+  for (auto& [id, group] : epoch->second.groups) {
+    group.parts.erase(segment_id);
+    std::erase_if(group.batches,
+                  [&](const auto& batch) { return batch.second.segment_id == segment_id; });
+  }
+  std::erase_if(epoch->second.groups, [](const auto& group) { return group.second.parts.empty(); });
+  if (epoch->second.groups.empty()) epochs_.erase(epoch);
+  table_.report_change(container);
+}
+
+void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
+  closing_segments_[{key, epoch.writer->get_segment()->info.id()}];
+  tasks_.spawn(finish_segment(key, std::move(epoch.writer)));
+}
+
+Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
+  const Status status = co_await writer->finish();
+  // finish() can fail without suspending, inside a call that still uses the epoch.
+  if (!status.is_ok()) co_await context_.runtime.sleep_for({});
+  const Segment& segment = *writer->get_segment();
+  if (!status.is_ok()) {
+    context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
+                         status.to_string());
+    forget_segment(segment);
+  }
+  auto waiters = closing_segments_.extract({key, segment.info.id()});
+  for (Callback<Status>& waiter : waiters.mapped()) waiter(status);
+  co_await context_.measure_space();
+}
+
+Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch) {
+  const EpochKey key{container, epoch};
+  if (const auto position = epochs_.find(key);
+      position != epochs_.end() && position->second.writer) {
+    close_segment(key, position->second);
+  }
+  std::vector<Completion<Status>> completions;
+  for (auto closing = closing_segments_.lower_bound({key, 0});
+       closing != closing_segments_.end() && closing->first.first == key; ++closing) {
+    closing->second.emplace_back(completions.emplace_back().make_callback());
+  }
+  Status result;
+  for (Completion<Status>& completion : completions) {
+    if (Status status = co_await completion; result.is_ok()) result = std::move(status);
+  }
+  co_return result;
+}
+
+Task<Status> PendingBatches::flush_all() {
+  std::vector<Task<Status>> flushes;
+  flushes.reserve(epochs_.size());
+  for (const auto& [key, epoch] : epochs_) flushes.push_back(flush_epoch(key.first, key.second));
+  const std::vector<Status> results = co_await wait_for_all(std::move(flushes));
+  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+Digest PendingBatches::get_durable_digest(ReplicaId replica, EpochNumber epoch) const {
+  Digest digest;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (part.segment->is_durable) digest += part.digest;
+    }
+  }
+  return digest;
+}
+
+std::map<EpochNumber, std::vector<GroupId>> PendingBatches::list_epochs(
+    ContainerId container) const {
+  std::map<EpochNumber, std::vector<GroupId>> result;
+  for (auto epoch = epochs_.lower_bound({container, 0});
+       epoch != epochs_.end() && epoch->first.first == container; ++epoch) {
+    for (const auto& [id, group] : epoch->second.groups) result[epoch->first.second].push_back(id);
+  }
+  return result;
+}
+
+std::set<ReplicaId> PendingBatches::list_replicas() const {
+  std::set<ReplicaId> replicas;
+  for (const auto& [key, epoch] : epochs_) {
+    for (const auto& [id, group] : epoch.groups) replicas.insert({key.first, id});
+  }
+  return replicas;
+}
+
+std::vector<BatchKey> PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch) const {
+  std::vector<BatchKey> keys;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [key, location] : group->batches) keys.push_back(key);
+  }
+  return keys;
+}
+
+Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNumber epoch,
+                                                      std::vector<BatchKey> keys,
+                                                      size_t max_bytes) {
+  CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
+  const Group* const group = find_group(replica, epoch);
+  SegmentList segments;
+  std::vector<Completion<Result<Buffer>>> reads;
+  size_t total_bytes = 0;
+  for (const BatchKey& key : keys) {
+    if (group == nullptr || !group->batches.contains(key)) break;
+    const BatchLocation& location = group->batches.at(key);
+    total_bytes += std::max<size_t>(location.size, kDiskBlockBytes);
+    segments.push_back(group->parts.at(location.segment_id).segment);
+    if (!segments.back()->is_durable || (!reads.empty() && total_bytes > max_bytes)) break;
+    reads.push_back(
+        context_.disk.read_file(segments.back()->get_name(), location.offset, location.size));
+  }
+  if (reads.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "group {} has no such batch of epoch {}",
+                         replica.group, epoch);
+  }
+  BufferList batches;
+  for (Completion<Result<Buffer>>& read : reads) {
+    const Result<Buffer> data = co_await read;
+    CO_RETURN_IF_ERROR(data);
+    CO_RETURN_IF_ERROR(decode_batch(*data));
+    batches.push_back(*data);
+  }
+  co_return batches;
+}
+
+std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_updates(
+    ReplicaId replica, EpochNumber epoch) const {
+  std::map<std::string, std::vector<CatalogUpdate>> updates;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (!part.segment->is_durable) continue;
+      for (const auto& [name, update] : part.catalog_updates) updates[name].push_back(update);
+    }
+  }
+  return updates;
+}
+
+std::optional<SegmentList> PendingBatches::find_matching_segments(ReplicaId replica,
+                                                                  EpochNumber epoch,
+                                                                  const Digest& expected) const {
+  if (get_durable_digest(replica, epoch) != expected) return std::nullopt;
+  SegmentList segments;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (part.segment->is_durable) segments.push_back(part.segment);
+    }
+  }
+  return segments;
+}
+
+void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last) {
+  auto epoch = epochs_.lower_bound({replica.container, first});
+  while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
+    if (const auto group = epoch->second.groups.extract(replica.group)) {
+      for (const auto& [id, part] : group.mapped().parts) --part.segment->pending_group_count;
+    }
+    epoch = epoch->second.groups.empty() ? epochs_.erase(epoch) : std::next(epoch);
+  }
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,154 @@
+#include "storage/recovery.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kScanWindowBytes = size_t{4} << 20;
+
+struct ScanResult {
+  IndexBuilder index;
+  uint64_t end_offset = 0;  // Of the last valid batch.
+};
+
+// Registers the segment's batches up to the first invalid one: a crash may have torn the rest, and
+// peers supply whatever is missing.
+Task<Result<ScanResult>> scan_batches(StoreContext& context, PendingBatches& pending,
+                                      std::shared_ptr<Segment> segment) {
+  ScanResult scan;
+  Buffer window;
+  while (true) {
+    const Result<size_t> size = get_batch_size(window.view());
+    if (window.size() >= kBatchPrefixBytes && !size.is_ok()) break;
+    const size_t needed_bytes = size.is_ok() ? *size : kBatchPrefixBytes;
+    if (window.size() < needed_bytes) {
+      Result<Buffer> data = co_await context.disk.read_file(
+          segment->get_name(), scan.end_offset, std::max(needed_bytes, kScanWindowBytes));
+      CO_RETURN_IF_ERROR(data);
+      window = *std::move(data);
+      if (window.size() < needed_bytes) break;
+      continue;
+    }
+    const Result<Batch> batch = decode_batch(window);
+    if (!batch.is_ok() || batch->header.container.value != segment->info.container() ||
+        batch->header.epoch != segment->info.batch_epoch()) {
+      break;
+    }
+    index_batch(*batch, scan.end_offset, scan.index);
+    pending.add_recovered_batch(*batch, segment, scan.end_offset);
+    scan.end_offset += *size;
+    window = window.slice(*size, window.size() - *size);
+  }
+  co_return scan;
+}
+
+Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder& builder) {
+  const uint64_t offset = round_up(segment.get_size(), kDiskBlockBytes);
+  const std::string index = builder.encode_index(offset, segment.info);
+  const Buffer data = Buffer::allocate_aligned(round_up(index.size(), kDiskBlockBytes));
+  std::fill(std::ranges::copy(index, data.data()).out, data.data() + data.size(), 0);
+  segment.set_size(offset + data.size());
+  context.written_bytes += static_cast<double>(data.size());
+  context.count_event("storage_reindexed_segments_total");
+  CO_RETURN_IF_ERROR(co_await context.disk.write_file(segment.get_name(), offset, data));
+  co_return co_await context.disk.sync_file(segment.get_name());
+}
+
+// Recovers a segment of batches that the manifest does not name.
+Task<Status> recover_segment(StoreContext& context, PendingBatches& pending,
+                             std::shared_ptr<Segment> segment) {
+  Result<ScanResult> scan = co_await scan_batches(context, pending, segment);
+  CO_RETURN_IF_ERROR(scan);
+  if (segment->pending_group_count == 0) co_return Status();
+
+  const std::string index = scan->index.encode_index(scan->end_offset, segment->info);
+  const Result<Buffer> stored_index =
+      co_await context.disk.read_file(segment->get_name(), scan->end_offset, index.size());
+  CO_RETURN_IF_ERROR(stored_index);
+  if (stored_index->view() == index) {
+    CO_RETURN_IF_ERROR(co_await context.disk.sync_file(segment->get_name()));
+  } else if (const Status status = co_await append_index(context, *segment, scan->index);
+             status.code() == ErrorCode::kNoSpace) {
+    // The server must start on a full disk.
+    pending.forget_segment(*segment);
+    co_return Status();
+  } else {
+    CO_RETURN_IF_ERROR(status);
+  }
+  segment->is_durable = true;
+  co_return Status();
+}
+
+// Returns the manifest's segments by id. A missing or short file damages the replicas that use it.
+std::map<uint64_t, std::shared_ptr<Segment>> restore_replicas(StoreContext& context,
+                                                              ReplicaTable& table,
+                                                              const disk::Manifest& manifest,
+                                                              const std::vector<FileInfo>& files) {
+  std::map<uint64_t, std::shared_ptr<Segment>> segments;
+  for (const disk::Manifest::Segment& stored : manifest.segments()) {
+    const auto segment = std::make_shared<Segment>(context, stored.info());
+    const auto file = std::ranges::lower_bound(files, segment->get_name(), {}, &FileInfo::name);
+    if (file != files.end() && file->name == segment->get_name()) segment->set_size(file->size);
+    segment->is_durable = segment->was_installed = true;
+    segments[stored.info().id()] = segment;
+  }
+  for (const disk::Manifest::Replica& stored : manifest.replicas()) {
+    const ReplicaId id{ContainerId(stored.container()), GroupId(stored.group())};
+    Replica& replica = table.change_replica(id);
+    replica.state = {stored.installed_through(), stored.installed_through()};
+    replica.tombstone_horizon = stored.tombstone_horizon();
+    for (const uint64_t segment_id : stored.segments()) {
+      const Segment& segment = *replica.segments.emplace_back(segments.at(segment_id));
+      if (segment.get_size() >= segment.info.directory_offset() + segment.info.directory_size()) {
+        continue;
+      }
+      table.check_for_damage(
+          id, replica.generation,
+          make_error(ErrorCode::kCorruption, "{} is missing or truncated", segment.get_name()));
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+Task<Status> recover_store(StoreContext& context, ReplicaTable& table, PendingBatches& pending) {
+  const Result<std::vector<FileInfo>> files = co_await context.disk.list_files();
+  CO_RETURN_IF_ERROR(files);
+  const Result<disk::Manifest> manifest = co_await table.load_manifest(*files);
+  CO_RETURN_IF_ERROR(manifest);
+  context.next_segment_id = std::max<uint64_t>(1, manifest->next_segment_id());
+  const auto segments = restore_replicas(context, table, *manifest, *files);
+
+  SegmentList unnamed_segments;
+  for (const FileInfo& file : *files) {
+    const std::optional<disk::SegmentInfo> info = parse_segment_name(file.name);
+    if (!info) continue;
+    context.next_segment_id = std::max(context.next_segment_id, info->id() + 1);
+    const auto named = segments.find(info->id());
+    if (named != segments.end() && named->second->get_name() == file.name) continue;
+    unnamed_segments.push_back(std::make_shared<Segment>(context, *info));
+    unnamed_segments.back()->set_size(file.size);
+  }
+
+  for (const disk::Manifest::Segment& stored : manifest->segments()) {
+    const std::shared_ptr<Segment>& segment = segments.at(stored.info().id());
+    if (!stored.has_pending_batches() || segment->get_size() == 0) continue;
+    CO_RETURN_IF_ERROR(co_await scan_batches(context, pending, segment));
+  }
+  for (const std::shared_ptr<Segment>& segment : unnamed_segments) {
+    if (segment->info.batch_epoch() == 0) continue;
+    CO_RETURN_IF_ERROR(co_await recover_segment(context, pending, segment));
+  }
+  CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());
+  co_await context.measure_space();
+
+  // Only now may segments be released and the manifest rewritten: a failure above changes nothing.
+  table.start();
+  co_return Status();
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "storage/pending_batches.h"
+#include "storage/replica_table.h"
+
+namespace epochstore::storage {
+
+// Fills `table` from the manifest and `pending` from the segments that may hold batches which are
+// not installed. Only those segments are read. Any other file that the manifest does not name is
+// released.
+Task<Status> recover_store(StoreContext& context, ReplicaTable& table, PendingBatches& pending);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,67 @@
+#include "storage/segment.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace epochstore::storage {
+namespace {
+
+std::string format_segment_name(const disk::SegmentInfo& info) {
+  return fmt::format("{}-{}-{}.segment", info.id(), info.container(), info.batch_epoch());
+}
+
+uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+uint64_t StoreContext::get_capacity_bytes() const {
+  return options.capacity_bytes == 0 ? file_system_bytes
+                                     : std::min(options.capacity_bytes, file_system_bytes);
+}
+
+uint64_t StoreContext::get_free_bytes() const {
+  return subtract_saturating(get_capacity_bytes(), used_bytes);
+}
+
+uint64_t StoreContext::get_available_bytes() const {
+  constexpr uint64_t kMinReserveBytes = 16 * kDiskBlockBytes;
+  const uint64_t reserve_bytes = std::min(get_capacity_bytes() / 8, 2 * options.segment_bytes);
+  return subtract_saturating(get_free_bytes(), std::max(reserve_bytes, kMinReserveBytes));
+}
+
+Task<> StoreContext::measure_space() {
+  const Result<DiskSpace> space = co_await disk.get_space();
+  if (space.is_ok()) {
+    file_system_bytes = space->available_bytes + subtract_saturating(used_bytes, buffered_bytes);
+  }
+}
+
+Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
+    : info(std::move(segment_info)), context_(context), name_(format_segment_name(info)) {
+  context.runtime.get_metrics().increment("storage_segment_count");
+}
+
+Segment::~Segment() {
+  context_.runtime.get_metrics().increment("storage_segment_count", -1);
+  if (context_.on_release) context_.on_release({info.id(), name_, size_, was_installed});
+}
+
+void Segment::set_size(uint64_t size) { context_.used_bytes += size - std::exchange(size_, size); }
+
+std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name) {
+  const char* position = name.data();
+  const char* const end = position + name.size();
+  const auto parse_number = [&] {
+    uint64_t number = 0;
+    position = std::from_chars(position, end, number).ptr;
+    if (position != end) ++position;
+    return number;
+  };
+  disk::SegmentInfo info;
+  info.set_id(parse_number());
+  info.set_container(parse_number());
+  info.set_batch_epoch(parse_number());
+  return format_segment_name(info) == name ? std::optional(info) : std::nullopt;
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/storage.pb.h"
+#include "storage/store.h"
+
+namespace epochstore::storage {
+
+struct ReleasedFile {
+  uint64_t segment_id = 0;
+  std::string name;
+  uint64_t size = 0;
+  bool was_installed = false;
+};
+
+// What all parts of one store share.
+struct StoreContext {
+  Runtime& runtime;
+  Disk& disk;
+  StoreOptions options;
+  uint64_t next_segment_id = 1;
+  uint64_t used_bytes = 0;
+  // The file system's free space plus `used_bytes`, when it was last measured.
+  uint64_t file_system_bytes = 0;
+  size_t buffered_bytes = 0;
+  Time last_append_time = Time::min();
+  Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
+  Callback<> on_drain;
+  double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
+
+  void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
+  // Whether clients are writing, in which case background work yields to them.
+  bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
+  uint64_t get_capacity_bytes() const;
+  uint64_t get_free_bytes() const;
+  // Without the reserve, which lets aggregation and the manifest proceed on a full disk.
+  uint64_t get_available_bytes() const;
+  // Limits the index entries that a segment holds in memory while it is written.
+  uint64_t get_max_entry_memory_bytes() const { return options.memory_bytes / 16; }
+  Task<> measure_space();
+};
+
+// One immutable file. It is deleted after its last reference has gone.
+class Segment {
+ public:
+  Segment(StoreContext& context, disk::SegmentInfo segment_info);
+  Segment(const Segment&) = delete;
+  Segment& operator=(const Segment&) = delete;
+  ~Segment();
+
+  const std::string& get_name() const { return name_; }
+  uint64_t get_size() const { return size_; }
+  void set_size(uint64_t size);
+
+  disk::SegmentInfo info;
+  bool is_durable = false;
+  bool was_installed = false;
+  uint32_t pending_group_count = 0;
+
+ private:
+  StoreContext& context_;
+  const std::string name_;
+  uint64_t size_ = 0;
+};
+
+using SegmentList = std::vector<std::shared_ptr<Segment>>;
+
+// Recovers `id`, `container` and `batch_epoch` from the name of a segment's file.
+std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name);
+
+}  // namespace epochstore::storage

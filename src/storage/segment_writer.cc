@@ -1,0 +1,173 @@
+#include "storage/segment_writer.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kMinStagingBytes = size_t{16} << 10;
+constexpr size_t kMaxStagingBytes = size_t{1} << 20;
+constexpr size_t kMaxWorkerCount = 4;
+constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
+// Staged bytes are written after this long, so that little is left for the flush at seal.
+constexpr auto kStagingDelay = std::chrono::milliseconds(100);
+
+std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
+                                      EpochNumber batch_epoch) {
+  disk::SegmentInfo info;
+  info.set_id(context.next_segment_id++);
+  info.set_container(container.value);
+  info.set_batch_epoch(batch_epoch);
+  return std::make_shared<Segment>(context, std::move(info));
+}
+
+}  // namespace
+
+void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index) {
+  for (RecordReader reader(batch); reader.read_next();) {
+    const Record& record = reader.get_record();
+    index.add_record(make_sort_key(batch.header.group, record.object, record.key), record,
+                     offset + static_cast<uint64_t>(record.payload.data() - batch.bytes.data()));
+  }
+}
+
+SegmentWriter::SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
+    : context_(context), segment_(make_segment(context, container, batch_epoch)) {
+  tasks_.spawn(create_file());
+}
+
+SegmentWriter::~SegmentWriter() {
+  context_.buffered_bytes -= buffered_bytes_;
+  if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
+}
+
+uint64_t SegmentWriter::add_batch(const Batch& batch) {
+  const uint64_t offset = size_;
+  index_batch(batch, offset, index_);
+  append_bytes(batch.bytes.view());
+  return offset;
+}
+
+void SegmentWriter::add_record(std::string_view sort_key, const Record& record) {
+  index_.add_record(sort_key, record, size_);
+  append_bytes(record.payload);
+}
+
+bool SegmentWriter::is_full() const {
+  return size_ >= context_.options.segment_bytes ||
+         index_.get_memory_bytes() >= context_.get_max_entry_memory_bytes();
+}
+
+void SegmentWriter::append_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (staging_.empty()) {
+      // The buffer grows with the file, so that a small epoch stays cheap.
+      staging_ = Buffer::allocate_aligned(std::clamp(
+          round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxStagingBytes));
+    }
+    const size_t count = std::min(bytes.size(), staging_.size() - staged_bytes_);
+    std::copy_n(bytes.data(), count, staging_.data() + staged_bytes_);
+    bytes.remove_prefix(count);
+    staged_bytes_ += count;
+    size_ += count;
+    if (staged_bytes_ == staging_.size()) submit_whole_blocks();
+  }
+  segment_->set_size(round_up(size_, kDiskBlockBytes));
+  if (staged_bytes_ >= kDiskBlockBytes && !staging_timer_) {
+    staging_timer_ = context_.runtime.start_timer(kStagingDelay, [this] { submit_whole_blocks(); });
+  }
+}
+
+void SegmentWriter::submit_whole_blocks() {
+  staging_timer_.reset();
+  const size_t count = staged_bytes_ / kDiskBlockBytes * kDiskBlockBytes;
+  if (count == 0) return;
+  waiting_writes_.push_back({size_ - staged_bytes_, staging_.slice(0, count)});
+  staging_ = count == staging_.size() ? Buffer() : staging_.slice(count, staging_.size() - count);
+  staged_bytes_ -= count;
+  buffered_bytes_ += count;
+  context_.buffered_bytes += count;
+  if (is_created_ && worker_count_ < kMaxWorkerCount) tasks_.spawn(run_writes());
+}
+
+// Waiters resume from a timer, since they may destroy this writer and with it the calling task.
+void SegmentWriter::record_result(const Status& status) {
+  if (status_.is_ok()) status_ = status;
+  if (progress_timer_) return;
+  progress_timer_ = context_.runtime.start_timer({}, [this] {
+    progress_timer_.reset();
+    progress_.notify_all();
+  });
+}
+
+Task<> SegmentWriter::create_file() {
+  record_result(co_await context_.disk.create_file(segment_->get_name()));
+  is_created_ = true;
+  while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
+  record_result(co_await context_.disk.sync_directory());
+  is_name_durable_ = true;
+}
+
+Task<> SegmentWriter::run_writes() {
+  ++worker_count_;
+  while (!waiting_writes_.empty()) {
+    const Write write = std::move(waiting_writes_.front());
+    waiting_writes_.pop_front();
+    Status status;
+    if (!has_failed()) {
+      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, write.data);
+      context_.written_bytes += static_cast<double>(write.data.size());
+    }
+    buffered_bytes_ -= write.data.size();
+    context_.buffered_bytes -= write.data.size();
+    context_.on_drain();
+    record_result(status);
+  }
+  --worker_count_;
+}
+
+Task<Status> SegmentWriter::wait_for_capacity() {
+  while (buffered_bytes_ > kMaxBackgroundBufferedBytes) co_await progress_.wait();
+  co_return status_;
+}
+
+Task<Status> SegmentWriter::finish() {
+  std::string index = std::exchange(index_, {}).encode_index(size_, segment_->info);
+  index.resize(round_up(size_ + index.size(), kDiskBlockBytes) - size_);
+  append_bytes(index);
+  submit_whole_blocks();
+  staging_ = {};
+  while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
+  if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
+  while (!is_name_durable_) co_await progress_.wait();
+  segment_->is_durable = !has_failed();
+  if (has_failed()) context_.count_event("storage_failed_segments_total");
+  co_return status_;
+}
+
+void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record) {
+  if (!writer_) writer_ = std::make_unique<SegmentWriter>(context_, container_, 0);
+  SegmentList& segments = segments_[group];
+  if (segments.empty() || segments.back() != writer_->get_segment()) {
+    segments.push_back(writer_->get_segment());
+  }
+  writer_->add_record(sort_key, record);
+  unpaced_bytes_ += get_entry_cost(sort_key, record.payload.size());
+}
+
+Task<Status> RecordSink::wait_for_capacity() {
+  unpaced_bytes_ = 0;
+  if (!writer_) co_return Status();
+  co_return co_await (writer_->is_full() ? finish() : writer_->wait_for_capacity());
+}
+
+Task<Status> RecordSink::finish() {
+  if (!writer_) co_return Status();
+  const Status status = co_await writer_->finish();
+  writer_.reset();
+  co_return status;
+}
+
+}  // namespace epochstore::storage

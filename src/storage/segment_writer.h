@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/index_format.h"
+#include "storage/segment.h"
+
+namespace epochstore::storage {
+
+// Adds the records of `batch`, which is at `offset` in its segment.
+void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index);
+
+// Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
+// that was never reported as durable.
+class SegmentWriter {
+ public:
+  // `batch_epoch` is 0 for a segment that takes add_record() instead of add_batch().
+  SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch);
+  ~SegmentWriter();
+
+  // Returns the batch's offset.
+  uint64_t add_batch(const Batch& batch);
+  void add_record(std::string_view sort_key, const Record& record);
+  bool is_full() const;
+  bool has_failed() const { return !status_.is_ok(); }
+  const std::shared_ptr<Segment>& get_segment() const { return segment_; }
+
+  // Waits until few enough bytes are in flight to add more.
+  Task<Status> wait_for_capacity();
+  // Appends the index and makes the file durable.
+  Task<Status> finish();
+
+ private:
+  struct Write {
+    uint64_t offset = 0;
+    Buffer data;
+  };
+
+  void append_bytes(std::string_view bytes);
+  void submit_whole_blocks();
+  Task<> create_file();
+  Task<> run_writes();
+  void record_result(const Status& status);
+
+  StoreContext& context_;
+  std::shared_ptr<Segment> segment_;
+  IndexBuilder index_;
+  uint64_t size_ = 0;
+  Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
+  size_t staged_bytes_ = 0;
+  std::unique_ptr<Timer> staging_timer_;
+
+  std::deque<Write> waiting_writes_;
+  size_t buffered_bytes_ = 0;
+  size_t worker_count_ = 0;
+  bool is_created_ = false;
+  bool is_name_durable_ = false;
+  Status status_;
+  Notifier progress_;
+  std::unique_ptr<Timer> progress_timer_;
+  TaskScope tasks_;
+};
+
+// Writes sorted or unsorted records into as many segments as they need.
+class RecordSink {
+ public:
+  RecordSink(StoreContext& context, ContainerId container)
+      : context_(context), container_(container) {}
+
+  void add_record(GroupId group, std::string_view sort_key, const Record& record);
+  // Finishes a full segment and applies backpressure; call it between keys.
+  Task<Status> wait_for_capacity();
+  bool should_wait() const {
+    return unpaced_bytes_ > kPacingBytes || (writer_ && writer_->is_full());
+  }
+  Task<Status> finish();
+  // The segments that hold records of each group.
+  std::map<GroupId, SegmentList>& get_segments() { return segments_; }
+
+ private:
+  static constexpr size_t kPacingBytes = size_t{1} << 20;
+
+  StoreContext& context_;
+  const ContainerId container_;
+  std::unique_ptr<SegmentWriter> writer_;
+  size_t unpaced_bytes_ = 0;
+  std::map<GroupId, SegmentList> segments_;
+};
+
+}  // namespace epochstore::storage

@@ -1,0 +1,182 @@
+#include "storage/store.h"
+
+#include "common/error.h"
+#include "storage/aggregator.h"
+#include "storage/recovery.h"
+#include "storage/transfer.h"
+#include "storage/view.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kScrubPartBytes = size_t{1} << 20;
+constexpr auto kScrubPartDelay = std::chrono::milliseconds(10);
+constexpr auto kSpaceInterval = std::chrono::seconds(2);
+
+class SegmentStore final : public Store {
+ public:
+  SegmentStore(Runtime& runtime, Disk& disk, StoreOptions options)
+      : context_{runtime, disk, std::move(options)} {
+    context_.on_release = [this](ReleasedFile file) {
+      reader_.forget_segment(file.segment_id);
+      table_.release_file(std::move(file));
+    };
+    context_.on_drain = [this] { report_drain(); };
+  }
+
+  ~SegmentStore() override {
+    context_.on_release = nullptr;
+    context_.on_drain = nullptr;
+  }
+
+  Task<Status> start() {
+    CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, pending_));
+    tasks_.spawn(track_space());
+    if (context_.options.scrub_interval > Duration::zero()) tasks_.spawn(scrub_replicas());
+    co_return Status();
+  }
+
+  Status append_batch(const Batch& batch) override { return pending_.append_batch(batch); }
+  size_t get_buffered_bytes() const override { return context_.buffered_bytes; }
+  Task<Status> flush_epoch(ContainerId container, EpochNumber epoch) override {
+    return pending_.flush_epoch(container, epoch);
+  }
+  Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const override {
+    return pending_.get_durable_digest(replica, epoch);
+  }
+  std::map<EpochNumber, std::vector<GroupId>> list_pending_epochs(
+      ContainerId container) const override {
+    return pending_.list_epochs(container);
+  }
+  std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const override {
+    return pending_.list_batches(replica, epoch);
+  }
+  Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
+                                        std::vector<BatchKey> keys, size_t max_bytes) override {
+    return pending_.read_batches(replica, epoch, std::move(keys), max_bytes);
+  }
+  std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
+      ReplicaId replica, EpochNumber epoch) const override {
+    return pending_.get_catalog_updates(replica, epoch);
+  }
+
+  bool install_epoch(ReplicaId id, EpochNumber epoch, const Digest& expected) override {
+    std::optional<SegmentList> segments = pending_.find_matching_segments(id, epoch, expected);
+    if (!segments || epoch <= get_replica_state(id).installed_through) return false;
+    Replica& replica = table_.change_replica(id);
+    for (auto& segment : *segments) {
+      segment->was_installed = true;
+      replica.segments.push_back(std::move(segment));
+    }
+    replica.state.installed_through = epoch;
+    pending_.discard_epochs(id, 0, epoch);
+    aggregator_.schedule_container(id.container);
+    return true;
+  }
+
+  void discard_epoch(ReplicaId replica, EpochNumber epoch) override {
+    pending_.discard_epochs(replica, epoch, epoch);
+    aggregator_.schedule_container(replica.container);
+  }
+
+  void drop_replica(ReplicaId replica) override {
+    table_.drop_replica(replica);
+    pending_.discard_epochs(replica, 0, ~EpochNumber{0});
+    aggregator_.schedule_container(replica.container);
+  }
+
+  std::vector<ReplicaId> list_replicas() const override {
+    std::set<ReplicaId> ids = pending_.list_replicas();
+    for (const auto& [id, replica] : table_.get_replicas()) ids.insert(id);
+    return {ids.begin(), ids.end()};
+  }
+  ReplicaState get_replica_state(ReplicaId replica) const override {
+    return table_.get_replica(replica).state;
+  }
+
+  std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) override {
+    return make_view(context_.runtime, {table_, reader_, replica}, epoch);
+  }
+  std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) override {
+    return make_export(context_.runtime, {table_, reader_, replica}, after_epoch);
+  }
+  std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range) override {
+    return make_import(context_, table_, pending_, replica, range,
+                       [this, replica] { aggregator_.schedule_container(replica.container); });
+  }
+
+  void set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
+                           std::vector<EpochNumber> retained_epochs) override {
+    aggregator_.set_retained_epochs(container, highest_committed_epoch, std::move(retained_epochs));
+  }
+  std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const override {
+    return aggregator_.get_retained_bytes(container);
+  }
+  StoreUsage get_usage() const override {
+    return {context_.used_bytes, context_.get_available_bytes(),
+            !aggregator_.is_idle() || !table_.is_idle()};
+  }
+
+  Task<Status> flush_all() override {
+    CO_RETURN_IF_ERROR(co_await pending_.flush_all());
+    co_return co_await table_.persist_changes();
+  }
+
+ private:
+  void report_drain() {
+    if (drain_timer_ || !context_.options.on_drain) return;
+    drain_timer_ = context_.runtime.start_timer({}, [this] {
+      drain_timer_.reset();
+      context_.options.on_drain();
+    });
+  }
+
+  // Other programs can fill the file system too.
+  Task<> track_space() {
+    while (true) {
+      co_await context_.runtime.sleep_for(kSpaceInterval);
+      co_await context_.measure_space();
+    }
+  }
+
+  // Reads one replica after another, spread over scrub_interval. An export verifies every
+  // checksum, and flags the replica on a mismatch.
+  Task<> scrub_replicas() {
+    // A random start lets a server that restarts often still cover all its replicas.
+    for (uint64_t turn = context_.runtime.generate_random() >> 1;; ++turn) {
+      const auto& replicas = table_.get_replicas();
+      co_await context_.runtime.sleep_for(context_.options.scrub_interval /
+                                          std::max<size_t>(replicas.size(), 16));
+      if (replicas.empty()) continue;
+      const auto replica =
+          std::next(replicas.begin(), static_cast<ptrdiff_t>(turn % replicas.size()));
+      const std::unique_ptr<Export> source = open_export(replica->first, 0);
+      while (true) {
+        const Result<Buffer> part = co_await source->read_part(kScrubPartBytes);
+        if (!part.is_ok() || part->empty()) break;
+        context_.runtime.get_metrics().increment("storage_scrubbed_bytes_total",
+                                                 static_cast<double>(part->size()));
+        co_await context_.runtime.sleep_for(kScrubPartDelay);
+      }
+    }
+  }
+
+  StoreContext context_;
+  SegmentReader reader_{context_};
+  ReplicaTable table_{context_};
+  PendingBatches pending_{context_, table_};
+  Aggregator aggregator_{context_, table_, reader_};
+  std::unique_ptr<Timer> drain_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Disk& disk,
+                                                 StoreOptions options) {
+  auto store = std::make_unique<SegmentStore>(runtime, disk, std::move(options));
+  CO_RETURN_IF_ERROR(co_await store->start());
+  co_return std::unique_ptr<Store>(std::move(store));
+}
+
+}  // namespace epochstore::storage

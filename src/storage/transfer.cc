@@ -1,0 +1,218 @@
+#include "storage/transfer.h"
+
+#include <algorithm>
+
+#include "storage/visibility.h"
+
+// part:   checksum (8 bytes, of the rest), then records
+// record: sort key, kind (1 byte), varints epoch, rank and sequence, region, payload; the strings
+//         have varint lengths
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kChecksumBytes = 8;
+constexpr size_t kKeysPerYield = 4096;
+
+TransferRange choose_range(const Replica& replica, EpochNumber after_epoch) {
+  // A target below the horizon may hold versions whose tombstones no longer exist.
+  return {after_epoch < replica.tombstone_horizon ? 0 : after_epoch,
+          replica.state.installed_through, replica.tombstone_horizon};
+}
+
+SegmentList select_segments(const Replica& replica, EpochNumber after_epoch) {
+  SegmentList segments = replica.segments;
+  std::erase_if(segments, [&](const auto& segment) {
+    return segment->info.batch_epoch() != 0 && segment->info.batch_epoch() <= after_epoch;
+  });
+  return segments;
+}
+
+class ReplicaExport final : public Export {
+ public:
+  ReplicaExport(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch)
+      : runtime_(runtime),
+        source_(std::move(source)),
+        range_(choose_range(source_.replica, after_epoch)),
+        segments_(select_segments(source_.replica, range_.after_epoch)),
+        cursor_(source_.reader, segments_,
+                {make_group_prefix(source_.id.group), make_group_prefix(source_.id.group)}) {}
+
+  TransferRange get_range() const override { return range_; }
+
+  uint64_t get_estimated_bytes() const override {
+    uint64_t byte_count = 0;
+    for (const auto& segment : segments_) {
+      byte_count += segment->get_size() / std::max(1U, segment->info.group_count());
+    }
+    return byte_count;
+  }
+
+  Task<Result<Buffer>> read_part(size_t max_bytes) override {
+    return source_.watch_for_damage(read_records(max_bytes));
+  }
+
+ private:
+  Task<Result<Buffer>> read_records(size_t max_bytes) {
+    std::vector<Entry> entries;
+    std::vector<std::string> sort_keys;
+    BufferList blocks = versions_.blocks;
+    size_t read_cost = 0;
+    size_t max_encoded_bytes = kChecksumBytes;
+    for (size_t key_count = 1;;) {
+      if (next_entry_index_ == versions_.entries.size()) {
+        const Result<bool> has_key = co_await cursor_.read_next(versions_);
+        CO_RETURN_IF_ERROR(has_key);
+        next_entry_index_ = 0;
+        if (!*has_key) break;
+        if (key_count++ % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+      }
+      const Entry& entry = versions_.entries[next_entry_index_];
+      if (entry.order.epoch > range_.after_epoch) {
+        read_cost += get_read_cost(entry);
+        if (!entries.empty() && read_cost > max_bytes) break;
+        if (sort_keys.empty() || sort_keys.back() != versions_.sort_key) {
+          blocks.insert(blocks.end(), versions_.blocks.begin(), versions_.blocks.end());
+        }
+        entries.push_back(entry);
+        sort_keys.push_back(versions_.sort_key);
+        max_encoded_bytes += versions_.sort_key.size() + entry.region.size() + entry.payload_bytes +
+                             7 * kMaxVarintBytes;
+      }
+      ++next_entry_index_;
+    }
+    if (entries.empty()) co_return Buffer();
+
+    const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, entries);
+    CO_RETURN_IF_ERROR(payloads);
+    const Buffer part = Buffer::allocate(max_encoded_bytes);
+    char* output = part.data() + kChecksumBytes;
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const Entry& entry = entries[index];
+      output = write_fixed(write_length_prefixed(output, sort_keys[index]), entry.kind);
+      output = write_varint(write_varint(output, entry.order.epoch), entry.order.rank);
+      output = write_length_prefixed(write_varint(output, entry.order.sequence), entry.region);
+      output = write_length_prefixed(output, (*payloads)[index].view());
+    }
+    write_fixed(part.data(), compute_hash64({part.data() + kChecksumBytes, output}));
+    co_return part.slice(0, static_cast<size_t>(output - part.data()));
+  }
+
+  Runtime& runtime_;
+  ReplicaReader source_;
+  const TransferRange range_;
+  const SegmentList segments_;
+  VersionCursor cursor_;
+  KeyVersions versions_;
+  size_t next_entry_index_ = 0;
+};
+
+class ReplicaImport final : public Import {
+ public:
+  ReplicaImport(StoreContext& context, ReplicaTable& table, PendingBatches& pending, ReplicaId id,
+                TransferRange range, Callback<> on_install)
+      : context_(context),
+        table_(table),
+        pending_(pending),
+        id_(id),
+        range_(range),
+        generation_(table.change_replica(id).generation),
+        on_install_(std::move(on_install)),
+        sink_(context, id.container) {}
+
+  Task<Status> add_part(Buffer part) override {
+    if (status_.is_ok()) status_ = co_await store_part(std::move(part));
+    co_return status_;
+  }
+
+  Task<Status> install() override {
+    CO_RETURN_IF_ERROR(status_);
+    CO_RETURN_IF_ERROR(co_await sink_.finish());
+    const bool is_full = range_.after_epoch == 0;
+    const Replica& current = table_.get_replica(id_);
+    const EpochNumber installed_through = current.state.installed_through;
+    if (current.generation != generation_ || installed_through > range_.through_epoch ||
+        (!is_full && installed_through != range_.after_epoch)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "group {} changed during the transfer of epochs ({}, {}]", id_.group,
+                           range_.after_epoch, range_.through_epoch);
+    }
+
+    Replica& replica = table_.change_replica(id_);
+    if (is_full) {
+      replica.segments.clear();
+      replica.state.is_damaged = false;
+      replica.tombstone_horizon = 0;
+      table_.renew_generation(replica);
+    }
+    for (auto& segment : sink_.get_segments()[id_.group]) {
+      segment->was_installed = true;
+      replica.segments.push_back(std::move(segment));
+    }
+    replica.state.installed_through = range_.through_epoch;
+    replica.tombstone_horizon = std::max(replica.tombstone_horizon, range_.tombstone_horizon);
+    pending_.discard_epochs(id_, 0, range_.through_epoch);
+    on_install_();
+    table_.report_change(id_.container);
+    while (!(co_await table_.persist_changes()).is_ok()) continue;
+    co_return Status();
+  }
+
+ private:
+  Task<Status> store_part(Buffer part) {
+    if (part.empty()) co_return Status();
+    ByteReader reader(part.view());
+    const auto checksum = reader.read_fixed<uint64_t>();
+    if (reader.has_failed() || checksum != compute_hash64(reader.get_remaining())) {
+      co_return make_error(ErrorCode::kCorruption, "transfer part of {} bytes fails its checksum",
+                           part.size());
+    }
+    if (part.size() > context_.get_available_bytes()) {
+      co_return make_error(ErrorCode::kNoSpace, "no space for a transfer part of {} bytes",
+                           part.size());
+    }
+    const std::string group_prefix = make_group_prefix(id_.group);
+    while (!reader.is_at_end()) {
+      const std::string_view sort_key = reader.read_length_prefixed();
+      Record record;
+      record.kind = static_cast<RecordKind>(reader.read_fixed<uint8_t>());
+      record.order = {reader.read_varint(), reader.read_varint<uint32_t>(), reader.read_varint()};
+      record.region = reader.read_length_prefixed();
+      record.payload = reader.read_length_prefixed();
+      record.key = sort_key.substr(std::min(sort_key.size(), kObjectPrefixBytes));
+      if (reader.has_failed() || sort_key.size() < kObjectPrefixBytes ||
+          !sort_key.starts_with(group_prefix) || !is_valid_record(record) ||
+          record.order.epoch <= range_.after_epoch || record.order.epoch > range_.through_epoch) {
+        co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
+                             id_.group);
+      }
+      sink_.add_record(id_.group, sort_key, record);
+      if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
+    }
+    co_return Status();
+  }
+
+  StoreContext& context_;
+  ReplicaTable& table_;
+  PendingBatches& pending_;
+  const ReplicaId id_;
+  const TransferRange range_;
+  const uint64_t generation_;
+  Callback<> on_install_;
+  RecordSink sink_;
+  Status status_;
+};
+
+}  // namespace
+
+std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source,
+                                    EpochNumber after_epoch) {
+  return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch);
+}
+
+std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
+                                    PendingBatches& pending, ReplicaId id, TransferRange range,
+                                    Callback<> on_install) {
+  return std::make_unique<ReplicaImport>(context, table, pending, id, range, std::move(on_install));
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "storage/pending_batches.h"
+#include "storage/replica_reader.h"
+
+namespace epochstore::storage {
+
+std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source,
+                                    EpochNumber after_epoch);
+
+// `on_install` runs when the replica changes.
+std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
+                                    PendingBatches& pending, ReplicaId id, TransferRange range,
+                                    Callback<> on_install);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/segment_reader.h"
+
+namespace epochstore::storage {
+
+// The versions of one sort key, highest order key first.
+struct KeyVersions {
+  std::string sort_key;
+  std::vector<Entry> entries;
+  BufferList blocks;  // What `entries` point into.
+
+  std::string_view get_key() const { return std::string_view(sort_key).substr(kObjectPrefixBytes); }
+  std::string_view get_object_prefix() const {
+    return std::string_view(sort_key).substr(0, kObjectPrefixBytes);
+  }
+};
+
+struct KeyRange {
+  std::string prefix;
+  std::string start_key;  // Inclusive; not below `prefix`.
+  bool is_single_key = false;
+};
+
+// Merges the indexes of several segments in sort key order, holding one block of each.
+class VersionCursor {
+ public:
+  // Skips versions above `max_epoch`. The caller keeps `segments` alive.
+  VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
+                EpochNumber max_epoch = ~EpochNumber{0});
+
+  // Replaces `versions` with the next key's. Returns false after the last key.
+  Task<Result<bool>> read_next(KeyVersions& versions);
+
+ private:
+  struct Source {
+    const Segment* segment = nullptr;
+    std::shared_ptr<const disk::Directory> directory;
+    int next_block_index = 0;
+    Buffer block;
+    BlockDecoder decoder;
+  };
+
+  // Returns whether the segment can have a key in the range.
+  bool select_first_block(Source& source) const;
+  Task<Status> open_source(Source& source);
+  Task<Status> open_sources();
+  // Moves to the next entry in the range. Returns false if there is none.
+  Task<Result<bool>> advance_source(Source& source);
+  bool is_in_range(std::string_view key) const;
+  void push_source(Source& source);
+  Source& pop_source();
+  static bool is_after(const Source* left, const Source* right);
+
+  SegmentReader& reader_;
+  const KeyRange range_;
+  const uint64_t start_key_hash_;
+  const EpochNumber max_epoch_;
+  std::vector<Source> sources_;
+  bool is_open_ = false;
+  std::vector<Source*> heap_;  // The sources that have an entry, lowest key on top.
+};
+
+// Returns the versions of `sort_key` at or below `max_epoch`; there may be none.
+Task<Result<KeyVersions>> find_versions(SegmentReader& reader, const SegmentList& segments,
+                                        std::string sort_key, EpochNumber max_epoch);
+
+}  // namespace epochstore::storage

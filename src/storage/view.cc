@@ -1,0 +1,196 @@
+#include "storage/view.h"
+
+#include <algorithm>
+
+#include "storage/visibility.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kKeysPerYield = 4096;
+
+void fill_with_pattern(const Buffer& output, std::string_view pattern) {
+  if (pattern.find_first_not_of('\0') == std::string_view::npos) {
+    std::fill_n(output.data(), output.size(), 0);
+    return;
+  }
+  size_t size = std::min(pattern.size(), output.size());
+  std::copy_n(pattern.data(), size, output.data());
+  for (; size < output.size(); size *= 2) {
+    std::copy_n(output.data(), std::min(size, output.size() - size), output.data() + size);
+  }
+}
+
+class ReplicaView final : public View {
+ public:
+  ReplicaView(Runtime& runtime, ReplicaReader source, EpochNumber epoch)
+      : runtime_(runtime), source_(std::move(source)), epoch_(epoch) {}
+
+  Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
+                                  std::string fill_value) override {
+    return source_.watch_for_damage(
+        read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
+  }
+  Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key) override {
+    return source_.watch_for_damage(read_value(object, std::move(key)));
+  }
+  Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) override {
+    return source_.watch_for_damage(read_page(std::move(query)));
+  }
+  Task<Result<ViewSummary>> compute_summary() override {
+    return source_.watch_for_damage(read_everything());
+  }
+
+ private:
+  Task<Result<KeyVersions>> find_key(const ObjectId& object, std::string_view key) {
+    return find_versions(source_.reader, source_.replica.segments,
+                         make_sort_key(source_.id.group, object, key), epoch_);
+  }
+
+  Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
+                                 std::string fill_value) {
+    const Result<KeyVersions> object_versions = co_await find_key(object, {});
+    CO_RETURN_IF_ERROR(object_versions);
+    const Result<KeyVersions> versions = co_await find_key(object, key);
+    CO_RETURN_IF_ERROR(versions);
+    const std::vector<VisiblePart> parts =
+        find_visible_parts(*versions, *object_versions, epoch_, runs);
+
+    const Buffer output = Buffer::allocate(count_bytes(runs));
+    uint64_t written_bytes = 0;
+    for (const VisiblePart& part : parts) {
+      if (part.entry->kind == RecordKind::kWrite) written_bytes += count_bytes(part.runs);
+    }
+    if (written_bytes != output.size()) fill_with_pattern(output, fill_value);
+    CO_RETURN_IF_ERROR(co_await read_parts(source_.reader, parts, runs, output.data()));
+    co_return output;
+  }
+
+  const Entry* find_put(const KeyVersions& versions, const KeyVersions& object_versions) const {
+    const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
+    return entry != nullptr && entry->kind == RecordKind::kPut ? entry : nullptr;
+  }
+
+  Task<Result<std::optional<Buffer>>> read_value(ObjectId object, std::string key) {
+    const Result<KeyVersions> object_versions = co_await find_key(object, {});
+    CO_RETURN_IF_ERROR(object_versions);
+    const Result<KeyVersions> versions = co_await find_key(object, key);
+    CO_RETURN_IF_ERROR(versions);
+    const Entry* const entry = find_put(*versions, *object_versions);
+    if (entry == nullptr) co_return std::optional<Buffer>();
+    const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, {entry, 1});
+    CO_RETURN_IF_ERROR(payloads);
+    co_return std::optional(payloads->front());
+  }
+
+  Task<Result<Page<KeyValuePair>>> read_page(ListQuery query) {
+    const Result<KeyVersions> object_versions = co_await find_key(query.object, {});
+    CO_RETURN_IF_ERROR(object_versions);
+    const GroupId group = source_.id.group;
+    VersionCursor cursor(
+        source_.reader, source_.replica.segments,
+        {make_sort_key(group, query.object, query.prefix),
+         make_sort_key(group, query.object, std::max(query.prefix, query.start_key))},
+        epoch_);
+    Page<KeyValuePair> page;
+    std::vector<Entry> puts;
+    BufferList blocks;
+    size_t page_bytes = 0;
+    KeyVersions versions;
+    for (size_t key_count = 1;; ++key_count) {
+      const Result<bool> has_key = co_await cursor.read_next(versions);
+      CO_RETURN_IF_ERROR(has_key);
+      if (!*has_key) break;
+      if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+      const Entry* const entry = find_put(versions, *object_versions);
+      if (entry == nullptr) continue;
+      page_bytes += versions.get_key().size() + (query.include_values ? entry->payload_bytes : 0);
+      if (!page.entries.empty() &&
+          (page.entries.size() >= query.limit || page_bytes > query.max_bytes)) {
+        page.next_start_key = versions.get_key();
+        break;
+      }
+      page.entries.push_back({std::string(versions.get_key())});
+      if (!query.include_values) continue;
+      puts.push_back(*entry);
+      blocks.insert(blocks.end(), versions.blocks.begin(), versions.blocks.end());
+    }
+
+    const Result<BufferList> values = co_await read_whole_payloads(source_.reader, puts);
+    CO_RETURN_IF_ERROR(values);
+    for (size_t index = 0; index < values->size(); ++index) {
+      page.entries[index].value = (*values)[index].view();
+    }
+    co_return page;
+  }
+
+  Task<Status> add_chunk(const KeyVersions& versions, const KeyVersions& object_versions,
+                         ViewSummary& summary) {
+    const std::vector<VisiblePart> parts =
+        find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions));
+    const RunList runs = unite_written_runs(parts);
+    if (runs.empty()) co_return Status();
+    const Buffer data = Buffer::allocate(count_bytes(runs));
+    CO_RETURN_IF_ERROR(co_await read_parts(source_.reader, parts, runs, data.data()));
+    add_to_summary(versions.sort_key + encode_region(runs), data, summary);
+    co_return Status();
+  }
+
+  // Values are read many at a time, since one disk round trip per key would be slow.
+  Task<Status> add_values(std::vector<KeyVersions>& values, ViewSummary& summary) {
+    std::vector<Entry> puts;
+    puts.reserve(values.size());
+    for (const KeyVersions& value : values) puts.push_back(value.entries.front());
+    const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, puts);
+    CO_RETURN_IF_ERROR(payloads);
+    for (size_t index = 0; index < values.size(); ++index) {
+      add_to_summary(values[index].sort_key, (*payloads)[index], summary);
+    }
+    values.clear();
+    co_return Status();
+  }
+
+  static void add_to_summary(std::string_view identity, const Buffer& data, ViewSummary& summary) {
+    summary.digest.add_hash(compute_hash128(data.view(), compute_hash64(identity)));
+    summary.byte_count += data.size();
+  }
+
+  Task<Result<ViewSummary>> read_everything() {
+    const std::string prefix = make_group_prefix(source_.id.group);
+    VersionCursor cursor(source_.reader, source_.replica.segments, {prefix, prefix}, epoch_);
+    ViewSummary summary;
+    KeyVersions versions;
+    KeyVersions object_versions;
+    std::vector<KeyVersions> values;
+    size_t value_bytes = 0;
+    for (size_t key_count = 1;; ++key_count) {
+      const Result<bool> has_key = co_await cursor.read_next(versions);
+      CO_RETURN_IF_ERROR(has_key);
+      if (!*has_key) break;
+      if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+      track_object(versions, object_versions);
+      CO_RETURN_IF_ERROR(co_await add_chunk(versions, object_versions, summary));
+      if (const Entry* const entry = find_put(versions, object_versions)) {
+        values.push_back({versions.sort_key, {*entry}, versions.blocks});
+        value_bytes += get_read_cost(*entry);
+      }
+      if (value_bytes < kScanReadBytes) continue;
+      CO_RETURN_IF_ERROR(co_await add_values(values, summary));
+      value_bytes = 0;
+    }
+    CO_RETURN_IF_ERROR(co_await add_values(values, summary));
+    co_return summary;
+  }
+
+  Runtime& runtime_;
+  ReplicaReader source_;
+  const EpochNumber epoch_;
+};
+
+}  // namespace
+
+std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, EpochNumber epoch) {
+  return std::make_shared<ReplicaView>(runtime, std::move(source), epoch);
+}
+
+}  // namespace epochstore::storage
