@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "cluster/ports.h"
-#include "config/temporary_directory.h"
+#include "common/temporary_directory.h"
 
 namespace epochstore::cluster {
 namespace {

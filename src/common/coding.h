@@ -63,6 +63,7 @@ class ByteReader {
     for (unsigned shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
       const auto byte = static_cast<uint8_t>(remaining_.front());
       remaining_.remove_prefix(1);
+      if (shift == 63 && byte > 1) break;
       value |= uint64_t{byte & 0x7fU} << shift;
       if (byte >= 0x80) continue;
       if (value > std::numeric_limits<Integer>::max()) break;

@@ -6,10 +6,10 @@
 
 #include <regex>
 
+#include "common/temporary_directory.h"
 #include "config/file.h"
 #include "config/host_list.h"
 #include "config/setting_table.h"
-#include "config/temporary_directory.h"
 
 namespace epochstore {
 namespace {

@@ -56,7 +56,7 @@ void EventLoop::drop_callbacks() {
 
 void EventLoop::run() {
   while (!is_stopping_.exchange(false)) {
-    wait_for_events();
+    handle_ready_events();
     run_due_timers();
   }
 }
@@ -75,6 +75,9 @@ void EventLoop::post(Callback<> callback) {
 void EventLoop::wake() const { eventfd_write(wake_event_.get(), 1); }
 
 std::unique_ptr<Timer> EventLoop::start_timer(Duration delay, Callback<> callback) {
+  if (delay <= Duration::zero() && is_handling_events_) {
+    return std::make_unique<LoopTimer>(timers_, poll_time_ - Duration(1), std::move(callback));
+  }
   const Time now = std::chrono::steady_clock::now();
   const Duration clamped_delay = std::clamp(delay, Duration::zero(), Time::max() - now);
   return std::make_unique<LoopTimer>(timers_, now + clamped_delay, std::move(callback));
@@ -97,7 +100,7 @@ void EventLoop::remove_handler(int descriptor) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
-void EventLoop::wait_for_events() {
+void EventLoop::handle_ready_events() {
   int timeout_ms = -1;
   if (!timers_.empty()) {
     const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(
@@ -108,7 +111,9 @@ void EventLoop::wait_for_events() {
   int count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, timeout_ms);
   // SIGCONT interrupts the wait, and the input that arrived during the pause goes before timers.
   if (count < 0) count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, 0);
+  poll_time_ = std::chrono::steady_clock::now();
 
+  is_handling_events_ = true;
   bool is_woken = false;
   for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
     const uint64_t tag = event.data.u64;
@@ -120,6 +125,7 @@ void EventLoop::wait_for_events() {
     if (subscription.generation == tag >> 32) subscription.handler->handle_events(event.events);
   }
   if (is_woken) run_posted_callbacks();
+  is_handling_events_ = false;
 }
 
 void EventLoop::run_posted_callbacks() {
@@ -135,8 +141,9 @@ std::vector<Callback<>> EventLoop::take_posted_callbacks() {
 
 void EventLoop::run_due_timers() {
   // Timers started from here on wait for the next iteration, so they cannot starve input.
-  const Time now = std::chrono::steady_clock::now();
-  while (!timers_.empty() && timers_.begin()->first < now) timers_.begin()->second->dequeue()();
+  while (!timers_.empty() && timers_.begin()->first < poll_time_) {
+    timers_.begin()->second->dequeue()();
+  }
 }
 
 }  // namespace epochstore

@@ -43,10 +43,10 @@ class EventLoop {
 
   EventLoop() = default;
   void wake() const;
-  void wait_for_events();
+  void handle_ready_events();
   void run_posted_callbacks();
-  std::vector<Callback<>> take_posted_callbacks();
   void run_due_timers();
+  std::vector<Callback<>> take_posted_callbacks();
 
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
@@ -56,6 +56,10 @@ class EventLoop {
   };
   std::vector<Subscription> subscriptions_;  // By descriptor.
   TimerQueue timers_;
+  // Timers that are due before this time fire in the current iteration. It is read just after the
+  // poll, so a timeout that passes during a slow handler or a pause waits for another poll.
+  Time poll_time_;
+  bool is_handling_events_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::mutex posted_mutex_;
   std::vector<Callback<>> posted_callbacks_;  // Guarded by posted_mutex_.

@@ -19,13 +19,13 @@ int64_t run_blocking_request(const IoRequest& request) {
   int64_t result = 0;
   switch (request.kind) {
     case IoRequest::Kind::kRead:
-      result = pread(request.descriptor, request.buffer.data(), request.buffer.size(), offset);
+      result = pread(request.file->get(), request.buffer.data(), request.buffer.size(), offset);
       break;
     case IoRequest::Kind::kWrite:
-      result = pwrite(request.descriptor, request.buffer.data(), request.buffer.size(), offset);
+      result = pwrite(request.file->get(), request.buffer.data(), request.buffer.size(), offset);
       break;
     case IoRequest::Kind::kSync:
-      result = fdatasync(request.descriptor);
+      result = fdatasync(request.file->get());
       break;
   }
   return result < 0 ? -errno : result;
@@ -49,15 +49,13 @@ IoQueue::IoQueue(EventLoop& loop, bool should_try_io_uring) : loop_(loop) {
 IoQueue::~IoQueue() {
   if (!ring_) return;
   loop_.remove_handler(ring_->ring_fd);
-  size_t running_count = 0;
-  for (const Lane& lane : lanes_) running_count += lane.running_count;
-  while (running_count != 0) {
+  while (ring_request_count_ != 0) {
     io_uring_submit_and_wait(ring_.get(), 1);
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) == 0;) {
       const std::unique_ptr<IoRequest> request(
           static_cast<IoRequest*>(io_uring_cqe_get_data(entry)));
       io_uring_cqe_seen(ring_.get(), entry);
-      --running_count;
+      --ring_request_count_;
     }
   }
   io_uring_queue_exit(ring_.get());
@@ -74,34 +72,45 @@ void IoQueue::submit_request(IoRequest request) {
 
 void IoQueue::start_request(std::unique_ptr<IoRequest> request) {
   ++lanes_[static_cast<size_t>(request->kind)].running_count;
+  request->file = request->open_file();
+  if (!request->file) {
+    post_completion(std::move(request), -errno);
+    return;
+  }
   if (!ring_) {
-    threads_.submit_job(
-        [this, lifetime = std::weak_ptr(lifetime_), request = std::move(request)]() mutable {
-          const int64_t result = run_blocking_request(*request);
-          loop_.post([this, lifetime, result, request = std::move(request)]() mutable {
-            if (!lifetime.expired()) finish_request(std::move(request), result);
-          });
-        });
+    threads_.submit_job([this, request = std::move(request)]() mutable {
+      const int64_t result = run_blocking_request(*request);
+      post_completion(std::move(request), result);
+    });
     return;
   }
 
+  ++ring_request_count_;
   io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
   EPOCHSTORE_CHECK(entry != nullptr);
   const auto size = static_cast<unsigned>(request->buffer.size());
   switch (request->kind) {
     case IoRequest::Kind::kRead:
-      io_uring_prep_read(entry, request->descriptor, request->buffer.data(), size, request->offset);
+      io_uring_prep_read(entry, request->file->get(), request->buffer.data(), size,
+                         request->offset);
       break;
     case IoRequest::Kind::kWrite:
-      io_uring_prep_write(entry, request->descriptor, request->buffer.data(), size,
+      io_uring_prep_write(entry, request->file->get(), request->buffer.data(), size,
                           request->offset);
       break;
     case IoRequest::Kind::kSync:
-      io_uring_prep_fsync(entry, request->descriptor, IORING_FSYNC_DATASYNC);
+      io_uring_prep_fsync(entry, request->file->get(), IORING_FSYNC_DATASYNC);
       break;
   }
   io_uring_sqe_set_data(entry, request.release());
   if (!submit_timer_) submit_timer_ = loop_.start_timer({}, [this] { submit_ring_entries(); });
+}
+
+void IoQueue::post_completion(std::unique_ptr<IoRequest> request, int64_t result) {
+  loop_.post(
+      [this, lifetime = std::weak_ptr(lifetime_), result, request = std::move(request)]() mutable {
+        if (!lifetime.expired()) finish_request(std::move(request), result);
+      });
 }
 
 void IoQueue::submit_ring_entries() {
@@ -129,6 +138,7 @@ void IoQueue::handle_events(uint32_t /*epoll_events*/) {
     std::unique_ptr<IoRequest> request(static_cast<IoRequest*>(io_uring_cqe_get_data(entry)));
     const int result = entry->res;
     io_uring_cqe_seen(ring_.get(), entry);
+    --ring_request_count_;
     finish_request(std::move(request), result);
   }
 }

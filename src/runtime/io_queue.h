@@ -11,14 +11,19 @@ struct io_uring;
 
 namespace epochstore {
 
+using SharedFile = std::shared_ptr<FileDescriptor>;
+
 struct IoRequest {
   enum class Kind : uint8_t { kRead, kWrite, kSync };
 
   Kind kind = Kind::kRead;
-  int descriptor = -1;
+  // Runs when the request starts, so that a backlog holds no descriptors. Returns null and sets
+  // errno on failure.
+  absl::AnyInvocable<SharedFile()> open_file;
   uint64_t offset = 0;
   Buffer buffer;
   Callback<int64_t> on_complete;  // Receives the byte count, or the negated errno.
+  SharedFile file;                // The result of `open_file`.
 };
 
 // Runs file requests through io_uring, or on threads where io_uring is blocked. Each kind has its
@@ -39,12 +44,14 @@ class IoQueue final : EventHandler {
   };
 
   void start_request(std::unique_ptr<IoRequest> request);
+  void post_completion(std::unique_ptr<IoRequest> request, int64_t result);  // Thread-safe.
   void submit_ring_entries();
   void finish_request(std::unique_ptr<IoRequest> request, int64_t result);
   void handle_events(uint32_t epoll_events) override;
 
   EventLoop& loop_;
   std::unique_ptr<io_uring> ring_;
+  size_t ring_request_count_ = 0;
   std::array<Lane, 3> lanes_;  // By kind.
   std::unique_ptr<Timer> submit_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for posted completions.

@@ -17,9 +17,9 @@ namespace epochstore {
 namespace {
 
 constexpr size_t kMaxOpenFileCount = 256;
+// A larger read is limited to the file's size first, so a corrupt length allocates nothing.
+constexpr size_t kMaxUncheckedReadBytes = size_t{16} << 20;
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
-
-using SharedFile = std::shared_ptr<FileDescriptor>;
 
 Status make_file_error(int error_number, std::string_view operation, const std::string& name) {
   const Status status = make_system_error(error_number, fmt::format("{} {}", operation, name));
@@ -93,8 +93,10 @@ class SystemDisk final : public Disk {
   }
 
   Completion<Status> resize_file(const std::string& name, uint64_t size) override {
-    return run_on_thread([file = open_file(name), name, size] {
-      return file.is_ok() ? resize_open_file((*file)->get(), size, name) : file.status();
+    return run_on_thread([this, name, size] {
+      const FileDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+      RETURN_IF_ERROR(check_result(file.get(), "open", name));
+      return resize_open_file(file.get(), size, name);
     });
   }
 
@@ -167,9 +169,9 @@ class SystemDisk final : public Disk {
     co_return status;
   }
 
-  // Closing a descriptor loses no write error: O_DIRECT reports it at once, and Linux reports an
-  // unseen writeback error to the next fdatasync through any descriptor.
-  Result<SharedFile> open_file(const std::string& name) {
+  // Closing a descriptor loses no write error, because O_DIRECT or O_DSYNC reports it to the write.
+  // The kernel forgets a deferred writeback error when it evicts the inode of a closed file.
+  SharedFile open_file(const std::string& name) {
     if (const auto cached = file_positions_.find(name); cached != file_positions_.end()) {
       open_files_.splice(open_files_.end(), open_files_, cached->second);
       return cached->second->file;
@@ -177,9 +179,9 @@ class SystemDisk final : public Disk {
     constexpr int kFlags = O_RDWR | O_CLOEXEC;
     int descriptor = openat(directory_.get(), name.c_str(), kFlags | O_DIRECT);
     if (descriptor < 0 && errno == EINVAL) {
-      descriptor = openat(directory_.get(), name.c_str(), kFlags);
+      descriptor = openat(directory_.get(), name.c_str(), kFlags | O_DSYNC);
     }
-    RETURN_IF_ERROR(check_result(descriptor, "open", name));
+    if (descriptor < 0) return nullptr;
     if (open_files_.size() >= kMaxOpenFileCount) close_file(open_files_.front().name);
     open_files_.push_back({name, std::make_shared<FileDescriptor>(descriptor)});
     file_positions_[name] = std::prev(open_files_.end());
@@ -190,34 +192,31 @@ class SystemDisk final : public Disk {
     if (const auto position = file_positions_.extract(name)) open_files_.erase(position.mapped());
   }
 
-  Completion<int64_t> submit_request(IoRequest::Kind kind, const SharedFile& file, uint64_t offset,
+  Completion<int64_t> submit_request(IoRequest::Kind kind, const std::string& name, uint64_t offset,
                                      Buffer buffer) {
     ++request_count_;
     Completion<int64_t> completion;
-    io_queue_.submit_request(
-        {kind, file->get(), offset, std::move(buffer),
-         [file, callback = completion.make_callback()](int64_t result) { callback(result); }});
+    io_queue_.submit_request({kind, [this, name] { return open_file(name); }, offset,
+                              std::move(buffer), completion.make_callback()});
     return completion;
   }
 
   // Returns the bytes transferred, which are fewer than `buffer.size()` only at the end of a file.
   Task<Result<size_t>> transfer_buffer(IoRequest::Kind kind, std::string name, uint64_t offset,
                                        Buffer buffer) {
-    const Result<SharedFile> file = open_file(name);
-    CO_RETURN_IF_ERROR(file);
     const bool is_read = kind == IoRequest::Kind::kRead;
     size_t done_bytes = 0;
-    while (done_bytes < buffer.size() && done_bytes % kDiskBlockBytes == 0) {
+    do {
       const size_t size = std::min(buffer.size() - done_bytes, kMaxTransferBytes);
       const int64_t result =
-          co_await submit_request(kind, *file, offset + done_bytes, buffer.slice(done_bytes, size));
+          co_await submit_request(kind, name, offset + done_bytes, buffer.slice(done_bytes, size));
       if (result == -EINTR || result == -EAGAIN) continue;
       if (result < 0) {
         co_return make_file_error(static_cast<int>(-result), is_read ? "read" : "write", name);
       }
       if (result == 0) break;
       done_bytes += static_cast<size_t>(result);
-    }
+    } while (done_bytes < buffer.size() && done_bytes % kDiskBlockBytes == 0);
     (is_read ? read_bytes_ : written_bytes_) += static_cast<double>(done_bytes);
     co_return done_bytes;
   }
@@ -230,6 +229,12 @@ class SystemDisk final : public Disk {
   }
 
   Task<Result<Buffer>> read_range(std::string name, uint64_t offset, size_t size) {
+    if (size > kMaxUncheckedReadBytes) {
+      struct stat attributes{};
+      CO_RETURN_IF_ERROR(
+          check_result(fstatat(directory_.get(), name.c_str(), &attributes, 0), "stat", name));
+      size = std::min(size, static_cast<size_t>(attributes.st_size));
+    }
     const size_t head_bytes = offset % kDiskBlockBytes;
     const Buffer buffer = Buffer::allocate_aligned(round_up(head_bytes + size, kDiskBlockBytes));
     const Result<size_t> read =
@@ -240,9 +245,7 @@ class SystemDisk final : public Disk {
   }
 
   Task<Status> sync_data(std::string name) {
-    const Result<SharedFile> file = open_file(name);
-    CO_RETURN_IF_ERROR(file);
-    const int64_t result = co_await submit_request(IoRequest::Kind::kSync, *file, 0, {});
+    const int64_t result = co_await submit_request(IoRequest::Kind::kSync, name, 0, {});
     co_return result >= 0 ? Status() : make_file_error(static_cast<int>(-result), "sync", name);
   }
 
