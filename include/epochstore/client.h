@@ -3,7 +3,9 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "epochstore/future.h"
@@ -75,6 +77,9 @@ class Client {
   Result<Container> open_container(std::string_view name) const;
   Result<std::vector<std::string>> list_containers() const;
   Status delete_container(std::string_view name) const;
+
+  // This client's counters and gauges, by Prometheus series name.
+  Result<std::map<std::string, double>> get_metrics() const;
 
   struct State;
   explicit Client(std::shared_ptr<State> state) : state_(std::move(state)) {}

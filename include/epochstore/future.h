@@ -16,10 +16,15 @@ namespace epochstore {
 template <typename T>
 class [[nodiscard]] Future {
  public:
+  Future() = default;
+  // For the producer: `on_get` runs whenever get() returns the outcome.
+  explicit Future(std::function<void(const T&)> on_get) { state_->on_get = std::move(on_get); }
+
   // Blocks until the outcome is known. The reference is valid while a copy of this future exists.
   const T& get() const {
     std::unique_lock lock(state_->mutex);
     state_->ready.wait(lock, [this] { return state_->value.has_value(); });
+    if (state_->on_get) state_->on_get(*state_->value);
     return *state_->value;
   }
 
@@ -57,6 +62,7 @@ class [[nodiscard]] Future {
     std::condition_variable ready;
     std::optional<T> value;
     std::vector<std::function<void(const T&)>> callbacks;
+    std::function<void(const T&)> on_get;
   };
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };

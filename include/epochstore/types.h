@@ -130,6 +130,8 @@ struct EpochOptions {
 struct CommitResult {
   EpochNumber epoch = 0;
   uint32_t min_copy_count = 0;  // The fewest durable copies of any group at the decision.
+  // When this rank had called commit and all its writes were acknowledged.
+  std::chrono::steady_clock::time_point acknowledgement_time;
 };
 
 // At most one of `epoch` and `name`. With neither, the highest committed epoch is pinned.

@@ -71,6 +71,7 @@ class Epoch {
   // Finishes this rank and waits for the decision on the whole epoch. kEpochAborted is definite;
   // after kTimeout or kInterrupted the outcome is unknown, and another call waits for it again.
   Result<CommitResult> commit();
+  // The outcome counts as observed (see EpochOptions::independent) once Future::get() returns it.
   Future<Result<CommitResult>> commit_async();
   // Aborts the epoch for all ranks. Fails with kEpochClosed if it has committed.
   Status abort(std::string_view reason = "abort() was called");

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/core_options.h"
+#include "client/dispatcher.h"
+#include "client/rank_writer.h"
+#include "client/snapshot_reader.h"
+#include "protocol/settings.h"
+
+// The client library without threads or system calls. Methods mean what their namesakes in
+// include/epochstore mean. An argument that is a reference, view or span must outlive the task.
+// A task may be cancelled at any time. Destroy tasks first, then handles, then the core, which
+// sends nothing more, like a killed process.
+namespace epochstore::client {
+
+struct Context;
+struct ContainerState;
+
+// A copyable handle.
+class ContainerClient {
+ public:
+  ContainerClient(Context& context, std::shared_ptr<ContainerState> state)
+      : context_(&context), state_(std::move(state)) {}
+
+  const std::string& get_name() const;
+  ContainerId get_id() const;
+
+  Task<Result<std::unique_ptr<RankWriter>>> open_epoch(EpochNumber epoch,
+                                                       EpochOptions options) const;
+  Task<Result<std::vector<std::unique_ptr<RankWriter>>>> open_epochs(
+      EpochNumber epoch, std::span<const EpochOptions> options) const;
+
+  Task<Result<std::shared_ptr<SnapshotReader>>> acquire_snapshot(SnapshotOptions options) const;
+  Task<Result<std::shared_ptr<SnapshotReader>>> borrow_snapshot(EpochNumber epoch) const;
+  Task<Result<EpochNumber>> create_named_snapshot(std::string name,
+                                                  std::optional<EpochNumber> epoch) const;
+  Task<Status> delete_named_snapshot(std::string name) const;
+
+  Task<Result<EpochNumber>> get_committed_epoch() const;
+  Task<Result<EpochNumber>> get_next_epoch() const;
+  Task<Result<EpochNumber>> wait_for_epoch(EpochNumber epoch,
+                                           std::optional<std::chrono::milliseconds> timeout) const;
+
+ private:
+  Context* context_;
+  std::shared_ptr<ContainerState> state_;
+};
+
+// Constructed and destroyed on the loop.
+class ClientCore {
+ public:
+  // Without a `dispatcher`, every call is made on the loop.
+  ClientCore(Runtime& runtime, const ClusterDefinition& cluster, CoreOptions options,
+             Dispatcher* dispatcher = nullptr);
+  ~ClientCore();
+
+  // Optional: checks within `timeout` that the cluster is reachable and accepts the credentials.
+  Task<Status> connect(Duration timeout);
+  // Waits up to `timeout` for the pin releases and aborts of destroyed handles.
+  Task<Status> wait_for_cleanup(Duration timeout);
+
+  Task<Result<ContainerClient>> create_container(std::string name, ContainerOptions options = {});
+  Task<Result<ContainerClient>> open_container(std::string name);
+  Task<Result<std::vector<std::string>>> list_containers();
+  Task<Status> delete_container(std::string name);
+
+ private:
+  std::unique_ptr<Context> context_;
+};
+
+}  // namespace epochstore::client

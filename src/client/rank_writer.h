@@ -1,0 +1,107 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/identifiers.h"
+#include "common/task.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "protocol/record.h"
+
+namespace epochstore::client {
+
+struct Context;
+struct RankSession;
+class RankBuffer;
+
+// An object as one rank has declared it. Deletion ends it; a re-created object is a new one.
+struct WritableObject {
+  std::string name;
+  ObjectId id;
+  std::optional<ArraySpec> array;  // Empty for a key-value object.
+  bool is_deleted = false;
+  bool has_records = false;
+};
+
+// One rank in one epoch; see Epoch, ArrayWriter and KeyValueWriter. It runs one task at a time.
+// Destroying it before finish(), or cancelling a task that has written part of its records, aborts
+// the epoch.
+class RankWriter {
+ public:
+  using Object = std::shared_ptr<WritableObject>;
+
+  RankWriter(Context& context, std::shared_ptr<RankSession> session);
+  RankWriter(const RankWriter&) = delete;
+  RankWriter& operator=(const RankWriter&) = delete;
+  ~RankWriter();
+
+  EpochNumber get_epoch() const;
+
+  Task<Result<Object>> require_array(std::string_view name, const ArraySpec& spec);
+  Task<Result<Object>> require_key_value(std::string_view name);
+  Task<Result<Object>> open_array(std::string_view name);
+  Task<Status> delete_object(std::string_view name);
+  Task<Status> set_attribute(std::string_view object_name, std::string_view name,
+                             const Attribute& value);
+  Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
+
+  Task<Status> write(WritableObject& array, const Selection& selection, const MemoryView& source);
+  Task<Status> punch(WritableObject& array, const Selection& selection);
+  Task<Status> resize(WritableObject& array, const Shape& shape);
+
+  Task<Status> put(WritableObject& object, std::string_view key, std::string_view value);
+  Task<Status> put_many(WritableObject& object, std::span<const KeyValuePair> pairs);
+  Task<Status> delete_keys(WritableObject& object, std::span<const std::string> keys);
+
+  // Sends the remaining records and starts the commit, without waiting. Idempotent.
+  void finish();
+  // finish(), then the decision. An outcome that commit(), abort() or a refused write returns
+  // counts as observed, so later epochs of this rank no longer depend on it.
+  Task<Result<CommitResult>> commit();
+  Task<Status> abort(std::string_view reason);
+
+  // For EpochTracker::wait_for_decision(), which leaves the outcome unobserved.
+  const std::shared_ptr<RankSession>& get_session() const { return session_; }
+
+ private:
+  // What this rank knows of a name, and will declare when it finishes.
+  struct CatalogEntry {
+    Object object;                  // Null if the object does not exist.
+    std::optional<ArraySpec> base;  // See CatalogValue.
+    bool was_deleted = false;
+  };
+  class PartialUpdateGuard;
+
+  bool is_writable() const;
+  // Returns why the rank accepts no more records.
+  Task<Status> get_closed_error();
+  Status check_object(const WritableObject& object) const;
+  Task<Status> wait_for_space();
+  void abort_unfinished(std::string reason);
+
+  // Returns the object as this rank sees it, or null. Declares nothing.
+  Task<Result<Object>> find_object(std::string_view name);
+  Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
+  CatalogEntry& declare_object(const Object& object);
+  void add_declarations();
+  Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
+  Task<Status> update_attribute(std::string_view object_name, Record record);
+  Task<Status> update_chunks(WritableObject& array, const Selection& selection,
+                             const MemoryView* source);
+  void add_key_record(WritableObject& object, RecordKind kind, std::string_view key,
+                      std::string_view value);
+
+  Context& context_;
+  std::shared_ptr<RankSession> session_;
+  std::shared_ptr<RankBuffer> buffer_;
+  uint32_t group_count_;
+  std::map<std::string, CatalogEntry, std::less<>> catalog_;
+  bool is_finished_ = false;
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/task.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "protocol/record.h"
+
+namespace epochstore::client {
+
+struct Context;
+struct ReadTarget;
+
+struct ReadableObject {
+  ObjectId id;
+  std::optional<ArraySpec> array;  // Empty for a key-value object.
+};
+
+// See Snapshot, ArrayReader and KeyValueReader. Thread-safe; any number of tasks may run at once.
+// Destroying it releases its pin.
+class SnapshotReader {
+ public:
+  using Values = std::vector<std::optional<std::string>>;
+
+  // A `pin` of 0 means a borrowed snapshot.
+  SnapshotReader(Context& context, ContainerId container, uint64_t pin)
+      : context_(context), container_(container), pin_(pin) {}
+  SnapshotReader(const SnapshotReader&) = delete;
+  SnapshotReader& operator=(const SnapshotReader&) = delete;
+  ~SnapshotReader();
+
+  // Called once, before the first read.
+  void set_epoch(EpochNumber epoch) { epoch_ = epoch; }
+  EpochNumber get_epoch() const { return epoch_; }
+
+  Task<Result<ReadableObject>> open_array(std::string_view name) const;
+  Task<Result<ReadableObject>> open_key_value(std::string_view name) const;
+  Task<Result<Page<ObjectInfo>>> list_objects(ListOptions options) const;
+  Task<Result<Attributes>> get_attributes(std::string_view object_name) const;
+
+  Task<Status> read(const ReadableObject& array, const Selection& selection,
+                    const MutableMemoryView& destination) const;
+  Task<Result<Values>> get_many(const ReadableObject& object,
+                                std::span<const std::string> keys) const;
+  Task<Result<Page<KeyValuePair>>> list_keys(const ReadableObject& object,
+                                             ListOptions options) const;
+
+  Task<Status> release();
+
+ private:
+  Status check_held() const;
+  ReadTarget make_target(const ObjectId& object) const;
+  Task<Result<ReadableObject>> open_object(std::string_view name) const;
+  // An empty `group` means all groups.
+  Task<Result<Page<KeyValuePair>>> list_page(ObjectId object, std::optional<GroupId> group,
+                                             ListOptions options) const;
+
+  Context& context_;
+  ContainerId container_;
+  uint64_t pin_;
+  EpochNumber epoch_ = 0;
+  std::atomic<bool> is_released_ = false;
+  std::atomic<bool> is_release_confirmed_ = false;
+};
+
+}  // namespace epochstore::client
