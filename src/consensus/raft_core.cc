@@ -294,6 +294,8 @@ void RaftCore::submit_entry(std::string command) {
 }
 
 void RaftCore::handle_timeout() {
+  // With entries that are not yet durable, the library would wait for another whole timeout.
+  if (raft_->state == RAFT_FOLLOWER && raft_->last_stored < state_.get_last_index()) return;
   raft_event event{.type = RAFT_TIMEOUT};
   run_step(event);
 }
