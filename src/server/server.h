@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/identifiers.h"
 #include "common/task.h"
 #include "protocol/common.pb.h"
 #include "protocol/settings.h"

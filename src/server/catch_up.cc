@@ -1,0 +1,255 @@
+#include "server/catch_up.h"
+
+#include <algorithm>
+#include <deque>
+#include <tuple>
+
+namespace epochstore::server {
+namespace {
+
+constexpr size_t kMaxBackgroundTransferCount = 4;
+// The other slots are reserved for transfers that block a commit.
+constexpr size_t kMaxTransferCount = 8;
+constexpr size_t kPipelineDepth = 3;
+// While clients write, background transfers move one part at a time and then pause for this
+// multiple of its duration. Unlike a byte rate, that needs no estimate of the disk's bandwidth.
+constexpr int kThrottlePauseFactor = 7;
+
+wire::Message make_part_request(uint64_t transfer_id, uint64_t part_index) {
+  wire::Message message;
+  message.mutable_read_transfer()->set_transfer_id(transfer_id);
+  message.mutable_read_transfer()->set_part_index(part_index);
+  return message;
+}
+
+Status make_removed_error(ReplicaId replica) {
+  return make_error(ErrorCode::kConflict, "group {} of container {} is no longer assigned",
+                    replica.group, replica.container);
+}
+
+}  // namespace
+
+void CatchUp::request_transfer(ReplicaId replica, EpochNumber min_through_epoch) {
+  Job& job = jobs_[replica];
+  if (job.is_running) return;
+  job.min_through_epoch = min_through_epoch;
+  schedule_start();
+}
+
+void CatchUp::cancel_transfer(ReplicaId replica) {
+  if (!is_transferring(replica)) jobs_.erase(replica);
+}
+
+bool CatchUp::is_transferring(ReplicaId replica) const {
+  const auto job = jobs_.find(replica);
+  return job != jobs_.end() && job->second.is_running;
+}
+
+void CatchUp::handle_tick() {
+  const uint64_t written_bytes =
+      context_.client_write_bytes -
+      std::exchange(client_write_bytes_at_tick_, context_.client_write_bytes);
+  if (written_bytes >= context_.limits.part_bytes / 32) {
+    throttle_end_time_ = context_.runtime.get_time() + 3 * context_.settings.heartbeat_interval;
+  }
+  if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
+  start_transfers();
+}
+
+uint64_t CatchUp::estimate_remaining_bytes() const {
+  const uint64_t mean_bytes = opened_bytes_ / std::max<uint64_t>(opened_count_, 1);
+  uint64_t total_bytes = 0;
+  for (const auto& [replica, job] : jobs_) total_bytes += job.remaining_bytes.value_or(mean_bytes);
+  return total_bytes;
+}
+
+void CatchUp::schedule_start() {
+  if (start_timer_) return;
+  start_timer_ = context_.runtime.start_timer({}, [this] {
+    start_timer_.reset();
+    start_transfers();
+  });
+}
+
+void CatchUp::start_transfers() {
+  std::erase_if(jobs_, [&](const auto& entry) {
+    return !entry.second.is_running && !context_.cluster.is_assigned(entry.first);
+  });
+  if (running_count_ == kMaxTransferCount) return;
+
+  const Time now = context_.runtime.get_time();
+  std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> candidates;
+  for (const auto& [replica, job] : jobs_) {
+    if (job.is_running || job.retry_time > now) continue;
+    candidates.emplace_back(!is_blocking_commit(replica), count_healthy_peers(replica.group),
+                            job.failure_count, replica);
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [is_background, peer_count, failure_count, replica] : candidates) {
+    if (running_count_ >= (is_background ? kMaxBackgroundTransferCount : kMaxTransferCount)) break;
+    tasks_.spawn(run_job(replica));
+  }
+}
+
+bool CatchUp::is_blocking_commit(ReplicaId replica) const {
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  return container != nullptr && !container->seals.empty();
+}
+
+size_t CatchUp::count_healthy_peers(GroupId group) const {
+  const auto& members = context_.cluster.get_map().groups(static_cast<int>(group.value)).members();
+  return static_cast<size_t>(std::ranges::count_if(members, [&](const wire::Member& member) {
+    const ServerId server(member.server());
+    return server != context_.id && !member.is_learner() && !context_.cluster.is_suspected(server);
+  }));
+}
+
+std::vector<ServerId> CatchUp::list_sources(GroupId group) {
+  // The random component spreads a rebuild over the peers.
+  std::vector<std::tuple<bool, bool, uint64_t, ServerId>> ranked_sources;
+  for (const auto& member :
+       context_.cluster.get_map().groups(static_cast<int>(group.value)).members()) {
+    const ServerId server(member.server());
+    if (server == context_.id) continue;
+    ranked_sources.emplace_back(context_.cluster.is_suspected(server), member.is_learner(),
+                                context_.runtime.generate_random(), server);
+  }
+  std::ranges::sort(ranked_sources);
+  std::vector<ServerId> sources;
+  sources.reserve(ranked_sources.size());
+  for (const auto& source : ranked_sources) sources.push_back(std::get<ServerId>(source));
+  return sources;
+}
+
+Task<> CatchUp::run_job(ReplicaId replica) {
+  Job& job = jobs_.at(replica);
+  job.is_running = true;
+  ++running_count_;
+  bool has_succeeded = false;
+  for (const ServerId source : list_sources(replica.group)) {
+    const Status status = co_await copy_replica(replica, source);
+    job.remaining_bytes.reset();
+    has_succeeded = status.is_ok();
+    if (has_succeeded || !context_.cluster.is_assigned(replica)) break;
+    context_.increment_metric("failed_transfers_total");
+    context_.runtime.log(job.failure_count == 3 ? LogLevel::kWarning : LogLevel::kDebug,
+                         "transfer of group {} of container {} from server {} failed: {}",
+                         replica.group, replica.container, source, status.to_string());
+  }
+
+  const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
+  job.retry_time =
+      context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
+  job.is_running = false;
+  if (has_succeeded) jobs_.erase(replica);
+  --running_count_;
+  schedule_start();
+  on_finish_(replica);
+}
+
+Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
+  Job& job = jobs_.at(replica);
+  const storage::ReplicaState state = context_.store.get_replica_state(replica);
+  const EpochNumber after_epoch = state.is_damaged ? 0 : state.installed_through;
+  const EpochNumber min_through_epoch = std::max(job.min_through_epoch, state.installed_through);
+  wire::Message message;
+  wire::OpenTransferRequest& request = *message.mutable_open_transfer();
+  request.set_container(replica.container.value);
+  request.set_group(replica.group.value);
+  request.set_after_epoch(after_epoch);
+  request.set_min_through_epoch(min_through_epoch);
+  const Response response =
+      co_await peers_.call_peer(source, std::move(message), PeerClient::FailurePolicy::kFailFast);
+  CO_RETURN_IF_ERROR(response);
+
+  const wire::OpenTransferResponse& transfer = response->message.open_transfer_response();
+  if ((transfer.after_epoch() != 0 && transfer.after_epoch() != after_epoch) ||
+      transfer.through_epoch() < min_through_epoch || transfer.through_epoch() == 0) {
+    co_return make_error(ErrorCode::kCorruption, "received epochs ({}, {}]; expected ({}, {}]",
+                         transfer.after_epoch(), transfer.through_epoch(), after_epoch,
+                         min_through_epoch);
+  }
+  job.remaining_bytes = transfer.estimated_bytes();
+  ++opened_count_;
+  opened_bytes_ += transfer.estimated_bytes();
+
+  const std::unique_ptr<storage::Import> target = context_.store.open_import(
+      replica, {transfer.after_epoch(), transfer.through_epoch(), transfer.tombstone_horizon()});
+  const Status status = co_await receive_parts(replica, source, transfer.transfer_id(), *target);
+  if (!status.is_ok()) {
+    wire::Message cancellation = make_part_request(transfer.transfer_id(), 0);
+    cancellation.mutable_read_transfer()->set_is_cancelled(true);
+    std::ignore =
+        peers_.call_peer(source, std::move(cancellation), PeerClient::FailurePolicy::kFailFast);
+    co_return status;
+  }
+  co_return co_await install_transfer(replica, transfer, *target);
+}
+
+Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
+                                    storage::Import& target) {
+  Runtime& runtime = context_.runtime;
+  std::deque<Completion<Response>> calls;
+  uint64_t next_part_index = 0;
+  while (context_.cluster.is_assigned(replica)) {
+    std::optional<Semaphore::Permit> throttle;
+    const auto should_throttle = [&] {
+      return runtime.get_time() < throttle_end_time_ && !is_blocking_commit(replica);
+    };
+    if (should_throttle()) throttle.emplace(co_await throttle_.acquire_permit());
+    const Time start_time = runtime.get_time();
+    while (calls.size() < (throttle ? 1 : kPipelineDepth)) {
+      calls.push_back(peers_.call_peer(source, make_part_request(transfer_id, next_part_index++),
+                                       PeerClient::FailurePolicy::kTolerateStall));
+    }
+    const Result<bool> is_last = co_await add_part(replica, std::move(calls.front()), target);
+    calls.pop_front();
+    CO_RETURN_IF_ERROR(is_last);
+    if (*is_last) co_return Status();
+    if (throttle && should_throttle()) {
+      context_.increment_metric("throttled_transfer_parts_total");
+      co_await runtime.sleep_for(
+          std::min<Duration>(kThrottlePauseFactor * (runtime.get_time() - start_time),
+                             context_.settings.suspect_timeout));
+    }
+  }
+  co_return make_removed_error(replica);
+}
+
+// Returns whether the transfer has ended.
+Task<Result<bool>> CatchUp::add_part(ReplicaId replica, Completion<Response> call,
+                                     storage::Import& target) {
+  Response response = co_await call;
+  CO_RETURN_IF_ERROR(response);
+  if (response->message.read_transfer_response().is_last()) co_return true;
+  const size_t part_bytes = response->payload.size();
+  if (part_bytes == 0) co_return Status(ErrorCode::kCorruption, "a transfer part is empty");
+  CO_RETURN_IF_ERROR(co_await target.add_part(std::move(response->payload)));
+
+  std::optional<uint64_t>& remaining_bytes = jobs_.at(replica).remaining_bytes;
+  remaining_bytes = std::max<uint64_t>(remaining_bytes.value_or(0), part_bytes) - part_bytes;
+  transferred_bytes_ += part_bytes;
+  ++context_.progress_counter;
+  context_.increment_metric("transferred_bytes_total", part_bytes);
+  co_return false;
+}
+
+Task<Status> CatchUp::install_transfer(ReplicaId replica,
+                                       const wire::OpenTransferResponse& transfer,
+                                       storage::Import& target) {
+  // With an older retained set this server would serve views that the source has merged away.
+  const auto is_current = [&] { return context_.cluster.get_log_index() >= transfer.log_index(); };
+  if (!is_current()) context_.increment_metric("transfers_waiting_for_directive_total");
+  if (!co_await context_.wait_until(is_current, context_.limits.peer_timeout)) {
+    co_return make_error(ErrorCode::kUnavailable, "no directive with log_index {} arrived",
+                         transfer.log_index());
+  }
+  if (!context_.cluster.is_assigned(replica)) co_return make_removed_error(replica);
+  CO_RETURN_IF_ERROR(co_await target.install());
+  ++context_.progress_counter;
+  context_.increment_metric(transfer.after_epoch() == 0 ? "full_transfers_total"
+                                                        : "incremental_transfers_total");
+  co_return Status();
+}
+
+}  // namespace epochstore::server

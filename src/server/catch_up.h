@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "server/peer_client.h"
+#include "server/semaphore.h"
+
+namespace epochstore::server {
+
+// The target side of transfers: brings lagging, new and damaged replicas up to date from one peer
+// each.
+class CatchUp {
+ public:
+  // `on_finish` runs after each attempt and must not call back. A failed transfer is repeated
+  // until it is cancelled.
+  CatchUp(ServerContext& context, PeerClient& peers, Callback<ReplicaId> on_finish)
+      : context_(context),
+        peers_(peers),
+        on_finish_(std::move(on_finish)),
+        throttle_(context.runtime, 1) {}
+
+  // Both have no effect on a running transfer.
+  void request_transfer(ReplicaId replica, EpochNumber min_through_epoch);
+  void cancel_transfer(ReplicaId replica);
+  bool is_transferring(ReplicaId replica) const;
+  // Called every heartbeat_interval.
+  void handle_tick();
+
+  size_t get_job_count() const { return jobs_.size(); }
+  uint64_t get_transferred_bytes() const { return transferred_bytes_; }
+  // Transfers that have not started count with the mean size of those that have.
+  uint64_t estimate_remaining_bytes() const;
+
+ private:
+  struct Job {
+    EpochNumber min_through_epoch = 0;
+    bool is_running = false;
+    uint32_t failure_count = 0;
+    Time retry_time;
+    std::optional<uint64_t> remaining_bytes;  // Known while a transfer is open.
+  };
+
+  void schedule_start();
+  void start_transfers();
+  bool is_blocking_commit(ReplicaId replica) const;
+  size_t count_healthy_peers(GroupId group) const;
+  std::vector<ServerId> list_sources(GroupId group);
+
+  Task<> run_job(ReplicaId replica);
+  Task<Status> copy_replica(ReplicaId replica, ServerId source);
+  Task<Status> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
+                             storage::Import& target);
+  Task<Result<bool>> add_part(ReplicaId replica, Completion<Response> call,
+                              storage::Import& target);
+  Task<Status> install_transfer(ReplicaId replica, const wire::OpenTransferResponse& transfer,
+                                storage::Import& target);
+
+  ServerContext& context_;
+  PeerClient& peers_;
+  Callback<ReplicaId> on_finish_;
+  std::map<ReplicaId, Job> jobs_;
+  size_t running_count_ = 0;
+  uint64_t transferred_bytes_ = 0;
+  uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
+  uint64_t opened_bytes_ = 0;
+  uint64_t client_write_bytes_at_tick_ = 0;
+  Time throttle_end_time_;
+  Semaphore throttle_;
+  std::unique_ptr<Timer> start_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::server

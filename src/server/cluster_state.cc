@@ -1,0 +1,97 @@
+#include "server/cluster_state.h"
+
+#include <algorithm>
+
+namespace epochstore::server {
+namespace {
+
+ContainerState decode_container(const wire::ContainerDirective& directive) {
+  ContainerState state;
+  state.highest_committed_epoch = directive.highest_committed_epoch();
+  state.retained_epochs.assign(directive.retained_epochs().begin(),
+                               directive.retained_epochs().end());
+  for (const auto& range : directive.aborted_epochs()) {
+    state.aborted_ranges[range.first()] = range.last();
+  }
+  for (const auto& seal : directive.seals()) state.seals[seal.epoch()] = seal;
+  for (const auto& history : directive.groups()) {
+    state.histories[GroupId(history.group())] = history;
+  }
+  return state;
+}
+
+}  // namespace
+
+bool ContainerState::is_aborted(EpochNumber epoch) const {
+  const auto next = aborted_ranges.upper_bound(epoch);
+  return next != aborted_ranges.begin() && epoch <= std::prev(next)->second;
+}
+
+bool ContainerState::is_retained(EpochNumber epoch) const {
+  return std::ranges::binary_search(retained_epochs, epoch);
+}
+
+const wire::GroupHistory& ContainerState::get_history(GroupId group) const {
+  const auto found = histories.find(group);
+  return found == histories.end() ? wire::GroupHistory::default_instance() : found->second;
+}
+
+const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& history,
+                                                   EpochNumber epoch) {
+  const auto& commits = history.digests();
+  const auto next = std::partition_point(
+      commits.begin(), commits.end(), [&](const auto& commit) { return commit.epoch() <= epoch; });
+  return next == commits.end() ? nullptr : &*next;
+}
+
+bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,
+                         EpochNumber epoch) {
+  if (installed_through >= epoch) return true;
+  if (installed_through < history.digest_floor()) return false;
+  const auto* next = find_next_commit(history, installed_through);
+  return next == nullptr || next->epoch() > epoch;
+}
+
+void ClusterState::apply_directive(const wire::Directive& directive) {
+  is_synchronized_ = true;
+  log_index_ = directive.log_index();
+  if (directive.has_map()) apply_map(directive.map());
+  if (directive.is_complete()) {
+    containers_.clear();
+    deleted_since_complete_directive_.clear();
+    next_container_at_complete_directive_ = directive.next_container();
+  }
+  for (const auto& container : directive.containers()) {
+    containers_[ContainerId(container.container())] = decode_container(container);
+  }
+  for (const uint64_t container : directive.deleted_containers()) {
+    containers_.erase(ContainerId(container));
+    deleted_since_complete_directive_.insert(container);
+  }
+  revoked_.insert(directive.revoked_credentials().begin(), directive.revoked_credentials().end());
+  suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
+}
+
+void ClusterState::apply_map(const wire::ClusterMap& map) {
+  map_ = map;
+  assignments_.clear();
+  for (int group = 0; group < map.groups_size(); ++group) {
+    for (const wire::Member& member : map.groups(group).members()) {
+      if (member.server() != self_.value) continue;
+      assignments_[GroupId(static_cast<uint32_t>(group))] = member.assignment();
+    }
+  }
+}
+
+const ContainerState* ClusterState::find_container(ContainerId container) const {
+  const auto found = containers_.find(container);
+  return found == containers_.end() ? nullptr : &found->second;
+}
+
+bool ClusterState::is_deleted(ContainerId container) const {
+  return !containers_.contains(container) &&
+         (container.value < next_container_at_complete_directive_ ||
+          deleted_since_complete_directive_.contains(container.value));
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "protocol/control_service.pb.h"
+#include "storage/store.h"
+
+namespace epochstore::server {
+
+using storage::ReplicaId;
+
+// The last ContainerDirective, indexed for lookup.
+struct ContainerState {
+  EpochNumber highest_committed_epoch = 0;
+  std::vector<EpochNumber> retained_epochs;           // Ascending.
+  std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
+  std::map<EpochNumber, wire::SealOrder> seals;
+  std::map<GroupId, wire::GroupHistory> histories;
+
+  bool is_aborted(EpochNumber epoch) const;
+  bool is_retained(EpochNumber epoch) const;
+  // Empty for a group that was never written.
+  const wire::GroupHistory& get_history(GroupId group) const;
+};
+
+// Returns the first listed commit above `epoch`, or null.
+const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& history,
+                                                   EpochNumber epoch);
+// Whether a replica that installed `installed_through` holds every committed write up to `epoch`,
+// which is at most the highest committed epoch.
+bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,
+                         EpochNumber epoch);
+
+// What one server knows of the coordinator's applied state.
+class ClusterState {
+ public:
+  explicit ClusterState(ServerId self) : self_(self) {}
+
+  void apply_directive(const wire::Directive& directive);
+
+  // False until the first directive.
+  bool is_synchronized() const { return is_synchronized_; }
+  uint64_t get_log_index() const { return log_index_; }
+  const wire::ClusterMap& get_map() const { return map_; }
+  // This server's groups, each with its assignment.
+  const std::map<GroupId, uint64_t>& get_assignments() const { return assignments_; }
+  const std::map<ContainerId, ContainerState>& get_containers() const { return containers_; }
+
+  // Null for a container that is deleted or not yet known.
+  const ContainerState* find_container(ContainerId container) const;
+  bool is_deleted(ContainerId container) const;
+  bool is_member(GroupId group) const { return assignments_.contains(group); }
+  // Whether this server must keep `replica`.
+  bool is_assigned(ReplicaId replica) const {
+    return is_member(replica.group) && !is_deleted(replica.container);
+  }
+  bool is_revoked(uint64_t credential_id) const { return revoked_.contains(credential_id); }
+  bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
+
+ private:
+  void apply_map(const wire::ClusterMap& map);
+
+  ServerId self_;
+  bool is_synchronized_ = false;
+  uint64_t log_index_ = 0;
+  wire::ClusterMap map_;
+  std::map<GroupId, uint64_t> assignments_;
+  std::map<ContainerId, ContainerState> containers_;
+  // Deletion drops data, so it is inferred from absence only in a complete directive.
+  uint64_t next_container_at_complete_directive_ = 0;
+  std::set<uint64_t> deleted_since_complete_directive_;
+  std::set<uint64_t> revoked_;
+  std::set<uint32_t> suspected_;
+};
+
+}  // namespace epochstore::server

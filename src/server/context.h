@@ -1,0 +1,72 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "protocol/settings.h"
+#include "runtime/runtime.h"
+#include "server/cluster_state.h"
+#include "storage/store.h"
+
+namespace epochstore::server {
+
+// The division of server_memory_bytes, and the timeouts derived from the settings.
+struct Limits {
+  explicit Limits(const Settings& settings)
+      : store_bytes(settings.server_memory_bytes / 2),
+        write_bytes(std::clamp<size_t>(settings.server_memory_bytes / 32, 4096, size_t{256} << 20)),
+        read_bytes(std::max<size_t>(settings.server_memory_bytes / 8, 4096)),
+        part_bytes(std::clamp<size_t>(settings.server_memory_bytes / 256, 4096, size_t{4} << 20)),
+        peer_timeout(6 * settings.lag_timeout) {}
+
+  size_t store_bytes;  // Indexes and caches.
+  size_t write_bytes;  // Unused credit plus bytes not yet on disk; bounds the flush at seal.
+  size_t read_bytes;   // Responses being assembled.
+  size_t part_bytes;   // One response of a repair or a transfer.
+  // For a call to a peer that still answers pings, and for idle peer connections and transfers.
+  Duration peer_timeout;
+};
+
+// The state that the components of one server share.
+struct ServerContext {
+  Runtime& runtime;
+  storage::Store& store;
+  const Settings settings;
+  const ServerId id;
+  const Limits limits{settings};
+  ClusterState cluster{id};
+
+  // Notified after each directive, and every heartbeat_interval so that waiters see timeouts.
+  Notifier state_changed;
+  // Notified when the store's buffered bytes fell, and every heartbeat_interval.
+  Notifier store_drained;
+  uint64_t progress_counter = 0;
+  uint64_t client_write_bytes = 0;  // Since the process started.
+
+  void increment_metric(std::string_view name, size_t amount = 1) const {
+    runtime.get_metrics().increment(name, static_cast<double>(amount));
+  }
+
+  // Returns false if `timeout` passes first. A true result is returned in the loop step that
+  // evaluated `condition`, which depends on `cluster` only.
+  template <typename Condition>
+  Task<bool> wait_until(Condition condition, Duration timeout) {
+    const Time deadline = runtime.get_time() + timeout;
+    while (!condition()) {
+      if (runtime.get_time() >= deadline) co_return false;
+      co_await state_changed.wait();
+    }
+    co_return true;
+  }
+
+  // Whether the replica holds every committed write up to `epoch`. `container` describes
+  // `replica.container`.
+  bool is_replica_complete(const ContainerState& container, ReplicaId replica,
+                           EpochNumber epoch) const {
+    return cluster.is_member(replica.group) &&
+           is_complete_through(container.get_history(replica.group),
+                               store.get_replica_state(replica).installed_through, epoch);
+  }
+};
+
+}  // namespace epochstore::server

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/channel.h"
+#include "server/context.h"
+#include "server/semaphore.h"
+
+namespace epochstore::server {
+
+// A connection from a client or a peer. Requests in progress keep the object alive after it closed.
+struct InboundConnection {
+  InboundConnection(ServerContext& context, uint64_t connection_id, Principal peer_principal)
+      : id(connection_id),
+        principal(peer_principal),
+        read_memory(context.runtime, context.limits.read_bytes / 4) {}
+
+  bool is_closed() const { return channel == nullptr; }
+
+  const uint64_t id;
+  const Principal principal;
+  std::unique_ptr<Channel> channel;  // Null once closed.
+  Semaphore read_memory;             // This connection's share of Limits::read_bytes.
+  // Of the requests that are not yet answered.
+  size_t backlog_bytes = 0;
+};
+
+struct Reply {
+  wire::Message message;
+  BufferList payload;
+};
+
+inline Status make_closed_error() { return {ErrorCode::kUnavailable, "the connection closed"}; }
+
+// Checks that `principal` may read `container`. Writes also need an access other than kReadOnly.
+inline Status check_container_access(const Principal& principal, ContainerId container) {
+  if (principal.access == Access::kCluster || principal.container == container) return {};
+  return make_error(ErrorCode::kPermissionDenied, "credential {} is for container {}, not {}",
+                    principal.credential_id, principal.container, container);
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,117 @@
+#include "server/leader_session.h"
+
+namespace epochstore::server {
+
+LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& options,
+                             Handlers handlers)
+    : context_(context),
+      handlers_(std::move(handlers)),
+      start_nonce_(context.runtime.generate_random() | 1),
+      pid_(options.identity.pid()),
+      channel_(context.runtime, options.cluster,
+               {.on_message = [this](const Envelope& envelope) { handle_message(envelope); },
+                .on_disconnect = [this] { handle_disconnect(); }}) {
+  register_server();
+}
+
+void LeaderSession::schedule_report() {
+  if (report_timer_) return;
+  report_timer_ = context_.runtime.start_timer({}, [this] { send_report(false); });
+}
+
+void LeaderSession::handle_tick() {
+  if (phase_ == Phase::kDisconnected) register_server();
+  if (phase_ != Phase::kRegistered) return;
+  const Settings& settings = context_.settings;
+  if (silent_tick_count_++ * settings.heartbeat_interval >= settings.suspect_timeout) {
+    abandon_session("silent_leader_sessions_total");
+    register_server();
+  } else {
+    send_report(true);
+  }
+}
+
+void LeaderSession::register_server() {
+  phase_ = Phase::kRegistering;
+  wire::Message message;
+  wire::RegisterServerRequest& request = *message.mutable_register_server();
+  request.set_server(context_.id.value);
+  request.set_start_nonce(start_nonce_);
+  request.set_map_version(context_.cluster.get_map().version());
+  request.set_pid(pid_);
+  request.set_previous_incarnation(incarnation_);
+  channel_.call(std::move(message), std::nullopt,
+                [this](const Response& response) { handle_registration(response); });
+}
+
+void LeaderSession::handle_registration(const Response& response) {
+  const Status status = response.status();
+  if (status.code() == ErrorCode::kConflict) {
+    phase_ = Phase::kReplaced;
+    registration_status_ = status;
+    context_.runtime.stop_with_error(status);
+    return;
+  }
+  if (!status.is_ok() && status.code() != registration_status_.code()) {
+    context_.runtime.log(LogLevel::kWarning, "registration failed: {}", status.to_string());
+  }
+  registration_status_ = status;
+  if (!status.is_ok()) {
+    phase_ = Phase::kDisconnected;
+    return;
+  }
+
+  const wire::Directive& directive = response->message.directive();
+  if (!directive.is_complete() || directive.log_index() < context_.cluster.get_log_index() ||
+      (!directive.has_map() && !context_.cluster.is_synchronized())) {
+    abandon_session("stale_leader_sessions_total");
+    return;
+  }
+  context_.increment_metric("leader_sessions_total");
+  context_.runtime.log(LogLevel::kInfo, "registered as incarnation {} at log index {}",
+                       directive.incarnation(), directive.log_index());
+  phase_ = Phase::kRegistered;
+  incarnation_ = directive.incarnation();
+  silent_tick_count_ = 0;
+  is_first_report_ = true;
+  handlers_.on_directive(directive);
+  schedule_report();
+}
+
+void LeaderSession::handle_message(const Envelope& envelope) {
+  if (phase_ != Phase::kRegistered || !envelope.message.has_directive()) return;
+  const wire::Directive& directive = envelope.message.directive();
+  if (directive.log_index() < context_.cluster.get_log_index() ||
+      directive.incarnation() > incarnation_) {
+    abandon_session("stale_leader_sessions_total");
+    return;
+  }
+  silent_tick_count_ = 0;
+  handlers_.on_directive(directive);
+}
+
+void LeaderSession::handle_disconnect() {
+  // The channel itself repeats a registration that is outstanding.
+  if (phase_ == Phase::kRegistered) register_server();
+}
+
+void LeaderSession::abandon_session(std::string_view metric) {
+  context_.increment_metric(metric);
+  phase_ = Phase::kDisconnected;
+  channel_.reconnect();
+}
+
+void LeaderSession::send_report(bool is_heartbeat) {
+  report_timer_.reset();
+  if (phase_ != Phase::kRegistered) return;
+  wire::Message message;
+  wire::ServerReport& report = *message.mutable_server_report();
+  const bool is_first = std::exchange(is_first_report_, false);
+  handlers_.fill_report(is_first, report);
+  report.set_is_heartbeat(is_heartbeat);
+  if (is_heartbeat || is_first || !report.seals().empty() || !report.containers().empty()) {
+    channel_.send(message);
+  }
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "protocol/leader_channel.h"
+#include "server/context.h"
+#include "server/server.h"
+
+namespace epochstore::server {
+
+// Keeps this server registered with the coordinator leader, passes on its directives in log order,
+// and sends reports and heartbeats. It never waits on the disk.
+class LeaderSession {
+ public:
+  struct Handlers {
+    Callback<const wire::Directive&> on_directive;
+    // Adds what changed since the previous report, or everything if `is_first` in its session.
+    Callback<bool /*is_first*/, wire::ServerReport&> fill_report;
+  };
+
+  LeaderSession(ServerContext& context, const ServerOptions& options, Handlers handlers);
+
+  // Sends one report after the events that are ready now.
+  void schedule_report();
+  // Called every heartbeat_interval.
+  void handle_tick();
+
+  // Why the last registration failed, or success.
+  const Status& get_registration_status() const { return registration_status_; }
+
+ private:
+  enum class Phase : uint8_t { kDisconnected, kRegistering, kRegistered, kReplaced };
+
+  void register_server();
+  void handle_registration(const Response& response);
+  void handle_message(const Envelope& envelope);
+  void handle_disconnect();
+  void abandon_session(std::string_view metric);
+  void send_report(bool is_heartbeat);
+
+  ServerContext& context_;
+  Handlers handlers_;
+  const uint64_t start_nonce_;
+  const uint32_t pid_;
+  Phase phase_ = Phase::kDisconnected;
+  Status registration_status_;
+  uint64_t incarnation_ = 0;
+  bool is_first_report_ = true;
+  // Counted in ticks, so that a stall of this process does not count as the leader's silence.
+  int64_t silent_tick_count_ = 0;
+  std::unique_ptr<Timer> report_timer_;
+  LeaderChannel channel_;
+};
+
+}  // namespace epochstore::server

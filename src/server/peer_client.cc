@@ -1,0 +1,75 @@
+#include "server/peer_client.h"
+
+#include <vector>
+
+namespace epochstore::server {
+
+Completion<Response> PeerClient::call_peer(ServerId server, wire::Message request,
+                                           FailurePolicy policy) {
+  Completion<Response> completion;
+  if (server.value >= static_cast<uint32_t>(context_.cluster.get_map().servers_size())) {
+    completion.make_callback()(
+        make_error(ErrorCode::kUnavailable, "server {} is not in the cluster map", server));
+    return completion;
+  }
+  Peer& peer = connect_peer(server);
+  peer.last_call_time = context_.runtime.get_time();
+  const uint64_t call_id = next_call_id_++;
+  peer.calls[call_id] = {policy, peer.last_call_time + context_.limits.peer_timeout,
+                         completion.make_callback()};
+  peer.channel->call(std::move(request), {}, [this, server, call_id](Response response) {
+    finish_call(server, call_id, std::move(response));
+  });
+  return completion;
+}
+
+void PeerClient::check_timeouts() {
+  const Time now = context_.runtime.get_time();
+  std::vector<Callback<Response>> expired_calls;
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
+    auto& [server, peer] = *entry;
+    const Duration silence = peer.channel->get_silence();
+    const bool is_silent = silence >= context_.settings.suspect_timeout;
+    const bool has_failed = silence >= context_.settings.lag_timeout ||
+                            (is_silent && context_.cluster.is_suspected(server));
+    for (auto call = peer.calls.begin(); call != peer.calls.end();) {
+      if (has_failed || now >= call->second.deadline ||
+          (is_silent && call->second.policy == FailurePolicy::kFailFast)) {
+        expired_calls.push_back(std::move(call->second.on_response));
+        call = peer.calls.erase(call);
+      } else {
+        ++call;
+      }
+    }
+    const bool is_idle = now - peer.last_call_time >= context_.limits.peer_timeout;
+    entry = peer.calls.empty() && (is_silent || is_idle) ? peers_.erase(entry) : std::next(entry);
+  }
+  for (auto& on_response : expired_calls) {
+    context_.increment_metric("peer_call_timeouts_total");
+    on_response(Status(ErrorCode::kTimeout, "the peer did not answer"));
+  }
+}
+
+PeerClient::Peer& PeerClient::connect_peer(ServerId server) {
+  Peer& peer = peers_[server];
+  if (peer.channel) return peer;
+  const auto& entry = context_.cluster.get_map().servers(static_cast<int>(server.value));
+  peer.channel = std::make_unique<Channel>(
+      context_.runtime, context_.runtime.get_network().connect(entry.address()), context_.settings,
+      Channel::Handlers{
+          .on_close = [this, server](const Status& reason) { close_peer(server, reason); }});
+  return peer;
+}
+
+void PeerClient::finish_call(ServerId server, uint64_t call_id, Response response) {
+  auto call = peers_.at(server).calls.extract(call_id);
+  if (!call.empty()) call.mapped().on_response(std::move(response));
+}
+
+void PeerClient::close_peer(ServerId server, const Status& reason) {
+  const Status error = reason;
+  auto calls = std::move(peers_.extract(server).mapped().calls);
+  for (auto& [call_id, call] : calls) call.on_response(error);
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "protocol/channel.h"
+#include "server/context.h"
+
+namespace epochstore::server {
+
+// Calls to other storage servers, over connections that are opened on demand and closed when idle.
+class PeerClient {
+ public:
+  enum class FailurePolicy : uint8_t {
+    // Fails after suspect_timeout of silence; for calls that are cheap to repeat elsewhere.
+    kFailFast,
+    // Tolerates silence up to lag_timeout, unless the coordinator suspects the peer too.
+    kTolerateStall,
+  };
+
+  explicit PeerClient(ServerContext& context) : context_(context) {}
+
+  // The request is sent even if the result is dropped.
+  Completion<Response> call_peer(ServerId server, wire::Message request, FailurePolicy policy);
+  // Called every heartbeat_interval.
+  void check_timeouts();
+
+ private:
+  struct Call {
+    FailurePolicy policy = FailurePolicy::kFailFast;
+    Time deadline;
+    Callback<Response> on_response;
+  };
+  struct Peer {
+    std::unique_ptr<Channel> channel;
+    std::map<uint64_t, Call> calls;
+    Time last_call_time;
+  };
+
+  Peer& connect_peer(ServerId server);
+  void finish_call(ServerId server, uint64_t call_id, Response response);
+  void close_peer(ServerId server, const Status& reason);
+
+  ServerContext& context_;
+  std::map<ServerId, Peer> peers_;
+  uint64_t next_call_id_ = 0;
+};
+
+}  // namespace epochstore::server

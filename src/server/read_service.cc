@@ -1,0 +1,320 @@
+#include "server/read_service.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "epochstore/limits.h"
+
+namespace epochstore::server {
+namespace {
+
+constexpr size_t kMaxResponseBytes = size_t{128} << 20;
+constexpr size_t kMaxReadItemCount = size_t{1} << 20;
+constexpr size_t kMaxConcurrentItemCount = 256;
+// The size of a value is unknown until it has been read, so concurrency starts low.
+constexpr size_t kFirstConcurrentValueCount = 8;
+constexpr size_t kMinItemBytes = kDiskBlockBytes;
+constexpr size_t kMaxListEntryCount = size_t{1} << 16;
+constexpr size_t kMaxListKeyBytes = size_t{16} << 20;
+
+Status check_key_size(std::string_view parameter, std::string_view key, size_t max_bytes) {
+  if (key.size() <= max_bytes) return {};
+  return make_error(ErrorCode::kLimitExceeded, "{} has {} bytes; the limit is {}", parameter,
+                    key.size(), max_bytes);
+}
+
+// Returns each item's region size, or 0 for an item that gets a value.
+Result<std::vector<size_t>> validate_read(const wire::ReadRequest& request) {
+  if (static_cast<size_t>(request.items_size()) > kMaxReadItemCount) {
+    return make_error(ErrorCode::kLimitExceeded, "a read has {} items; the limit is {}",
+                      request.items_size(), kMaxReadItemCount);
+  }
+  const size_t element_bytes = request.fill_value().size();
+  std::vector<size_t> region_sizes;
+  for (const auto& item : request.items()) {
+    RETURN_IF_ERROR(check_key_size("key", item.key(), kMaxKeyBytes));
+    if (item.region().empty()) {
+      region_sizes.push_back(0);
+      continue;
+    }
+    const Result<RegionBounds> bounds = get_region_bounds(item.region());
+    if (!bounds.is_ok()) return Status(ErrorCode::kInvalidArgument, bounds.status().message());
+    if (element_bytes == 0 || element_bytes > kMaxElementBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "fill_value has {} bytes; expected 1 to {}",
+                        element_bytes, kMaxElementBytes);
+    }
+    region_sizes.push_back(bounds->byte_count);
+  }
+  return region_sizes;
+}
+
+Status validate_list(const wire::ListRequest& request) {
+  if (request.limit() == 0) return {ErrorCode::kInvalidArgument, "limit is 0"};
+  RETURN_IF_ERROR(check_key_size("prefix", request.prefix(), kMaxKeyBytes));
+  // The successor of a key of the maximum size is one byte longer.
+  return check_key_size("start_key", request.start_key(), kMaxKeyBytes + 1);
+}
+
+// Appends an item unless the response is full, and returns whether it did.
+bool append_item(Result<Buffer> result, size_t& total_bytes, Reply& reply) {
+  if (result.is_ok() && total_bytes + result->size() > kMaxResponseBytes) return false;
+  auto& item = *reply.message.mutable_read_response()->add_items();
+  if (!result.is_ok()) {
+    *item.mutable_error() = encode_error(result.status());
+    return true;
+  }
+  total_bytes += result->size();
+  item.set_byte_count(result->size());
+  item.set_checksum(compute_hash64(result->view()));
+  if (!result->empty()) reply.payload.push_back(*std::move(result));
+  return true;
+}
+
+// kNotFound means an absent key or container to the client, so a missing file must not yield it.
+Status convert_store_error(const Status& error) {
+  if (error.code() != ErrorCode::kNotFound) return error;
+  return {ErrorCode::kCorruption, error.message()};
+}
+
+// Returns the entries of `pages` in order, below the first key that a page omitted.
+Page<KeyValuePair> merge_pages(std::vector<Result<Page<KeyValuePair>>> pages) {
+  Page<KeyValuePair> merged;
+  std::optional<std::string>& end_key = merged.next_start_key;
+  for (auto& page : pages) {
+    if (page->next_start_key && (!end_key || page->next_start_key < end_key)) {
+      end_key = page->next_start_key;
+    }
+    std::ranges::move(page->entries, std::back_inserter(merged.entries));
+  }
+  if (end_key)
+    std::erase_if(merged.entries, [&](const auto& entry) { return entry.key >= *end_key; });
+  std::ranges::sort(merged.entries, {}, &KeyValuePair::key);
+  return merged;
+}
+
+Reply encode_page(const Page<KeyValuePair>& page, size_t limit) {
+  Reply reply;
+  wire::ListResponse& response = *reply.message.mutable_list_response();
+  std::string values;
+  size_t key_bytes = 0;
+  size_t entry_count = 0;
+  for (const auto& [key, value] : page.entries) {
+    key_bytes += key.size();
+    if (entry_count == limit || key_bytes > kMaxListKeyBytes ||
+        values.size() + value.size() > kMaxResponseBytes) {
+      break;
+    }
+    auto& entry = *response.add_entries();
+    entry.set_key(key);
+    entry.set_value_bytes(value.size());
+    values += value;
+    ++entry_count;
+  }
+  response.set_has_more(page.next_start_key.has_value() || entry_count < page.entries.size());
+  response.set_payload_checksum(compute_hash64(values));
+  if (!values.empty()) reply.payload.push_back(Buffer::copy_from(values));
+  return reply;
+}
+
+}  // namespace
+
+Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
+                                             const wire::ReadRequest& request) {
+  const Result<std::vector<size_t>> region_sizes = validate_read(request);
+  CO_RETURN_IF_ERROR(region_sizes);
+  std::vector<uint32_t> groups;
+  for (const auto& item : request.items()) groups.push_back(item.group());
+  size_t estimated_bytes = 0;
+  for (const size_t size : *region_sizes) estimated_bytes += std::max(size, kMinItemBytes);
+
+  const Result<ReadScope> scope =
+      co_await admit_request(connection, request.view(), std::move(groups), estimated_bytes);
+  CO_RETURN_IF_ERROR(scope);
+  co_return co_await read_items(request, *region_sizes, *scope);
+}
+
+Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
+                                    const std::vector<size_t>& region_sizes,
+                                    const ReadScope& scope) {
+  const size_t window_bytes = context_.limits.read_bytes / 4;
+  Reply reply;
+  size_t total_bytes = 0;
+  size_t value_bytes = 0;
+  size_t estimated_value_bytes = window_bytes / kFirstConcurrentValueCount;
+  size_t max_value_bytes = 0;
+  bool has_space = true;
+  for (size_t index = 0; has_space && index < region_sizes.size() && value_bytes < window_bytes;) {
+    const size_t first_index = index;
+    std::vector<Task<Result<Buffer>>> reads;
+    for (size_t bytes = 0; index < region_sizes.size() && bytes < window_bytes &&
+                           reads.size() < kMaxConcurrentItemCount;
+         ++index) {
+      const int item_index = static_cast<int>(index);
+      bytes += region_sizes[index] != 0 ? region_sizes[index] : estimated_value_bytes;
+      reads.push_back(
+          read_item(request, item_index, scope.views.at(request.items(item_index).group())));
+    }
+    std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(reads));
+    for (size_t offset = 0; has_space && offset < results.size(); ++offset) {
+      if (region_sizes[first_index + offset] == 0 && results[offset].is_ok()) {
+        value_bytes += results[offset]->size();
+        max_value_bytes = std::max(max_value_bytes, results[offset]->size());
+      }
+      has_space = append_item(std::move(results[offset]), total_bytes, reply);
+    }
+    estimated_value_bytes = std::max(max_value_bytes, estimated_value_bytes / 8);
+  }
+  reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
+  context_.increment_metric("client_read_bytes_total", total_bytes);
+  co_return reply;
+}
+
+Task<Result<Buffer>> ReadService::read_item(const wire::ReadRequest& request, int index,
+                                            const ViewResult& view) {
+  CO_RETURN_IF_ERROR(view);
+  const auto& item = request.items(index);
+  const ObjectId object{request.object_high(), request.object_low()};
+  if (item.region().empty()) {
+    Result<std::optional<Buffer>> value = co_await (*view)->get_value(object, item.key());
+    if (!value.is_ok()) co_return convert_store_error(value.status());
+    if (!value->has_value()) co_return Status(ErrorCode::kNotFound, "");
+    co_return **std::move(value);
+  }
+  Result<RunList> runs = decode_region(item.region());
+  CO_RETURN_IF_ERROR(runs);
+  Result<Buffer> data =
+      co_await (*view)->read_chunk(object, item.key(), *std::move(runs), request.fill_value());
+  if (!data.is_ok()) co_return convert_store_error(data.status());
+  co_return data;
+}
+
+Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
+                                             const wire::ListRequest& request) {
+  CO_RETURN_IF_ERROR(validate_list(request));
+  const size_t limit = std::min<size_t>(request.limit(), kMaxListEntryCount);
+  const size_t page_bytes = context_.limits.read_bytes / 16;
+  std::vector<uint32_t> groups(request.groups().begin(), request.groups().end());
+  const Result<ReadScope> scope =
+      co_await admit_request(connection, request.view(), std::move(groups), page_bytes);
+  CO_RETURN_IF_ERROR(scope);
+
+  // Keys are hashed over groups, so twice a group's share of the page rarely truncates it.
+  const size_t group_count = std::max<size_t>(scope->views.size(), 1);
+  const storage::ListQuery query{
+      .object = {request.object_high(), request.object_low()},
+      .prefix = request.prefix(),
+      .start_key = request.start_key(),
+      .limit = static_cast<uint32_t>(std::min(limit, 2 * limit / group_count + 16)),
+      .include_values = request.include_values(),
+      .max_bytes = std::max(page_bytes / group_count, kMinItemBytes)};
+  std::vector<Task<Result<Page<KeyValuePair>>>> listings;
+  for (const auto& [group, view] : scope->views) {
+    CO_RETURN_IF_ERROR(view);
+    listings.push_back((*view)->list_keys(query));
+  }
+  auto pages = co_await wait_for_all(std::move(listings));
+  for (const auto& page : pages) {
+    if (!page.is_ok()) co_return convert_store_error(page.status());
+  }
+  co_return encode_page(merge_pages(std::move(pages)), limit);
+}
+
+Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
+                                               const wire::VerifyRequest& request) {
+  const Result<ReadScope> scope = co_await admit_request(
+      connection, request.view(), std::vector{request.group()}, context_.limits.read_bytes / 16);
+  CO_RETURN_IF_ERROR(scope);
+  const ViewResult& view = scope->views.at(request.group());
+  CO_RETURN_IF_ERROR(view);
+  const Result<storage::ViewSummary> summary = co_await (*view)->compute_summary();
+  if (!summary.is_ok()) co_return convert_store_error(summary.status());
+  Reply reply;
+  wire::VerifyResponse& response = *reply.message.mutable_verify_response();
+  *response.mutable_view_digest() = encode_digest(summary->digest);
+  response.set_byte_count(summary->byte_count);
+  co_return reply;
+}
+
+Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnection& connection,
+                                                                const wire::ReadView& view,
+                                                                std::vector<uint32_t> groups,
+                                                                size_t estimated_bytes) {
+  CO_RETURN_IF_ERROR(check_container_access(connection.principal, ContainerId(view.container())));
+  const auto group_count = static_cast<uint32_t>(context_.cluster.get_map().groups_size());
+  if (!groups.empty() && std::ranges::max(groups) >= group_count) {
+    co_return make_error(ErrorCode::kInvalidArgument, "group {} is not below group_count {}",
+                         std::ranges::max(groups), group_count);
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(view));
+
+  // A reader that does not take its responses blocks only its own connection's permits.
+  auto connection_permit = co_await connection.read_memory.acquire_permit(estimated_bytes);
+  CO_RETURN_IF_ERROR(co_await wait_for_send_queue(connection));
+  auto server_permit = co_await memory_.acquire_permit(estimated_bytes);
+  ReadScope scope{std::move(connection_permit), std::move(server_permit)};
+  CO_RETURN_IF_ERROR(open_views(view, groups, scope));
+  co_return scope;
+}
+
+Task<Status> ReadService::wait_for_commit(const wire::ReadView& view) {
+  const ContainerId id(view.container());
+  const auto is_decided = [&] {
+    const ContainerState* container = context_.cluster.find_container(id);
+    return container != nullptr ? container->highest_committed_epoch >= view.epoch()
+                                : context_.cluster.is_deleted(id);
+  };
+  if (is_decided()) co_return Status();
+  context_.increment_metric("reads_waiting_for_commit_total");
+  if (co_await context_.wait_until(is_decided, context_.settings.suspect_timeout / 2)) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "server {} has not seen the commit of epoch {} of container {}", context_.id,
+                       view.epoch(), id);
+}
+
+Task<Status> ReadService::wait_for_send_queue(const InboundConnection& connection) {
+  // A Connection does not signal that its queue drained.
+  Duration delay = std::chrono::microseconds(500);
+  while (!connection.is_closed()) {
+    if (connection.channel->get_queued_bytes() <= context_.limits.read_bytes / 8) {
+      co_return Status();
+    }
+    co_await context_.runtime.sleep_for(delay);
+    delay = std::min<Duration>(2 * delay, context_.settings.heartbeat_interval);
+  }
+  co_return make_closed_error();
+}
+
+// Not a coroutine: a directive between the check of the retained set and open_view() would let
+// aggregation merge the view away.
+Status ReadService::open_views(const wire::ReadView& view, const std::vector<uint32_t>& groups,
+                               ReadScope& scope) {
+  const ContainerId id(view.container());
+  const ContainerState* container = context_.cluster.find_container(id);
+  if (container == nullptr) {
+    return make_error(ErrorCode::kNotFound, "container {} does not exist", id);
+  }
+  const EpochNumber epoch =
+      view.is_lower_bound() ? container->highest_committed_epoch : view.epoch();
+  if (epoch != 0 && !container->is_retained(epoch)) {
+    context_.increment_metric("reads_of_released_epochs_total");
+    return make_error(ErrorCode::kSnapshotReleased, "epoch {} of container {} is not retained",
+                      epoch, id);
+  }
+  for (const uint32_t group : groups) {
+    if (scope.views.contains(group)) continue;
+    const ReplicaId replica{id, GroupId(group)};
+    if (context_.is_replica_complete(*container, replica, epoch)) {
+      scope.views.emplace(group, context_.store.open_view(replica, epoch));
+      continue;
+    }
+    context_.increment_metric("reads_of_incomplete_replicas_total");
+    scope.views.emplace(group, make_error(ErrorCode::kUnavailable,
+                                          "server {} is not complete through epoch {} in group {}",
+                                          context_.id, epoch, group));
+  }
+  return {};
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/inbound_connection.h"
+
+namespace epochstore::server {
+
+// Answers reads, listings and verifications at committed epochs. It needs no coordinator, because
+// a committed epoch is immutable.
+class ReadService {
+ public:
+  explicit ReadService(ServerContext& context)
+      : context_(context), memory_(context.runtime, context.limits.read_bytes) {}
+
+  Task<Result<Reply>> handle_read(InboundConnection& connection, const wire::ReadRequest& request);
+  Task<Result<Reply>> handle_list(InboundConnection& connection, const wire::ListRequest& request);
+  Task<Result<Reply>> handle_verify(InboundConnection& connection,
+                                    const wire::VerifyRequest& request);
+
+ private:
+  using ViewResult = Result<std::shared_ptr<storage::View>>;
+
+  // The memory and the views of an admitted request.
+  struct ReadScope {
+    Semaphore::Permit connection_permit;
+    Semaphore::Permit server_permit;
+    std::map<uint32_t, ViewResult> views;  // By group.
+  };
+
+  Task<Result<ReadScope>> admit_request(InboundConnection& connection, const wire::ReadView& view,
+                                        std::vector<uint32_t> groups, size_t estimated_bytes);
+  Task<Status> wait_for_commit(const wire::ReadView& view);
+  Task<Status> wait_for_send_queue(const InboundConnection& connection);
+  Status open_views(const wire::ReadView& view, const std::vector<uint32_t>& groups,
+                    ReadScope& scope);
+  Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<size_t>& region_sizes,
+                         const ReadScope& scope);
+  static Task<Result<Buffer>> read_item(const wire::ReadRequest& request, int index,
+                                        const ViewResult& view);
+
+  ServerContext& context_;
+  Semaphore memory_;
+};
+
+}  // namespace epochstore::server

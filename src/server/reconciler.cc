@@ -1,0 +1,113 @@
+#include "server/reconciler.h"
+
+namespace epochstore::server {
+
+Reconciler::Reconciler(ServerContext& context, PeerClient& peers, Callback<ContainerId> on_change)
+    : context_(context),
+      on_change_(std::move(on_change)),
+      catch_up_(context, peers, [this](ReplicaId replica) { handle_transfer_end(replica); }) {}
+
+void Reconciler::reconcile_container(ContainerId id) {
+  const ContainerState* container = context_.cluster.find_container(id);
+  if (container == nullptr) return;
+  const PendingEpochs pending = context_.store.list_pending_epochs(id);
+  discard_dead_batches(id, *container, pending);
+  std::erase_if(flushes_[id], [&](const auto& flush) { return !pending.contains(flush.first); });
+
+  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+    const ReplicaId replica{id, group};
+    // Installing an epoch above the range of a running transfer would invalidate the transfer.
+    if (catch_up_.is_transferring(replica)) continue;
+    auto missing_epoch = install_commits(replica, container->get_history(group), pending);
+    const storage::ReplicaState state = context_.store.get_replica_state(replica);
+    if (!missing_epoch && state.is_damaged) missing_epoch = state.installed_through;
+    if (missing_epoch) {
+      catch_up_.request_transfer(replica, *missing_epoch);
+    } else {
+      catch_up_.cancel_transfer(replica);
+    }
+  }
+}
+
+void Reconciler::discard_dead_batches(ContainerId id, const ContainerState& container,
+                                      const PendingEpochs& pending) {
+  for (const auto& [epoch, groups] : pending) {
+    if (epoch > container.highest_committed_epoch && !container.is_aborted(epoch)) continue;
+    for (const GroupId group : groups) {
+      const auto* commit = find_next_commit(container.get_history(group), epoch - 1);
+      if (commit != nullptr && commit->epoch() == epoch) continue;
+      context_.increment_metric("discarded_epochs_total");
+      context_.store.discard_epoch({id, group}, epoch);
+    }
+  }
+}
+
+std::optional<EpochNumber> Reconciler::install_commits(ReplicaId replica,
+                                                       const wire::GroupHistory& history,
+                                                       const PendingEpochs& pending) {
+  storage::Store& store = context_.store;
+  EpochNumber installed_through = store.get_replica_state(replica).installed_through;
+  if (installed_through < history.digest_floor()) return history.digest_floor();
+
+  while (const auto* commit = find_next_commit(history, installed_through)) {
+    const EpochNumber epoch = commit->epoch();
+    if (store.install_epoch(replica, epoch, decode_digest(commit->digest()))) {
+      installed_through = epoch;
+      continue;
+    }
+    if (!pending.contains(epoch)) return epoch;
+    const auto [flush, is_new] = flushes_[replica.container].emplace(epoch, FlushState::kRunning);
+    if (flush->second == FlushState::kFinished) return epoch;
+    if (is_new) tasks_.spawn(flush_committed_epoch(replica.container, epoch));
+    break;
+  }
+  return std::nullopt;
+}
+
+Task<> Reconciler::flush_committed_epoch(ContainerId id, EpochNumber epoch) {
+  context_.increment_metric("flushes_after_commit_total");
+  // An error leaves a digest that does not match, which leads to a transfer.
+  if (!(co_await context_.store.flush_epoch(id, epoch)).is_ok()) {
+    context_.increment_metric("failed_flushes_total");
+  }
+  ++context_.progress_counter;
+  if (context_.cluster.is_deleted(id)) co_return;
+  flushes_[id][epoch] = FlushState::kFinished;
+  on_change_(id);
+}
+
+void Reconciler::handle_transfer_end(ReplicaId replica) {
+  // The replica may have been removed while the transfer was being installed.
+  if (!context_.cluster.is_assigned(replica)) context_.store.drop_replica(replica);
+  on_change_(replica.container);
+}
+
+void Reconciler::drop_unassigned_replicas() {
+  for (const ReplicaId replica : context_.store.list_replicas()) {
+    if (context_.cluster.is_assigned(replica)) continue;
+    context_.increment_metric("dropped_replicas_total");
+    context_.store.drop_replica(replica);
+  }
+  std::erase_if(flushes_,
+                [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
+}
+
+wire::ContainerReport Reconciler::build_report(ContainerId id) const {
+  wire::ContainerReport report;
+  report.set_container(id.value);
+  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+    const storage::ReplicaState state = context_.store.get_replica_state({id, group});
+    auto& entry = *report.add_groups();
+    entry.set_group(group.value);
+    entry.set_assignment(assignment);
+    entry.set_durable_through(state.is_damaged ? 0 : state.durable_through);
+  }
+  for (const auto& [epoch, byte_count] : context_.store.get_retained_bytes(id)) {
+    auto& entry = *report.add_retained_bytes();
+    entry.set_epoch(epoch);
+    entry.set_byte_count(byte_count);
+  }
+  return report;
+}
+
+}  // namespace epochstore::server

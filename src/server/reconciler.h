@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "server/catch_up.h"
+
+namespace epochstore::server {
+
+// Moves the store towards the state that the directives describe. Each pass starts from the store's
+// state, so it is the same after a commit, a restart and a rollback of the disk.
+class Reconciler {
+ public:
+  // `on_change` runs after a flush or a transfer ended, and must schedule another pass.
+  Reconciler(ServerContext& context, PeerClient& peers, Callback<ContainerId> on_change);
+
+  void reconcile_container(ContainerId id);
+  // Drops the replicas of deleted containers, and of groups from which this server was removed.
+  void drop_unassigned_replicas();
+  wire::ContainerReport build_report(ContainerId id) const;
+
+  CatchUp& get_catch_up() { return catch_up_; }
+
+ private:
+  using PendingEpochs = std::map<EpochNumber, std::vector<GroupId>>;
+  enum class FlushState : uint8_t { kRunning, kFinished };
+
+  void discard_dead_batches(ContainerId id, const ContainerState& container,
+                            const PendingEpochs& pending);
+  // Returns the epoch through which the replica needs a transfer, if it does.
+  std::optional<EpochNumber> install_commits(ReplicaId replica, const wire::GroupHistory& history,
+                                             const PendingEpochs& pending);
+  Task<> flush_committed_epoch(ContainerId id, EpochNumber epoch);
+  void handle_transfer_end(ReplicaId replica);
+
+  ServerContext& context_;
+  Callback<ContainerId> on_change_;
+  // A committed epoch takes no more batches, so one flush decides whether its digest can match.
+  std::map<ContainerId, std::map<EpochNumber, FlushState>> flushes_;
+  CatchUp catch_up_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::server

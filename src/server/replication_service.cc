@@ -1,0 +1,122 @@
+#include "server/replication_service.h"
+
+#include "server/batch_keys.h"
+
+namespace epochstore::server {
+namespace {
+
+constexpr size_t kMaxOpenTransferCount = 64;
+
+Status make_unknown_transfer_error(uint64_t transfer_id) {
+  return make_error(ErrorCode::kUnavailable, "transfer {} is not open", transfer_id);
+}
+
+}  // namespace
+
+Result<Reply> ReplicationService::handle_list_batches(
+    const wire::ListBatchesRequest& request) const {
+  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  Reply reply;
+  encode_batch_keys(context_.store.list_batches(replica, request.epoch()),
+                    *reply.message.mutable_list_batches_response()->mutable_batches());
+  return reply;
+}
+
+Task<Result<Reply>> ReplicationService::handle_fetch_batches(
+    const wire::FetchBatchesRequest& request) {
+  if (request.batches().empty()) co_return Status(ErrorCode::kInvalidArgument, "batches is empty");
+  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  const auto permit = co_await repair_reads_.acquire_permit();
+  Result<BufferList> batches = co_await context_.store.read_batches(
+      replica, request.epoch(), decode_batch_keys(request.batches()), context_.limits.part_bytes);
+  CO_RETURN_IF_ERROR(batches);
+  Reply reply;
+  reply.message.mutable_fetch_batches_response()->set_batch_count(
+      static_cast<uint32_t>(batches->size()));
+  reply.payload = *std::move(batches);
+  co_return reply;
+}
+
+Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& connection,
+                                                       const wire::OpenTransferRequest& request) {
+  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  // A damaged replica qualifies: its export fails if it touches the damage.
+  const storage::ReplicaState state = context_.store.get_replica_state(replica);
+  if (!context_.cluster.is_assigned(replica) ||
+      state.installed_through < request.min_through_epoch() ||
+      state.installed_through <= request.after_epoch()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "server {} is not complete through epoch {} in group {} of container {}",
+                      context_.id, request.min_through_epoch(), replica.group, replica.container);
+  }
+  if (transfers_.size() >= kMaxOpenTransferCount) {
+    return make_error(ErrorCode::kUnavailable, "server {} has {} open transfers", context_.id,
+                      transfers_.size());
+  }
+
+  auto transfer = std::make_shared<Transfer>(context_.runtime);
+  transfer->source = context_.store.open_export(replica, request.after_epoch());
+  transfer->connection_id = connection.id;
+  transfer->last_request_time = context_.runtime.get_time();
+  // Random, so that a target which reconnects after this server restarted cannot continue
+  // another transfer under the same id.
+  const uint64_t transfer_id = context_.runtime.generate_random();
+  transfers_[transfer_id] = transfer;
+
+  const storage::TransferRange range = transfer->source->get_range();
+  Reply reply;
+  wire::OpenTransferResponse& response = *reply.message.mutable_open_transfer_response();
+  response.set_transfer_id(transfer_id);
+  response.set_after_epoch(range.after_epoch);
+  response.set_through_epoch(range.through_epoch);
+  response.set_tombstone_horizon(range.tombstone_horizon);
+  response.set_log_index(context_.cluster.get_log_index());
+  response.set_estimated_bytes(transfer->source->get_estimated_bytes());
+  return reply;
+}
+
+Task<Result<Reply>> ReplicationService::handle_read_transfer(
+    const InboundConnection& connection, const wire::ReadTransferRequest& request) {
+  const uint64_t id = request.transfer_id();
+  const auto found = transfers_.find(id);
+  if (found == transfers_.end() || found->second->connection_id != connection.id) {
+    co_return make_unknown_transfer_error(id);
+  }
+  Reply reply;
+  wire::ReadTransferResponse& response = *reply.message.mutable_read_transfer_response();
+  if (request.is_cancelled()) {
+    transfers_.erase(found);
+    co_return reply;
+  }
+
+  const std::shared_ptr<Transfer> transfer = found->second;
+  transfer->last_request_time = context_.runtime.get_time();
+  const auto lock = co_await transfer->mutex.acquire_permit();
+  const auto permit = co_await transfer_reads_.acquire_permit();
+  if (!transfers_.contains(id)) co_return make_unknown_transfer_error(id);
+  if (request.part_index() != transfer->next_part_index) {
+    co_return make_error(ErrorCode::kInvalidArgument, "part_index is {}; expected {}",
+                         request.part_index(), transfer->next_part_index);
+  }
+  ++transfer->next_part_index;
+  Result<Buffer> part = co_await transfer->source->read_part(context_.limits.part_bytes);
+  if (!part.is_ok() || part->empty()) transfers_.erase(id);
+  CO_RETURN_IF_ERROR(part);
+  response.set_is_last(part->empty());
+  if (!part->empty()) reply.payload.push_back(*std::move(part));
+  co_return reply;
+}
+
+void ReplicationService::remove_connection(uint64_t connection_id) {
+  std::erase_if(transfers_,
+                [&](const auto& entry) { return entry.second->connection_id == connection_id; });
+}
+
+void ReplicationService::expire_transfers() {
+  const Time cutoff = context_.runtime.get_time() - context_.limits.peer_timeout;
+  const size_t expired_count = std::erase_if(
+      transfers_, [&](const auto& entry) { return entry.second->last_request_time <= cutoff; });
+  if (expired_count != 0) context_.increment_metric("expired_transfers_total", expired_count);
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/inbound_connection.h"
+
+namespace epochstore::server {
+
+// The source side of repairs and transfers. The caller has checked for Access::kCluster.
+class ReplicationService {
+ public:
+  explicit ReplicationService(ServerContext& context)
+      : context_(context),
+        repair_reads_(context.runtime, kMaxConcurrentReadCount),
+        transfer_reads_(context.runtime, kMaxConcurrentReadCount) {}
+
+  Result<Reply> handle_list_batches(const wire::ListBatchesRequest& request) const;
+  Task<Result<Reply>> handle_fetch_batches(const wire::FetchBatchesRequest& request);
+  Result<Reply> handle_open_transfer(const InboundConnection& connection,
+                                     const wire::OpenTransferRequest& request);
+  Task<Result<Reply>> handle_read_transfer(const InboundConnection& connection,
+                                           const wire::ReadTransferRequest& request);
+
+  void remove_connection(uint64_t connection_id);
+  // Called every heartbeat_interval.
+  void expire_transfers();
+
+ private:
+  static constexpr size_t kMaxConcurrentReadCount = 8;
+
+  struct Transfer {
+    explicit Transfer(Runtime& runtime) : mutex(runtime, 1) {}
+
+    Semaphore mutex;  // Serializes pipelined requests.
+    std::unique_ptr<storage::Export> source;
+    uint64_t connection_id = 0;
+    uint64_t next_part_index = 0;
+    Time last_request_time;
+  };
+
+  ServerContext& context_;
+  // Separate, so that a repair, which blocks a commit, never queues behind a rebuild.
+  Semaphore repair_reads_;
+  Semaphore transfer_reads_;
+  std::map<uint64_t, std::shared_ptr<Transfer>> transfers_;
+};
+
+}  // namespace epochstore::server

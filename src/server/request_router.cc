@@ -1,0 +1,141 @@
+#include "server/request_router.h"
+
+namespace epochstore::server {
+namespace {
+
+// Approximates the coroutine frames of a waiting request.
+constexpr size_t kRequestOverheadBytes = 2048;
+// Above what a client that respects credit can have outstanding.
+constexpr size_t kMaxBacklogBytes = kMaxFramePayloadBytes;
+
+}  // namespace
+
+Status RequestRouter::start_listening(const std::string& address) {
+  auto listener = context_.runtime.get_network().listen(
+      address,
+      [this](std::unique_ptr<Connection> transport) { accept_connection(std::move(transport)); });
+  RETURN_IF_ERROR(listener);
+  listener_ = *std::move(listener);
+  return {};
+}
+
+void RequestRouter::stop_listening() {
+  listener_.reset();
+  while (!connections_.empty()) close_connection(connections_.begin()->first);
+}
+
+void RequestRouter::handle_tick() {
+  credit_.expire_grants();
+  replication_.expire_transfers();
+}
+
+void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
+  const uint64_t id = next_connection_id_++;
+  auto connection = std::make_shared<InboundConnection>(context_, id, transport->get_principal());
+  Channel::Handlers handlers;
+  handlers.on_message = [this, id](Envelope request) {
+    if (request.message.request_id() == 0) return;  // No service has one-way messages.
+    tasks_.spawn(serve_request(connections_.at(id), std::move(request)));
+  };
+  handlers.on_close = [this, id](const Status& /*reason*/) { close_connection(id); };
+  connection->channel = std::make_unique<Channel>(context_.runtime, std::move(transport),
+                                                  context_.settings, std::move(handlers));
+  connections_[id] = std::move(connection);
+}
+
+void RequestRouter::close_connection(uint64_t connection_id) {
+  connections_.extract(connection_id).mapped()->channel.reset();
+  credit_.remove_connection(connection_id);
+  replication_.remove_connection(connection_id);
+}
+
+Task<> RequestRouter::serve_request(std::shared_ptr<InboundConnection> connection,
+                                    Envelope request) {
+  const uint64_t request_id = request.message.request_id();
+  if (connection->backlog_bytes > kMaxBacklogBytes) {
+    context_.increment_metric("backlog_refusals_total");
+    connection->channel->respond_with_error(
+        request_id, make_error(ErrorCode::kUnavailable,
+                               "the connection has {} bytes of requests waiting; the limit is {}",
+                               connection->backlog_bytes, kMaxBacklogBytes));
+    co_return;
+  }
+  const size_t request_bytes =
+      kRequestOverheadBytes + request.message.ByteSizeLong() + request.payload.size();
+  connection->backlog_bytes += request_bytes;
+  Result<Reply> reply = co_await execute_request(*connection, request);
+  connection->backlog_bytes -= request_bytes;
+
+  if (connection->is_closed()) co_return;
+  if (reply.is_ok()) {
+    connection->channel->respond(request_id, std::move(reply->message), std::move(reply->payload));
+  } else {
+    connection->channel->respond_with_error(request_id, reply.status());
+  }
+}
+
+Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection,
+                                                   Envelope& request) {
+  const wire::Message& message = request.message;
+  // Before the first directive, memberships, decisions and revocations are all unknown.
+  if (!context_.cluster.is_synchronized() && !message.has_get_node_status()) {
+    if (!co_await context_.wait_until([this] { return context_.cluster.is_synchronized(); },
+                                      context_.settings.suspect_timeout)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "server {} has not synchronized with the coordinator", context_.id);
+    }
+    if (connection.is_closed()) co_return make_closed_error();
+  }
+  CO_RETURN_IF_ERROR(check_permission(connection.principal, message.body_case()));
+
+  switch (message.body_case()) {
+    case wire::Message::kWrite:
+      co_return co_await writes_.handle_write(connection, message.write(),
+                                              std::move(request.payload));
+    case wire::Message::kWriteCredit:
+      co_return co_await writes_.handle_credit(connection, message.write_credit());
+    case wire::Message::kRead:
+      co_return co_await reads_.handle_read(connection, message.read());
+    case wire::Message::kList:
+      co_return co_await reads_.handle_list(connection, message.list());
+    case wire::Message::kVerify:
+      co_return co_await reads_.handle_verify(connection, message.verify());
+    case wire::Message::kListBatches:
+      co_return replication_.handle_list_batches(message.list_batches());
+    case wire::Message::kFetchBatches:
+      co_return co_await replication_.handle_fetch_batches(message.fetch_batches());
+    case wire::Message::kOpenTransfer:
+      co_return replication_.handle_open_transfer(connection, message.open_transfer());
+    case wire::Message::kReadTransfer:
+      co_return co_await replication_.handle_read_transfer(connection, message.read_transfer());
+    case wire::Message::kGetNodeStatus: {
+      Reply reply;
+      *reply.message.mutable_node_status() = get_node_status_();
+      co_return reply;
+    }
+    default:
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "a storage server does not serve message type {}",
+                           static_cast<int>(message.body_case()));
+  }
+}
+
+// The services check the container, which only they can find in a request.
+Status RequestRouter::check_permission(const Principal& principal,
+                                       wire::Message::BodyCase body) const {
+  if (principal.access == Access::kCluster) return {};
+  const bool is_read = body == wire::Message::kRead || body == wire::Message::kList ||
+                       body == wire::Message::kVerify;
+  const bool is_write = body == wire::Message::kWrite || body == wire::Message::kWriteCredit;
+  std::string_view reason = is_write ? "is read-only" : "is not the cluster key";
+  if (context_.cluster.is_revoked(principal.credential_id)) {
+    reason = "was revoked";
+  } else if (is_read || (is_write && principal.access == Access::kReadWrite)) {
+    return {};
+  }
+  context_.increment_metric("denied_requests_total");
+  return make_error(ErrorCode::kPermissionDenied, "credential {} {}", principal.credential_id,
+                    reason);
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "server/read_service.h"
+#include "server/replication_service.h"
+#include "server/write_service.h"
+
+namespace epochstore::server {
+
+// Accepts connections, enforces access control and backlog limits, and passes each request to its
+// service.
+class RequestRouter {
+ public:
+  RequestRouter(ServerContext& context, std::function<wire::NodeStatus()> get_node_status)
+      : context_(context),
+        get_node_status_(std::move(get_node_status)),
+        credit_(context),
+        writes_(context, credit_),
+        reads_(context),
+        replication_(context) {}
+
+  Status start_listening(const std::string& address);
+  // Also closes every connection.
+  void stop_listening();
+
+  void handle_drain() { credit_.admit_waiters(); }
+  // Called every heartbeat_interval.
+  void handle_tick();
+  size_t get_connection_count() const { return connections_.size(); }
+
+ private:
+  void accept_connection(std::unique_ptr<Connection> transport);
+  void close_connection(uint64_t connection_id);
+  Task<> serve_request(std::shared_ptr<InboundConnection> connection, Envelope request);
+  Task<Result<Reply>> execute_request(InboundConnection& connection, Envelope& request);
+  Status check_permission(const Principal& principal, wire::Message::BodyCase body) const;
+
+  ServerContext& context_;
+  std::function<wire::NodeStatus()> get_node_status_;
+  WriteCredit credit_;
+  WriteService writes_;
+  ReadService reads_;
+  ReplicationService replication_;
+  std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
+  uint64_t next_connection_id_ = 0;
+  std::unique_ptr<Listener> listener_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::server

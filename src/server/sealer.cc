@@ -1,0 +1,258 @@
+#include "server/sealer.h"
+
+#include <algorithm>
+
+#include "protocol/placement.h"
+
+namespace epochstore::server {
+namespace {
+
+// Each commit changes the report of every later sealed epoch, so only the lowest ones are
+// processed. The others refuse writes and wait.
+constexpr size_t kMaxActiveSealCount = 16;
+constexpr size_t kMaxConcurrentLookupCount = 64;
+
+using CatalogUpdates = std::map<std::string, std::vector<CatalogUpdate>>;
+
+// Returns the message of the name's conflict, or an empty one. An error is a failed read.
+Task<Result<std::string>> check_name(storage::View& base, const CatalogUpdates::value_type& entry) {
+  const auto& [name, updates] = entry;
+  const Result<std::optional<Buffer>> value = co_await base.get_value(kCatalogObject, name);
+  CO_RETURN_IF_ERROR(value);
+  std::optional<std::string> previous;
+  if (value->has_value()) previous.emplace((*value)->view());
+  co_return check_catalog_updates(name, previous, updates).message();
+}
+
+// Returns the first conflict in name order, so that all replicas report the same one.
+Task<Result<std::string>> find_catalog_conflict(std::shared_ptr<storage::View> base,
+                                                CatalogUpdates updates) {
+  for (auto entry = updates.begin(); entry != updates.end();) {
+    std::vector<Task<Result<std::string>>> checks;
+    for (; entry != updates.end() && checks.size() < kMaxConcurrentLookupCount; ++entry) {
+      checks.push_back(check_name(*base, *entry));
+    }
+    for (const Result<std::string>& conflict : co_await wait_for_all(std::move(checks))) {
+      if (!conflict.is_ok() || !conflict->empty()) co_return conflict;
+    }
+  }
+  co_return std::string();
+}
+
+}  // namespace
+
+void Sealer::update_container(ContainerId id) {
+  auto& seals = seals_[id];
+  std::erase_if(seals, [&](const auto& entry) { return find_order(*entry.second) == nullptr; });
+  if (const ContainerState* container = context_.cluster.find_container(id)) {
+    size_t active_count = 0;
+    for (const auto& [epoch, order] : container->seals) {
+      if (++active_count > kMaxActiveSealCount) break;
+      if (!seals.contains(epoch)) seals[epoch] = std::make_shared<Seal>(Seal{id, epoch});
+    }
+  }
+  for (const auto& [epoch, seal] : seals) {
+    start_repairs(seal);
+    request_report(seal);
+  }
+  if (seals.empty()) seals_.erase(id);
+}
+
+void Sealer::handle_tick() {
+  std::erase_if(seals_,
+                [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
+  for (const auto& [id, seals] : seals_) {
+    for (const auto& [epoch, seal] : seals) {
+      start_repairs(seal);
+      if (std::exchange(seal->needs_retry, false)) request_report(seal);
+    }
+  }
+}
+
+void Sealer::collect_reports(bool include_unchanged, wire::ServerReport& output) {
+  for (const auto& [id, seals] : seals_) {
+    for (const auto& [epoch, seal] : seals) {
+      if (!seal->report || (seal->is_report_sent && !include_unchanged)) continue;
+      *output.add_seals() = *seal->report;
+      seal->is_report_sent = true;
+    }
+  }
+}
+
+const wire::SealOrder* Sealer::find_order(const Seal& seal) const {
+  const ContainerState* container = context_.cluster.find_container(seal.container);
+  if (container == nullptr) return nullptr;
+  const auto order = container->seals.find(seal.epoch);
+  return order == container->seals.end() ? nullptr : &order->second;
+}
+
+Sealer::GroupState& Sealer::get_group_state(Seal& seal, GroupId group) const {
+  return seal.groups.try_emplace(group, context_.runtime).first->second;
+}
+
+void Sealer::start_repairs(const SealPointer& seal) {
+  const wire::SealOrder* order = find_order(*seal);
+  if (order == nullptr) return;
+  for (const wire::RepairOrder& repair : order->repairs()) {
+    const GroupId group(repair.group());
+    if (!context_.cluster.is_member(group)) continue;
+    GroupState& state = get_group_state(*seal, group);
+    if (std::exchange(state.attempt, repair.attempt()) != repair.attempt()) {
+      state.fetched_sources.clear();
+      state.flushed_sources.clear();
+      state.retry_times.clear();
+    }
+    bool is_finished = true;
+    for (const uint32_t server : repair.sources()) {
+      const ServerId source(server);
+      if (source == context_.id || state.flushed_sources.contains(source)) continue;
+      is_finished = false;
+      if (!state.fetched_sources.contains(source) &&
+          state.retry_times[source] <= context_.runtime.get_time() &&
+          state.running_sources.insert(source).second) {
+        tasks_.spawn(repair_group(seal, group, source));
+      }
+    }
+    if (is_finished) state.finished_attempt = state.attempt;
+  }
+}
+
+Task<> Sealer::repair_group(SealPointer seal, GroupId group, ServerId source) {
+  GroupState& state = get_group_state(*seal, group);
+  const uint64_t attempt = state.attempt;
+  const BatchFetcher::Outcome outcome = co_await fetcher_.fetch_missing_batches(
+      {seal->container, group}, seal->epoch, source, state.fetch_mutex);
+  state.running_sources.erase(source);
+
+  const Time now = context_.runtime.get_time();
+  if (!outcome.store_status.is_ok()) {
+    state.store_status = outcome.store_status;
+    state.retry_times[source] = now + context_.settings.suspect_timeout;
+  } else if (!outcome.source_status.is_ok()) {
+    context_.increment_metric("failed_repair_sources_total");
+    state.retry_times[source] = now + context_.settings.heartbeat_interval;
+  } else if (attempt == state.attempt) {
+    state.fetched_sources.insert(source);
+  }
+  seal->needs_flush = true;
+  request_report(seal);
+}
+
+void Sealer::request_report(const SealPointer& seal) {
+  seal->needs_report = true;
+  if (!std::exchange(seal->is_reporting, true)) tasks_.spawn(run_reports(seal));
+}
+
+Task<> Sealer::run_reports(SealPointer seal) {
+  while (std::exchange(seal->needs_report, false) && find_order(*seal) != nullptr) {
+    if (std::exchange(seal->needs_flush, false)) {
+      co_await flush_seal(*seal);
+      if (find_order(*seal) == nullptr) break;
+      start_repairs(seal);
+    }
+    wire::SealReport report = co_await build_report(*seal);
+    if (seal->report && seal->report->SerializeAsString() == report.SerializeAsString()) continue;
+    seal->report = std::move(report);
+    seal->is_report_sent = false;
+    on_report_();
+  }
+  seal->is_reporting = false;
+}
+
+Task<> Sealer::flush_seal(Seal& seal) {
+  const Time start_time = context_.runtime.get_time();
+  std::map<GroupId, std::pair<uint64_t, std::set<ServerId>>> covered_fetches;
+  for (const auto& [group, state] : seal.groups) {
+    if (state.fetched_sources == state.flushed_sources) continue;
+    covered_fetches[group] = {state.attempt, state.fetched_sources};
+  }
+  const Status status = co_await context_.store.flush_epoch(seal.container, seal.epoch);
+  const Time now = context_.runtime.get_time();
+  ++context_.progress_counter;
+  context_.runtime.get_metrics().observe_seconds(
+      "seal_flush_seconds", std::chrono::duration<double>(now - start_time).count());
+
+  if (status.is_ok()) {
+    seal.flush_status = {};
+    for (auto& [group, fetch] : covered_fetches) {
+      GroupState& state = seal.groups.at(group);
+      if (state.attempt != fetch.first) continue;
+      state.flushed_sources = std::move(fetch.second);
+      state.store_status = {};
+    }
+    co_return;
+  }
+
+  context_.increment_metric("failed_flushes_total");
+  for (auto& [group, state] : seal.groups) {
+    if (state.fetched_sources == state.flushed_sources) continue;
+    for (const ServerId source : state.fetched_sources) {
+      state.retry_times[source] = now + context_.settings.heartbeat_interval;
+    }
+    state.fetched_sources = state.flushed_sources;
+    state.store_status = status;
+  }
+  // The store has forgotten the affected batches. A second flush covers the others, so that only
+  // the groups that lost batches need a repair.
+  seal.flush_status = co_await context_.store.flush_epoch(seal.container, seal.epoch);
+  if (!seal.flush_status.is_ok()) seal.needs_flush = seal.needs_retry = true;
+}
+
+Task<wire::SealReport> Sealer::build_report(Seal& seal) {
+  wire::SealReport report;
+  report.set_container(seal.container.value);
+  report.set_epoch(seal.epoch);
+  report.set_base_epoch(context_.cluster.find_container(seal.container)->highest_committed_epoch);
+  std::vector<Task<wire::SealReport::Group>> groups;
+  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+    groups.push_back(build_group_report(seal, group));
+  }
+  for (auto& group : co_await wait_for_all(std::move(groups))) {
+    *report.add_groups() = std::move(group);
+  }
+  co_return report;
+}
+
+// Everything up to the co_await runs in the loop step of build_report(), so the digest, the catalog
+// records and the base view describe one state.
+Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId group) {
+  storage::Store& store = context_.store;
+  const ContainerState& container = *context_.cluster.find_container(seal.container);
+  const EpochNumber base_epoch = container.highest_committed_epoch;
+  const ReplicaId replica{seal.container, group};
+  const Digest digest = store.get_durable_digest(replica, seal.epoch);
+  GroupState& state = get_group_state(seal, group);
+
+  wire::SealReport::Group report;
+  report.set_group(group.value);
+  report.set_assignment(context_.cluster.get_assignments().at(group));
+  report.set_finished_repair_attempt(state.finished_attempt);
+  if (digest.batch_count != 0) *report.mutable_digest() = encode_digest(digest);
+  const Status& error = seal.flush_status.is_ok() ? state.store_status : seal.flush_status;
+  if (!error.is_ok()) *report.mutable_error() = encode_error(error);
+  // A transfer becomes visible before it is durable.
+  if (store.get_replica_state(replica).is_damaged || catch_up_.is_transferring(replica) ||
+      !context_.is_replica_complete(container, replica, base_epoch)) {
+    co_return report;
+  }
+
+  if (!state.verdict || state.verdict->digest != digest ||
+      state.verdict->base_epoch != base_epoch) {
+    Result<std::string> conflict = std::string();
+    if (CatalogUpdates updates = store.get_catalog_updates(replica, seal.epoch); !updates.empty()) {
+      conflict =
+          co_await find_catalog_conflict(store.open_view(replica, base_epoch), std::move(updates));
+    }
+    if (!conflict.is_ok()) {
+      context_.increment_metric("failed_catalog_reads_total");
+      seal.needs_retry = true;
+      co_return report;
+    }
+    state.verdict = {digest, base_epoch, *std::move(conflict)};
+  }
+  report.set_is_complete(true);
+  report.set_catalog_conflict(state.verdict->conflict);
+  co_return report;
+}
+
+}  // namespace epochstore::server

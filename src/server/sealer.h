@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "server/batch_fetcher.h"
+#include "server/catch_up.h"
+
+namespace epochstore::server {
+
+// Executes SealOrders: flushes, repairs, checks the catalog, and keeps a report per sealed epoch.
+class Sealer {
+ public:
+  // `on_report` runs when a report changed, and must not call back.
+  Sealer(ServerContext& context, PeerClient& peers, const CatchUp& catch_up, Callback<> on_report)
+      : context_(context),
+        catch_up_(catch_up),
+        fetcher_(context, peers),
+        on_report_(std::move(on_report)) {}
+
+  // Called after the container's directive, the map or the container's replicas changed.
+  void update_container(ContainerId id);
+  // Retries failed flushes, catalog reads and repairs. Called every heartbeat_interval.
+  void handle_tick();
+  // Adds the reports that changed since the last call, or all of them.
+  void collect_reports(bool include_unchanged, wire::ServerReport& output);
+
+ private:
+  struct CatalogVerdict {
+    Digest digest;
+    EpochNumber base_epoch = 0;
+    std::string conflict;
+  };
+
+  struct GroupState {
+    explicit GroupState(Runtime& runtime) : fetch_mutex(runtime, 1) {}
+
+    Semaphore fetch_mutex;
+    uint64_t attempt = 0;  // Of the RepairOrder to which the two sets of sources belong.
+    std::set<ServerId> fetched_sources;  // Their batches were appended.
+    std::set<ServerId> flushed_sources;  // Their batches are durable.
+    std::set<ServerId> running_sources;
+    std::map<ServerId, Time> retry_times;
+    uint64_t finished_attempt = 0;
+    Status store_status;
+    std::optional<CatalogVerdict> verdict;
+  };
+
+  // Shared with its tasks, which outlive the order because store operations are not cancelled.
+  struct Seal {
+    ContainerId container;
+    EpochNumber epoch = 0;
+    std::map<GroupId, GroupState> groups;
+    bool needs_flush = true;
+    bool needs_report = false;
+    bool needs_retry = false;
+    bool is_reporting = false;
+    Status flush_status;
+    std::optional<wire::SealReport> report;
+    bool is_report_sent = false;
+  };
+  using SealPointer = std::shared_ptr<Seal>;
+
+  // Null once the epoch is decided.
+  const wire::SealOrder* find_order(const Seal& seal) const;
+  GroupState& get_group_state(Seal& seal, GroupId group) const;
+
+  void start_repairs(const SealPointer& seal);
+  Task<> repair_group(SealPointer seal, GroupId group, ServerId source);
+
+  void request_report(const SealPointer& seal);
+  Task<> run_reports(SealPointer seal);
+  Task<> flush_seal(Seal& seal);
+  Task<wire::SealReport> build_report(Seal& seal);
+  Task<wire::SealReport::Group> build_group_report(Seal& seal, GroupId group);
+
+  ServerContext& context_;
+  const CatchUp& catch_up_;
+  BatchFetcher fetcher_;
+  Callback<> on_report_;
+  std::map<ContainerId, std::map<EpochNumber, SealPointer>> seals_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::server

@@ -1,0 +1,226 @@
+#include "server/server.h"
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "server/leader_session.h"
+#include "server/reconciler.h"
+#include "server/request_router.h"
+#include "server/sealer.h"
+
+namespace epochstore::server {
+namespace {
+
+// Connects the components that run on an open store.
+class ServerCore {
+ public:
+  ServerCore(Runtime& runtime, storage::Store& store, ServerOptions options)
+      : options_(std::move(options)),
+        context_{runtime, store, options_.cluster.settings, options_.id},
+        peers_(context_),
+        reconciler_(context_, peers_, [this](ContainerId id) { schedule_update(id); }),
+        sealer_(context_, peers_, reconciler_.get_catch_up(), [this] { schedule_report(); }),
+        router_(context_, [this] { return get_node_status(); }) {}
+
+  Status start_serving() {
+    RETURN_IF_ERROR(router_.start_listening(options_.listen_address));
+    LeaderSession::Handlers handlers;
+    handlers.on_directive = [this](const wire::Directive& directive) {
+      apply_directive(directive);
+    };
+    handlers.fill_report = [this](bool is_first, wire::ServerReport& report) {
+      fill_report(is_first, report);
+    };
+    session_.emplace(context_, options_, std::move(handlers));
+    schedule_tick();
+    return {};
+  }
+
+  void stop_serving() {
+    tick_timer_.reset();
+    session_.reset();
+    router_.stop_listening();
+  }
+
+  // Coalesces the changes of one loop iteration into one pass per container.
+  void schedule_update(ContainerId id) {
+    outdated_containers_.insert(id);
+    if (update_timer_) return;
+    update_timer_ = context_.runtime.start_timer({}, [this] { update_containers(); });
+  }
+
+  void handle_drain() {
+    ++context_.progress_counter;
+    context_.store_drained.notify_all();
+    router_.handle_drain();
+  }
+
+ private:
+  void apply_directive(const wire::Directive& directive) {
+    context_.cluster.apply_directive(directive);
+    if (directive.has_map() || directive.is_complete() || !directive.deleted_containers().empty()) {
+      reconciler_.drop_unassigned_replicas();
+      std::erase_if(sent_reports_,
+                    [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
+    }
+    if (directive.has_map()) {
+      for (const auto& [id, container] : context_.cluster.get_containers()) {
+        outdated_containers_.insert(id);
+      }
+    }
+    for (const wire::ContainerDirective& entry : directive.containers()) {
+      const ContainerId id(entry.container());
+      const ContainerState* container = context_.cluster.find_container(id);
+      if (container == nullptr) continue;
+      context_.store.set_retained_epochs(id, container->highest_committed_epoch,
+                                         container->retained_epochs);
+      outdated_containers_.insert(id);
+    }
+    // Before the waiting reads resume, so that they find the new epoch installed.
+    update_containers();
+    context_.state_changed.notify_all();
+  }
+
+  void update_containers() {
+    update_timer_.reset();
+    for (const ContainerId id : std::exchange(outdated_containers_, {})) {
+      reconciler_.reconcile_container(id);
+      sealer_.update_container(id);
+      unreported_containers_.insert(id);
+      schedule_report();
+    }
+  }
+
+  void schedule_report() {
+    if (session_) session_->schedule_report();
+  }
+
+  void fill_report(bool is_first, wire::ServerReport& report) {
+    if (is_first) {
+      sent_reports_.clear();
+      for (const auto& [id, container] : context_.cluster.get_containers()) {
+        unreported_containers_.insert(id);
+      }
+    }
+    for (const ContainerId id : std::exchange(unreported_containers_, {})) {
+      if (context_.cluster.find_container(id) == nullptr) continue;
+      wire::ContainerReport container = reconciler_.build_report(id);
+      std::string encoded = container.SerializeAsString();
+      if (sent_reports_[id] == encoded) continue;
+      sent_reports_[id] = std::move(encoded);
+      *report.add_containers() = std::move(container);
+    }
+    sealer_.collect_reports(is_first, report);
+
+    const storage::StoreUsage usage = context_.store.get_usage();
+    report.set_map_version(context_.cluster.get_map().version());
+    report.set_used_bytes(usage.used_bytes);
+    report.set_available_bytes(usage.available_bytes);
+    report.set_transferred_bytes(reconciler_.get_catch_up().get_transferred_bytes());
+    report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
+    report.set_progress_counter(context_.progress_counter);
+  }
+
+  void schedule_tick() {
+    tick_timer_ = context_.runtime.start_timer(context_.settings.heartbeat_interval, [this] {
+      handle_tick();
+      schedule_tick();
+    });
+  }
+
+  void handle_tick() {
+    if (session_) session_->handle_tick();
+    peers_.check_timeouts();
+    reconciler_.get_catch_up().handle_tick();
+    sealer_.handle_tick();
+    router_.handle_tick();
+    context_.state_changed.notify_all();
+    context_.store_drained.notify_all();
+  }
+
+  wire::NodeStatus get_node_status() {
+    Metrics& metrics = context_.runtime.get_metrics();
+    const storage::StoreUsage usage = context_.store.get_usage();
+    const std::map<std::string_view, uint64_t> gauges = {
+        {"storage_used_bytes", usage.used_bytes},
+        {"storage_aggregation_pending", usage.has_background_work ? 1 : 0},
+        {"storage_available_bytes", usage.available_bytes},
+        {"storage_buffered_bytes", context_.store.get_buffered_bytes()},
+        {"server_connection_count", router_.get_connection_count()},
+        {"server_group_count", context_.cluster.get_assignments().size()},
+        {"server_lagging_replica_count", reconciler_.get_catch_up().get_job_count()},
+        {"server_log_index", context_.cluster.get_log_index()}};
+    for (const auto& [name, value] : gauges) metrics.set_gauge(name, static_cast<double>(value));
+
+    wire::NodeStatus status = options_.identity;
+    status.set_is_ready(context_.cluster.is_synchronized());
+    if (session_ && !session_->get_registration_status().is_ok()) {
+      status.set_detail("registration failed: " + session_->get_registration_status().to_string());
+    } else if (!status.is_ready()) {
+      status.set_detail("waiting for the coordinator leader");
+    }
+    for (const auto& [name, value] : metrics.get_values()) {
+      auto& metric = *status.add_metrics();
+      metric.set_name(name);
+      metric.set_value(value);
+    }
+    return status;
+  }
+
+  const ServerOptions options_;
+  ServerContext context_;
+  std::set<ContainerId> outdated_containers_;
+  std::set<ContainerId> unreported_containers_;
+  std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
+  std::unique_ptr<Timer> update_timer_;
+  std::unique_ptr<Timer> tick_timer_;
+  PeerClient peers_;
+  Reconciler reconciler_;
+  Sealer sealer_;
+  RequestRouter router_;
+  std::optional<LeaderSession> session_;  // Present while serving.
+};
+
+class StorageServer final : public Server {
+ public:
+  Task<Status> open_store(Runtime& runtime, Disk& disk, ServerOptions options) {
+    const Settings& settings = options.cluster.settings;
+    storage::StoreOptions store_options;
+    store_options.memory_bytes = Limits(settings).store_bytes;
+    store_options.capacity_bytes = settings.server_capacity_bytes;
+    store_options.segment_bytes = settings.segment_bytes;
+    store_options.scrub_interval = settings.scrub_interval;
+    store_options.on_change = [this](ContainerId id) {
+      if (core_) core_->schedule_update(id);
+    };
+    store_options.on_drain = [this] {
+      if (core_) core_->handle_drain();
+    };
+    auto store = co_await storage::Store::open(runtime, disk, std::move(store_options));
+    CO_RETURN_IF_ERROR(store);
+    store_ = *std::move(store);
+    core_ = std::make_unique<ServerCore>(runtime, *store_, std::move(options));
+    co_return core_->start_serving();
+  }
+
+  Task<Status> shut_down() override {
+    core_->stop_serving();
+    co_return co_await store_->flush_all();
+  }
+
+ private:
+  std::unique_ptr<storage::Store> store_;
+  std::unique_ptr<ServerCore> core_;  // Its tasks are destroyed before the store.
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Server>>> Server::start(Runtime& runtime, Disk& disk,
+                                                    ServerOptions options) {
+  auto server = std::make_unique<StorageServer>();
+  CO_RETURN_IF_ERROR(co_await server->open_store(runtime, disk, std::move(options)));
+  co_return std::unique_ptr<Server>(std::move(server));
+}
+
+}  // namespace epochstore::server

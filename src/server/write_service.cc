@@ -1,0 +1,103 @@
+#include "server/write_service.h"
+
+#include <algorithm>
+
+namespace epochstore::server {
+
+Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection,
+                                               const wire::WriteRequest& request, Buffer payload) {
+  const bool had_credit = credit_.consume_credit(connection.id, payload.size());
+  Reply reply;
+  wire::WriteResponse& response = *reply.message.mutable_write_response();
+  const Status status = append_batches(connection.principal, std::move(payload), response);
+  credit_.admit_waiters();  // Refused and duplicate batches occupy no buffer.
+  CO_RETURN_IF_ERROR(status);
+
+  // A delayed acknowledgement is the only backpressure on writes without credit.
+  if (!had_credit && context_.store.get_buffered_bytes() > context_.limits.write_bytes / 2 &&
+      !co_await credit_.acquire_credit(connection.id, 0)) {
+    co_return make_closed_error();
+  }
+  if (request.next_credit_bytes() <= kMaxFramePayloadBytes &&
+      credit_.try_acquire_credit(connection.id, request.next_credit_bytes())) {
+    response.set_granted_credit_bytes(request.next_credit_bytes());
+  }
+  response.set_map_version(context_.cluster.get_map().version());
+  co_return reply;
+}
+
+Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
+                                                const wire::WriteCreditRequest& request) {
+  if (request.byte_count() > kMaxFramePayloadBytes) {
+    co_return make_error(ErrorCode::kLimitExceeded, "credit byte_count is {}; the limit is {}",
+                         request.byte_count(), kMaxFramePayloadBytes);
+  }
+  if (!co_await credit_.acquire_credit(connection.id, request.byte_count())) {
+    co_return make_closed_error();
+  }
+  Reply reply;
+  reply.message.mutable_empty();
+  co_return reply;
+}
+
+Status WriteService::append_batches(const Principal& principal, Buffer payload,
+                                    wire::WriteResponse& response) {
+  const Result<std::vector<Batch>> batches = decode_batches(payload);
+  if (!batches.is_ok()) {
+    context_.increment_metric("corrupt_writes_total");
+    return batches.status();
+  }
+  context_.client_write_bytes += payload.size();
+  context_.increment_metric("client_write_bytes_total", payload.size());
+
+  BatchListCache cache;
+  for (uint32_t index = 0; index < batches->size(); ++index) {
+    const Status status = append_batch(principal, (*batches)[index], cache);
+    if (status.is_ok()) continue;
+    context_.increment_metric("refused_batches_total");
+    auto& refusal = *response.add_refusals();
+    refusal.set_batch_index(index);
+    *refusal.mutable_error() = encode_error(status);
+  }
+  return {};
+}
+
+Status WriteService::append_batch(const Principal& principal, const Batch& batch,
+                                  BatchListCache& cache) {
+  const BatchHeader& header = batch.header;
+  const ClusterState& cluster = context_.cluster;
+  RETURN_IF_ERROR(check_container_access(principal, header.container));
+  if (cluster.is_deleted(header.container)) {
+    return make_error(ErrorCode::kNotFound, "container {} does not exist", header.container);
+  }
+  // A container or epoch that is not yet known is accepted: the directive may be in transit.
+  const ContainerState* container = cluster.find_container(header.container);
+  if (container != nullptr && header.epoch <= container->highest_committed_epoch) {
+    return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: highest_committed_epoch is {}",
+                      header.epoch, container->highest_committed_epoch);
+  }
+  if (container != nullptr && container->is_aborted(header.epoch)) {
+    return make_error(ErrorCode::kEpochAborted, "epoch {} was aborted", header.epoch);
+  }
+  if (!cluster.is_member(header.group)) {
+    return make_error(ErrorCode::kUnavailable, "server {} is not in group {} at map version {}",
+                      context_.id, header.group, cluster.get_map().version());
+  }
+  if (container != nullptr && container->seals.contains(header.epoch)) {
+    if (has_batch(header, cache)) return {};
+    return make_error(ErrorCode::kEpochClosed, "epoch {} is sealed", header.epoch);
+  }
+
+  const Status status = context_.store.append_batch(batch);
+  if (status.code() == ErrorCode::kIoError) return {ErrorCode::kUnavailable, status.message()};
+  return status;
+}
+
+bool WriteService::has_batch(const BatchHeader& header, BatchListCache& cache) const {
+  const ReplicaId replica{header.container, header.group};
+  const auto [entry, is_new] = cache.try_emplace({replica, header.epoch});
+  if (is_new) entry->second = context_.store.list_batches(replica, header.epoch);
+  return std::ranges::binary_search(entry->second, header.key);
+}
+
+}  // namespace epochstore::server
