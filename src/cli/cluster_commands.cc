@@ -5,7 +5,7 @@
 
 #include "cli/cluster_report.h"
 #include "cli/command.h"
-#include "config/file.h"
+#include "common/file.h"
 #include "config/host_list.h"
 #include "config/setting_table.h"
 

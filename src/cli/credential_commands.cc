@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/cluster_report.h"
 #include "cli/command.h"
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::cli {
 namespace {

@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cluster/process.h"
 #include "coordinator/coordinator.h"
+#include "runtime/process_limits.h"
 #include "server/server.h"
 
 namespace epochstore::cli {
@@ -123,7 +124,7 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   const auto config = load_config(session.get_config_path());
   RETURN_IF_ERROR(config);
   RETURN_IF_ERROR(check_node_config(*config, options.node));
-  cluster::raise_descriptor_limit();
+  retain_freed_memory(config->settings.server_memory_bytes / 4);
   std::signal(SIGPIPE, SIG_IGN);
   const std::string name = get_node_name(options.node);
   const auto runtime = SystemRuntime::create({.credentials = config->credentials,

@@ -9,7 +9,7 @@
 #include <sstream>
 #include <vector>
 
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/npy.h"
 #include "cli/output.h"
 #include "cli/slabs.h"
-#include "config/file.h"
+#include "common/file.h"
 #include "protocol/catalog.h"
 
 namespace epochstore::cli {

@@ -127,7 +127,6 @@ std::string summarize_problems(const ClusterHealth& health) {
 }
 
 Result<std::unique_ptr<AdminClient>> AdminClient::create(Config config) {
-  raise_descriptor_limit();
   auto runtime = SystemRuntime::create(
       {.credentials = config.credentials, .log_name = "admin", .log_level = LogLevel::kError});
   RETURN_IF_ERROR(runtime);

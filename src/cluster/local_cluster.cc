@@ -9,8 +9,8 @@
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "common/error.h"
+#include "common/file.h"
 #include "config/address.h"
-#include "config/file.h"
 
 namespace epochstore::cluster {
 namespace {

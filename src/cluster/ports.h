@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::cluster {
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -75,13 +74,6 @@ Result<ScopedDescriptor> open_for_child(const std::filesystem::path& path, int f
 }
 
 }  // namespace
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_file) {
   const auto file = open_file(lock_file, O_RDONLY);

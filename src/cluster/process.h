@@ -12,13 +12,11 @@
 #include <thread>
 #include <vector>
 
-#include "config/file.h"
+#include "common/file.h"
 
 // A spawned process holds a POSIX record lock on its lock file from before exec until it exits.
 // The kernel names the holder, so no stored pid can become stale.
 namespace epochstore::cluster {
-
-void raise_descriptor_limit();
 
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_file);
 

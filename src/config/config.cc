@@ -10,8 +10,8 @@
 #include <sstream>
 
 #include "common/error.h"
+#include "common/file.h"
 #include "config/address.h"
-#include "config/file.h"
 #include "config/setting_table.h"
 #include "config/table_reader.h"
 

@@ -6,8 +6,8 @@
 
 #include <regex>
 
+#include "common/file.h"
 #include "common/temporary_directory.h"
-#include "config/file.h"
 #include "config/host_list.h"
 #include "config/setting_table.h"
 

@@ -15,12 +15,6 @@ namespace {
 
 constexpr uint32_t kDirectoryVersion = 1;
 
-Status sync_path(const std::filesystem::path& path) {
-  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (descriptor.is_open() && fsync(descriptor.get()) == 0) return {};
-  return make_system_error(errno, "sync " + path.string());
-}
-
 Status create_directories_durably(const std::filesystem::path& directory) {
   std::error_code error;
   if (std::filesystem::exists(directory, error)) return {};
@@ -28,23 +22,15 @@ Status create_directories_durably(const std::filesystem::path& directory) {
   if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_system_error(errno, "create " + directory.string());
   }
-  return sync_path(directory.parent_path());
+  return sync_directory(directory.parent_path());
 }
 
 Status write_identity(const std::filesystem::path& path, const std::string& cluster_id,
                       const std::string& node_name) {
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  std::ofstream file(temporary_path);
-  file << fmt::format("version {}\ncluster {}\nnode {}\n", kDirectoryVersion, cluster_id,
-                      node_name);
-  file.close();
-  if (!file) return make_system_error(errno, "write " + temporary_path.string());
-  RETURN_IF_ERROR(sync_path(temporary_path));
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(errno, "create " + path.string());
-  }
-  RETURN_IF_ERROR(sync_path(path.parent_path()));
-  return sync_path(path.parent_path().parent_path());
+  const std::string contents =
+      fmt::format("version {}\ncluster {}\nnode {}\n", kDirectoryVersion, cluster_id, node_name);
+  RETURN_IF_ERROR(replace_file(path, contents, S_IRUSR | S_IWUSR));
+  return sync_directory(path.parent_path() / "..");
 }
 
 Status check_identity(const std::filesystem::path& path, const std::string& cluster_id,
@@ -73,14 +59,14 @@ Status check_identity(const std::filesystem::path& path, const std::string& clus
 
 }  // namespace
 
-Result<FileDescriptor> open_data_directory(const std::filesystem::path& directory,
-                                           const ClusterId& cluster_id,
-                                           const std::string& node_name) {
+Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,
+                                             const ClusterId& cluster_id,
+                                             const std::string& node_name) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::absolute(directory, error);
   if (error) return make_system_error(error.value(), "resolve " + directory.string());
   RETURN_IF_ERROR(create_directories_durably(path));
-  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  ScopedDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_open()) return make_system_error(errno, "open " + path.string());
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_system_error(errno, "lock " + path.string());

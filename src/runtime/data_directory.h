@@ -4,9 +4,9 @@
 #include <string>
 #include <string_view>
 
+#include "common/file.h"
 #include "epochstore/status.h"
 #include "runtime/credentials.h"
-#include "runtime/file_descriptor.h"
 
 namespace epochstore {
 
@@ -14,8 +14,8 @@ inline constexpr std::string_view kIdentityFileName = "IDENTITY";
 
 // Creates `directory` if needed, locks it for as long as the returned descriptor is open, and
 // checks or durably writes its identity.
-Result<FileDescriptor> open_data_directory(const std::filesystem::path& directory,
-                                           const ClusterId& cluster_id,
-                                           const std::string& node_name);
+Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,
+                                             const ClusterId& cluster_id,
+                                             const std::string& node_name);
 
 }  // namespace epochstore

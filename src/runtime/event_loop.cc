@@ -39,8 +39,8 @@ class EventLoop::LoopTimer final : public Timer {
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create() {
   std::unique_ptr<EventLoop> loop(new EventLoop());
-  loop->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
-  loop->wake_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  loop->epoll_ = ScopedDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  loop->wake_event_ = ScopedDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   epoll_event event{.events = EPOLLIN, .data = {.u64 = kWakeTag}};
   if (!loop->epoll_.is_open() || !loop->wake_event_.is_open() ||
       epoll_ctl(loop->epoll_.get(), EPOLL_CTL_ADD, loop->wake_event_.get(), &event) != 0) {

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "runtime/file_descriptor.h"
+#include "common/file.h"
 #include "runtime/runtime.h"
 
 namespace epochstore {
@@ -48,8 +48,8 @@ class EventLoop {
   void run_due_timers();
   std::vector<Callback<>> take_posted_callbacks();
 
-  FileDescriptor epoll_;
-  FileDescriptor wake_event_;
+  ScopedDescriptor epoll_;
+  ScopedDescriptor wake_event_;
   struct Subscription {
     EventHandler* handler = nullptr;
     uint32_t generation = 0;  // Discards events of an earlier descriptor with the same number.

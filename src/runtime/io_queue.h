@@ -11,7 +11,7 @@ struct io_uring;
 
 namespace epochstore {
 
-using SharedFile = std::shared_ptr<FileDescriptor>;
+using SharedFile = std::shared_ptr<ScopedDescriptor>;
 
 struct IoRequest {
   enum class Kind : uint8_t { kRead, kWrite, kSync };

@@ -59,7 +59,7 @@ Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) 
 class SystemDisk final : public Disk {
  public:
   SystemDisk(EventLoop& loop, Metrics& metrics, std::filesystem::path path,
-             FileDescriptor directory, bool should_try_io_uring)
+             ScopedDescriptor directory, bool should_try_io_uring)
       : loop_(loop),
         path_(std::move(path)),
         directory_(std::move(directory)),
@@ -73,8 +73,9 @@ class SystemDisk final : public Disk {
   Completion<Status> create_file(const std::string& name) override {
     return change_directory({name}, [this, name] {
       unlinkat(directory_.get(), name.c_str(), 0);
-      const FileDescriptor file(openat(directory_.get(), name.c_str(),
-                                       O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+      const ScopedDescriptor file(openat(directory_.get(), name.c_str(),
+                                         O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                         S_IRUSR | S_IWUSR));
       return check_result(file.get(), "create", name);
     });
   }
@@ -94,7 +95,7 @@ class SystemDisk final : public Disk {
 
   Completion<Status> resize_file(const std::string& name, uint64_t size) override {
     return run_on_thread([this, name, size] {
-      const FileDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+      const ScopedDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
       RETURN_IF_ERROR(check_result(file.get(), "open", name));
       return resize_open_file(file.get(), size, name);
     });
@@ -183,7 +184,7 @@ class SystemDisk final : public Disk {
     }
     if (descriptor < 0) return nullptr;
     if (open_files_.size() >= kMaxOpenFileCount) close_file(open_files_.front().name);
-    open_files_.push_back({name, std::make_shared<FileDescriptor>(descriptor)});
+    open_files_.push_back({name, std::make_shared<ScopedDescriptor>(descriptor)});
     file_positions_[name] = std::prev(open_files_.end());
     return open_files_.back().file;
   }
@@ -251,7 +252,7 @@ class SystemDisk final : public Disk {
 
   EventLoop& loop_;
   const std::filesystem::path path_;
-  const FileDescriptor directory_;
+  const ScopedDescriptor directory_;
   double& written_bytes_;
   double& read_bytes_;
   double& request_count_;
@@ -266,7 +267,8 @@ class SystemDisk final : public Disk {
 }  // namespace
 
 std::unique_ptr<Disk> make_system_disk(EventLoop& loop, Metrics& metrics,
-                                       std::filesystem::path path, FileDescriptor locked_directory,
+                                       std::filesystem::path path,
+                                       ScopedDescriptor locked_directory,
                                        bool should_try_io_uring) {
   return std::make_unique<SystemDisk>(loop, metrics, std::move(path), std::move(locked_directory),
                                       should_try_io_uring);

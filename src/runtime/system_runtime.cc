@@ -106,7 +106,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
 
   Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& directory,
                                           const std::string& node_name) override {
-    Result<FileDescriptor> descriptor =
+    Result<ScopedDescriptor> descriptor =
         open_data_directory(directory, options_.credentials.cluster_id, node_name);
     RETURN_IF_ERROR(descriptor);
     return make_system_disk(*loop_, metrics_, directory, *std::move(descriptor),

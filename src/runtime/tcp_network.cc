@@ -2,12 +2,12 @@
 
 #include <netdb.h>
 #include <sys/epoll.h>
-#include <sys/resource.h>
 
 #include <cerrno>
 #include <cstring>
 
 #include "common/error.h"
+#include "runtime/process_limits.h"
 
 namespace epochstore {
 namespace {
@@ -17,7 +17,7 @@ using SocketAddress = TcpNetwork::SocketAddress;
 constexpr auto kAddressCacheDuration = std::chrono::seconds(10);
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(10);
 constexpr size_t kMaxAcceptCountPerIteration = 64;
-constexpr rlim_t kMaxReservedDescriptorCount = 1024;  // For the disk and the application.
+constexpr uint64_t kMaxReservedDescriptorCount = 1024;  // For the disk and the application.
 
 Result<SocketAddress> resolve_address(const std::string& address, int flags) {
   const size_t colon = address.rfind(':');
@@ -39,8 +39,8 @@ Result<SocketAddress> resolve_address(const std::string& address, int flags) {
   return resolved;
 }
 
-FileDescriptor create_socket(const SocketAddress& address) {
-  return FileDescriptor(
+ScopedDescriptor create_socket(const SocketAddress& address) {
+  return ScopedDescriptor(
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
@@ -52,7 +52,7 @@ const sockaddr* get_sockaddr(const SocketAddress& address) {
 
 class TcpNetwork::TcpListener final : public Listener, EventHandler {
  public:
-  TcpListener(TcpNetwork& network, FileDescriptor descriptor,
+  TcpListener(TcpNetwork& network, ScopedDescriptor descriptor,
               Callback<std::unique_ptr<Connection>> on_accept)
       : network_(network), descriptor_(std::move(descriptor)), on_accept_(std::move(on_accept)) {
     subscribe(EPOLLIN);
@@ -69,7 +69,7 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
 
   void handle_events(uint32_t /*epoll_events*/) override {
     for (size_t count = 0; count < kMaxAcceptCountPerIteration; ++count) {
-      FileDescriptor accepted(
+      ScopedDescriptor accepted(
           accept4(descriptor_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (accepted.is_open()) {
         network_.make_room_for_socket();
@@ -86,7 +86,7 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
     }
   }
 
-  void start_handshake(FileDescriptor accepted) {
+  void start_handshake(ScopedDescriptor accepted) {
     const auto position = handshaking_sockets_.insert(
         handshaking_sockets_.end(),
         std::make_shared<TcpSocket>(network_.context_, Handshake::Role::kAcceptor, "a client"));
@@ -99,7 +99,7 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
   }
 
   TcpNetwork& network_;
-  FileDescriptor descriptor_;
+  ScopedDescriptor descriptor_;
   Callback<std::unique_ptr<Connection>> on_accept_;
   std::list<std::shared_ptr<TcpSocket>> handshaking_sockets_;
   std::unique_ptr<Timer> retry_timer_;
@@ -108,13 +108,8 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
 TcpNetwork::TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics)
     : context_{loop, credentials, metrics} {
   // A client of 1,000 servers needs more than the usual soft limit of 1,024.
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  getrlimit(RLIMIT_NOFILE, &limit);
-  max_socket_count_ = static_cast<double>(
-      limit.rlim_cur - std::min(limit.rlim_cur / 2, kMaxReservedDescriptorCount));
+  const uint64_t limit = raise_descriptor_limit();
+  max_socket_count_ = static_cast<double>(limit - std::min(limit / 2, kMaxReservedDescriptorCount));
 }
 
 bool TcpNetwork::evict_idle_connection() {
@@ -157,7 +152,7 @@ void TcpNetwork::start_connecting(TcpSocket& socket, const Result<SocketAddress>
     return;
   }
   make_room_for_socket();
-  FileDescriptor descriptor = create_socket(*address);
+  ScopedDescriptor descriptor = create_socket(*address);
   if (!descriptor.is_open() ||
       (::connect(descriptor.get(), get_sockaddr(*address), address->size) != 0 &&
        errno != EINPROGRESS)) {
@@ -171,7 +166,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
   const Result<SocketAddress> resolved = resolve_address(address, 0);
   RETURN_IF_ERROR(resolved);
-  FileDescriptor descriptor = create_socket(*resolved);
+  ScopedDescriptor descriptor = create_socket(*resolved);
   const int enabled = 1;
   if (!descriptor.is_open() ||
       setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||

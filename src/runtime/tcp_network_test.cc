@@ -8,7 +8,7 @@
 
 #include <list>
 
-#include "runtime/file_descriptor.h"
+#include "common/file.h"
 #include "runtime/frame_codec.h"
 #include "runtime/handshake.h"
 #include "runtime/test_support.h"
@@ -83,19 +83,19 @@ class TcpNetworkTest : public ::testing::Test {
            !endpoint.close_reason;
   }
 
-  FileDescriptor connect_raw_socket() {
-    FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM, 0));
+  ScopedDescriptor connect_raw_socket() {
+    ScopedDescriptor descriptor(socket(AF_INET, SOCK_STREAM, 0));
     EXPECT_EQ(connect(descriptor.get(), get_sockaddr(), sizeof socket_address_), 0);
     return descriptor;
   }
 
-  static void send_bytes(const FileDescriptor& descriptor, std::string_view bytes) {
+  static void send_bytes(const ScopedDescriptor& descriptor, std::string_view bytes) {
     EXPECT_EQ(send(descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
   }
 
   // Sends `bytes` after a valid handshake, closes, and returns the server's end.
   const Endpoint& send_raw_stream(std::string_view bytes) {
-    const FileDescriptor descriptor = connect_raw_socket();
+    const ScopedDescriptor descriptor = connect_raw_socket();
     Handshake handshake(Handshake::Role::kInitiator, credentials_);
     const size_t expected_count = accepted_.size() + 1;
     EPOCHSTORE_CHECK(run_both_until([&] {
@@ -111,7 +111,7 @@ class TcpNetworkTest : public ::testing::Test {
   }
 
   const Credentials credentials_ = generate_cluster_credentials();
-  const FileDescriptor reservation_{socket(AF_INET, SOCK_STREAM, 0)};
+  const ScopedDescriptor reservation_{socket(AF_INET, SOCK_STREAM, 0)};
   sockaddr_in socket_address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   std::unique_ptr<SystemRuntime> client_ = *SystemRuntime::create({credentials_});
   std::unique_ptr<SystemRuntime> server_;
@@ -179,7 +179,7 @@ TEST_F(TcpNetworkTest, ReportsAddressErrors) {
 }
 
 TEST_F(TcpNetworkTest, ClosesAnUnauthenticatedConnectionAndKeepsServing) {
-  const FileDescriptor descriptor = connect_raw_socket();
+  const ScopedDescriptor descriptor = connect_raw_socket();
   send_bytes(descriptor, generate_bytes(1000, 1));
   const double& failure_count =
       server_->get_metrics().get_series("network_failed_handshakes_total");

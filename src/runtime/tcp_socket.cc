@@ -72,7 +72,7 @@ TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string p
         fail({ErrorCode::kUnavailable, "the handshake timed out"});
       })) {}
 
-void TcpSocket::attach(FileDescriptor descriptor) {
+void TcpSocket::attach(ScopedDescriptor descriptor) {
   if (is_closed_) return;
   descriptor_ = std::move(descriptor);
   ++context_.socket_count;
@@ -95,7 +95,7 @@ void TcpSocket::close() {
   if (activity_position_) context_.accepted_sockets.erase(*std::exchange(activity_position_, {}));
   if (!descriptor_.is_open()) return;
   context_.loop.remove_handler(descriptor_.get());
-  descriptor_ = FileDescriptor();
+  descriptor_ = ScopedDescriptor();
   --context_.socket_count;
 }
 

@@ -37,7 +37,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   ~TcpSocket() override { close(); }
 
   // Takes a socket that is connected or connecting.
-  void attach(FileDescriptor descriptor);
+  void attach(ScopedDescriptor descriptor);
   // For an accepted socket: `callback` runs once, with whether the handshake succeeded.
   void set_handshake_callback(Callback<bool> callback) { on_handshake_ = std::move(callback); }
   // Closes the socket and reports `reason` from the event loop.
@@ -62,7 +62,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   SocketContext& context_;
   const Handshake::Role role_;
   const std::string peer_name_;
-  FileDescriptor descriptor_;
+  ScopedDescriptor descriptor_;
   bool is_closed_ = false;
   std::optional<std::list<TcpSocket*>::iterator> activity_position_;
 

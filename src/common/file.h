@@ -10,7 +10,7 @@
 
 #include "epochstore/status.h"
 
-// Blocking file access for configuration and tools. Protocol code uses Disk instead.
+// Blocking file access for start-up and tools. Protocol code uses Disk instead.
 namespace epochstore {
 
 // Owns a file descriptor; a negative value means none.
@@ -40,6 +40,7 @@ Result<std::string> read_whole_file(const std::filesystem::path& path, size_t ma
 Status write_all(int descriptor, std::string_view bytes, std::string_view description);
 // Durably replaces `path`; a concurrent reader sees the old or the new contents.
 Status replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode);
+Status sync_directory(const std::filesystem::path& path);
 Status ensure_directory(const std::filesystem::path& path);
 // Waits for an exclusive lock on the directory, which lasts as long as the result.
 Result<ScopedDescriptor> lock_directory(const std::filesystem::path& path);

@@ -1,4 +1,4 @@
-#include "config/file.h"
+#include "common/file.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -72,7 +72,11 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
     ::unlink(temporary_path.c_str());
     return status;
   }
-  const auto directory = open_file(get_absolute_path(path).parent_path(), O_RDONLY | O_DIRECTORY);
+  return sync_directory(get_absolute_path(path).parent_path());
+}
+
+Status sync_directory(const std::filesystem::path& path) {
+  const auto directory = open_file(path, O_RDONLY | O_DIRECTORY);
   RETURN_IF_ERROR(directory);
   if (::fsync(directory->get()) != 0) return make_system_error(errno, "sync " + path.native());
   return {};

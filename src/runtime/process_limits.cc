@@ -1,0 +1,24 @@
+#include "runtime/process_limits.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <climits>
+
+namespace epochstore {
+
+uint64_t raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+}
+
+void retain_freed_memory(uint64_t retained_bytes) {
+  constexpr int kMaxMmapThresholdBytes = 32 << 20;  // The largest value that glibc accepts.
+  mallopt(M_MMAP_THRESHOLD, kMaxMmapThresholdBytes);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(retained_bytes, INT_MAX)));
+}
+
+}  // namespace epochstore

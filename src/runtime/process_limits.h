@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+// Settings that affect the whole process.
+namespace epochstore {
+
+// Raises the soft RLIMIT_NOFILE to the hard limit and returns the limit in force.
+uint64_t raise_descriptor_limit();
+
+// Makes malloc keep up to `retained_bytes` of freed memory, so that a stream of large buffers does
+// not fault in new pages (journal/event-loop.md). For executables: a library leaves the allocator
+// to its application.
+void retain_freed_memory(uint64_t retained_bytes);
+
+}  // namespace epochstore
