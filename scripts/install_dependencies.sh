@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing dependencies on Debian 12 or 13.
-# Usage: install_dependencies.sh [build|test]    The test set includes the build set.
+# Usage: install_dependencies.sh [build|test|compare]    Each set includes the build set.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -18,6 +18,7 @@ readonly test_packages=(
   ccache clang-format-19 clang-tidy-19 gcc iproute2 llvm-19 nftables python3 shellcheck spin
   libclang-rt-19-dev libgmock-dev libgtest-dev librapidcheck-dev
 )
+readonly compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd libradospp-dev python3)
 # Pinned, because later versions change the memory ownership rules of raft_step().
 readonly raft_version=0.22.1
 readonly dependency_directory=$PWD/build/dependencies
@@ -98,6 +99,7 @@ command -v apt-get >/dev/null ||
 case ${1:-build} in
   build) install_missing_packages "${build_packages[@]}" ;;
   test) install_missing_packages "${build_packages[@]}" "${test_packages[@]}" ;;
-  *) exit_with_error "unknown dependency set '$1'; expected build or test" ;;
+  compare) install_missing_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
+  *) exit_with_error "unknown dependency set '$1'; expected build, test or compare" ;;
 esac
 [[ -f $dependency_directory/usr/include/raft.h ]] || install_raft

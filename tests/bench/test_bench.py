@@ -1,0 +1,159 @@
+"""Runs epochstore-bench on small local clusters."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+BENCH = Path(
+    os.environ.get(
+        "EPOCHSTORE_BENCH_EXECUTABLE",
+        Path(__file__).resolve().parents[2] / "build/release/bin/epochstore-bench",
+    )
+)
+DEFAULTS = {
+    "servers": 5,
+    "writers": 37,
+    "writer_processes": 3,
+    "readers": 2,
+    "reads_per_second": 200,
+    "epochs": 5,
+    "epoch_bytes": 6_000_000,
+    "timeout_seconds": 120,
+}
+
+
+def find_free_address():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
+class BenchTestCase(unittest.TestCase):
+    def setUp(self):
+        directory = tempfile.TemporaryDirectory(dir="/var/tmp")
+        self.addCleanup(directory.cleanup)
+        self.directory = Path(directory.name)
+
+    def start_command(self, *words, **options):
+        command = [BENCH, *words, "--directory", self.directory]
+        command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        process = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        )
+        self.addCleanup(process.__exit__, None, None, None)
+        self.addCleanup(process.terminate)
+        return process
+
+    def start_checkpoint(self, *flags, **options):
+        return self.start_command("checkpoint", "--json", *flags, **{**DEFAULTS, **options})
+
+    def wait_for_report(self, process, expected_exit_code=0):
+        output, errors = process.communicate(timeout=600)
+        self.assertEqual(process.returncode, expected_exit_code, errors + output[:3000])
+        return json.loads(output) if output else None
+
+    def run_verified_checkpoint(self, *flags, **options):
+        report = self.wait_for_report(self.start_checkpoint(*flags, **options))
+        self.assertEqual(report["violation_count"], 0)
+        self.assertEqual(report["committed_epoch_count"], options.get("epochs", 5))
+        self.assertGreater(report["verified_bytes"], 0.9 * DEFAULTS["epoch_bytes"])
+        self.assertEqual(list(self.directory.iterdir()), [])
+        return report
+
+
+class PatternTest(BenchTestCase):
+    def test_patterns(self):
+        for pattern in ("tiles", "blocks", "interleaved", "scatter", "keys", "partial", "append"):
+            with self.subTest(pattern):
+                report = self.run_verified_checkpoint(pattern=pattern, holding_readers=1)
+                self.assertEqual(report["aborted_epoch_count"], 0)
+                self.assertEqual(report["min_copy_count"], 3)
+                self.assertGreaterEqual(report["write_amplification"], 0.95)
+                self.assertGreaterEqual(report["space_amplification"], 0.95)
+                self.assertGreater(report["server_cpu_seconds_per_gb"], 0)
+
+
+class FaultTest(BenchTestCase):
+    def test_node_faults_abort_nothing(self):
+        faults = "kill-server pause-server kill-server-at-commit kill-leader lose-server"
+        for fault in faults.split():
+            with self.subTest(fault):
+                report = self.run_verified_checkpoint(fault=fault)
+                self.assertIn("node", report["fault"])
+                self.assertEqual(report["aborted_epoch_count"], 0)
+
+    def test_paused_writer_aborts_one_epoch(self):
+        report = self.run_verified_checkpoint(fault="pause-writer", pattern="partial")
+        self.assertEqual(report["aborted_epoch_count"], 1)
+        self.assertEqual([epoch["epoch"] for epoch in report["epochs"]], [1, 2, 4, 5, 6])
+
+    def test_rebuild_copies_the_lost_replicas(self):
+        report = self.run_verified_checkpoint("--measure-rebuild")
+        self.assertGreater(report["rebuild"]["written_bytes"], 0)
+
+
+class DriverTest(BenchTestCase):
+    def test_corrupted_write_is_a_violation(self):
+        for pattern in ("tiles", "keys"):
+            with self.subTest(pattern):
+                process = self.start_checkpoint("--corrupt-write", pattern=pattern)
+                report = self.wait_for_report(process, expected_exit_code=1)
+                self.assertGreater(report["violation_count"], 0)
+
+    def test_sigterm_removes_processes_and_data(self):
+        process = self.start_command("checkpoint", **{**DEFAULTS, "epochs": 100_000})
+        self.assertIn("committed", process.stderr.readline())
+        process.terminate()
+        # The pipes close only once every worker has exited.
+        self.wait_for_report(process, expected_exit_code=128 + signal.SIGTERM)
+        self.assertEqual(list(self.directory.iterdir()), [])
+
+    def test_conflicting_options_are_refused(self):
+        process = self.start_checkpoint(writers=2, writer_processes=3)
+        self.assertIn("--writer-processes 3 exceeds --writers 2", process.stderr.read())
+        self.assertEqual(process.wait(), 2)
+
+    def test_hosts_share_one_run(self):
+        cluster = [BENCH.with_name("epochstore"), "cluster"]
+        location = ["--directory", self.directory / "cluster"]
+        self.addCleanup(subprocess.run, [*cluster, "down", *location], check=True)
+        subprocess.run(
+            [*cluster, "up", *location, "--servers", "4", "--coordinators", "1"], check=True
+        )
+        options = {
+            "config": self.directory / "cluster/cluster.toml",
+            "host_count": 3,
+            "rendezvous": find_free_address(),
+        }
+        hosts = [self.start_checkpoint(host_index=index, **options) for index in range(3)]
+        reports = [self.wait_for_report(host) for host in hosts]
+        self.assertEqual(reports[0]["committed_epoch_count"], 5)
+        self.assertGreater(reports[0]["verified_bytes"], DEFAULTS["epoch_bytes"])
+        self.assertEqual(reports[1:], [None, None])
+
+    def test_roofline(self):
+        options = {
+            "hosts": ",".join(find_free_address() for _ in range(3)),
+            "network_seconds": 2,
+            "disk_bytes": 8 << 20,
+            "threads": 2,
+        }
+        hosts = [
+            self.start_command("roofline", "--json", host_index=index, **options)
+            for index in range(3)
+        ]
+        for report in map(self.wait_for_report, hosts):
+            limit = min(
+                report["disk_write_bytes_per_second"], report["network_receive_bytes_per_second"]
+            )
+            self.assertGreater(limit, 0)
+            self.assertEqual(report["roofline_bytes_per_second"], limit / 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
