@@ -23,7 +23,7 @@ run_fuzzers() {
   for fuzzer in build/fuzz/bin/*_fuzzer; do
     corpus_directory=build/fuzz/corpus/${fuzzer##*/}
     mkdir -p "$corpus_directory"
-    "$fuzzer" -seed=1 -max_total_time="$fuzz_seconds" -verbosity=0 -print_final_stats=1 \
+    "$fuzzer" -seed=1 -max_total_time="$fuzz_seconds" -verbosity=0 -print_funcs=0 -print_final_stats=1 \
       -artifact_prefix="$fuzzer-" "$corpus_directory" || return
   done
 }
