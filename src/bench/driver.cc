@@ -11,8 +11,8 @@
 #include "bench/supervisor.h"
 #include "bench/verifier.h"
 #include "bench/worker_group.h"
-#include "cluster/process.h"
 #include "common/error.h"
+#include "runtime/process_limits.h"
 
 namespace epochstore::bench {
 namespace {
@@ -249,7 +249,7 @@ class Driver {
 }  // namespace
 
 int run_checkpoint_benchmark(const CheckpointOptions& options, const Backend& backend) {
-  cluster::raise_descriptor_limit();
+  raise_descriptor_limit();
   if (options.host_index != 0) return run_secondary_host(options, backend);
   auto workers = WorkerGroup::start(options, backend);
   if (!workers.is_ok()) return print_error(workers.status());

@@ -11,8 +11,8 @@
 
 #include "bench/clock.h"
 #include "bench/socket.h"
-#include "cluster/process.h"
 #include "common/error.h"
+#include "runtime/process_limits.h"
 
 namespace epochstore::bench {
 namespace {
@@ -138,7 +138,7 @@ Result<Json> measure_roofline(const RooflineOptions& options,
                       "--hosts has {} addresses: it needs two, and more than --host-index {}",
                       host_count, options.host_index);
   }
-  cluster::raise_descriptor_limit();
+  raise_descriptor_limit();
   Json report = Json::object();
   // The network comes first, while the hosts are still in step.
   if (host_count != 0) RETURN_IF_ERROR(measure_network(options, report));

@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "config/file.h"
+#include "common/file.h"
 #include "epochstore/status.h"
 
 // Blocking stream sockets. Deadlines are values of get_time().

@@ -12,7 +12,7 @@
 #include <cstdlib>
 
 #include "common/error.h"
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bench/backend.h"
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::bench {
 
