@@ -1,1 +1,1 @@
-epochstore_add_module(server DEPENDS epochstore_storage TEST_DEPENDS epochstore_simulated_runtime)
+epochstore_add_module(server DEPENDS epochstore_storage TEST_DEPENDS epochstore_server_fixture)

@@ -1,0 +1,242 @@
+#include <rapidcheck.h>
+
+#include "server_fixture/server_fixture.h"
+
+namespace epochstore::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CatchUpTest : public ServerFixture {
+ protected:
+  static std::string make_value(size_t index) {
+    return std::string(10'000, static_cast<char>('a' + index % 26));
+  }
+
+  // Commits an epoch that takes dozens of transfer parts.
+  void commit_large_epoch(EpochNumber epoch, const ServerList& servers) {
+    for (size_t index = 0; index < kKeyCount; ++index) {
+      write_to_servers(servers, make_put(epoch, std::to_string(index), make_value(index)));
+    }
+    commit_put(epoch, "key", "value", servers);
+  }
+
+  void expect_large_epoch(uint32_t server, EpochNumber epoch) {
+    for (size_t index = 0; index < kKeyCount; ++index) {
+      EXPECT_TRUE(read_value(server, epoch, std::to_string(index)) == make_value(index)) << index;
+    }
+  }
+
+  void corrupt_value(uint32_t server, std::string_view value) {
+    auto& disk = get_node(server).get_disk();
+    for (const auto& [name, contents] : disk.capture_image()) {
+      const size_t offset = contents.find(value);
+      if (offset != std::string::npos) disk.flip_bit(name, offset);
+    }
+  }
+
+  static constexpr size_t kKeyCount = 60;
+};
+
+TEST_F(CatchUpTest, InstallsWithoutATransferWhenOnlyTheSealWasMissed) {
+  write_to_servers(kMembers, make_put(1, "key", "value"));
+  commit_epoch(1);
+  ASSERT_TRUE(wait_for_install(2, 1));
+  EXPECT_EQ(read_value(2, 1, "key"), "value");
+  EXPECT_EQ(get_metric(2, "transferred_bytes_total"), 0);
+}
+
+TEST_F(CatchUpTest, PartialEpochIsReplacedByATransfer) {
+  commit_put(1, "old", "value");
+  write_to_servers(kMembers, make_put(2, "first", "1"));
+  commit_put(2, "second", "2", {0, 1});
+  ASSERT_TRUE(wait_for_install(2, 2));
+  EXPECT_EQ(read_value(2, 2, "first") + read_value(2, 2, "second"), "12");
+  simulation.run_for(100ms);
+  EXPECT_EQ(get_metric(2, "incremental_transfers_total"), 1);
+}
+
+TEST_F(CatchUpTest, AbortedBatchesOnAnOldDiskNeverBecomeVisible) {
+  commit_put(1, "key", "first");
+  write_to_servers(kMembers, make_put(2, "aborted", "value"));
+  seal_epoch(2);
+  ASSERT_TRUE(wait_for_certificate(2, 2));
+  const simulation::DiskImage old_image = get_node(2).get_disk().capture_image();
+  get_container().clear_seals();
+  commit_put(3, "key", "third");
+  EXPECT_EQ(read_value(2, 3, "aborted"), "<not_found>");
+  drop_digests();
+
+  crash_server(2);
+  get_node(2).get_disk().restore_image(old_image);
+  start_server(2);
+  ASSERT_TRUE(wait_for_install(2, 3));
+  EXPECT_EQ(read_value(2, 3, "aborted"), "<not_found>");
+  EXPECT_EQ(read_value(2, 3, "key"), "third");
+}
+
+TEST_F(CatchUpTest, AbortFreesTheBatches) {
+  write_to_servers({0}, make_put(1, "key", std::string(100'000, 'x')));
+  simulation.run_for(1s);
+  ASSERT_GT(get_node(0).get_disk().get_used_bytes(), 50'000);
+  auto& aborted = *get_container().add_aborted_epochs();
+  aborted.set_first(1);
+  aborted.set_last(1);
+  publish_state();
+  simulation.run_for(5s);
+  EXPECT_LT(get_node(0).get_disk().get_used_bytes(), 50'000);
+}
+
+TEST_F(CatchUpTest, DeletedKeyDoesNotReappearOnAReplicaBehindTheTombstoneHorizon) {
+  commit_large_epoch(1, kMembers);
+  crash_server(2);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    write_to_servers({0, 1}, make_put(2, std::to_string(index), std::nullopt));
+  }
+  commit_put(2, "other", "value", {0, 1});
+  simulation.run_for(60s);
+  commit_put(3, "other", "new", {0, 1});
+  drop_digests();
+  simulation.run_for(60s);
+  start_server(2);
+  ASSERT_TRUE(wait_for_install(2, 3));
+  EXPECT_EQ(read_value(2, 3, "0"), "<not_found>");
+  EXPECT_EQ(read_value(2, 3, "key"), "value");
+  EXPECT_EQ(get_metric(2, "full_transfers_total"), 1);
+}
+
+TEST_F(CatchUpTest, TransferWaitsForTheSourcesLogIndex) {
+  for (const uint32_t peer : {0, 1}) {
+    simulation.get_network().block_link(get_node(2).get_host(), get_node(peer).get_host());
+  }
+  commit_put(1, "key", "first", {0, 1});
+  // Server 2 still believes that epoch 1 is retained when its peers merge it away.
+  coordinator.lagging_servers = {2};
+  commit_put(2, "key", "second", {0, 1});
+  simulation.run_for(60s);
+  simulation.get_network().unblock_all_links();
+  simulation.run_for(10s);
+  EXPECT_EQ(read_value(2, 1, "key"), "<unavailable>");
+  EXPECT_GT(get_metric(2, "transfers_waiting_for_directive_total"), 0);
+
+  coordinator.lagging_servers.clear();
+  publish_state();
+  ASSERT_TRUE(wait_for_install(2, 2));
+  EXPECT_EQ(read_value(2, 1, "key"), "<snapshot_released>");
+  EXPECT_EQ(read_value(2, 2, "key"), "second");
+}
+
+TEST_F(CatchUpTest, InterruptedTransferStartsAgainFromAnotherSource) {
+  commit_large_epoch(1, kMembers);
+  const uint64_t initial_read_bytes = get_node(0).get_disk().get_read_bytes();
+  set_members({0, 1, 3});
+  ASSERT_TRUE(wait_for_metric(3, "transferred_bytes_total"));
+  crash_server(get_node(0).get_disk().get_read_bytes() > initial_read_bytes ? 0 : 1);
+  EXPECT_EQ(read_value(3, 1, "0"), "<unavailable>");
+  ASSERT_TRUE(wait_for_install(3, 1));
+  EXPECT_GT(get_metric(3, "failed_transfers_total"), 0);
+  expect_large_epoch(3, 1);
+}
+
+TEST_F(CatchUpTest, DamagedReplicaKeepsItsDataUntilAFullCopyReplacesIt) {
+  commit_large_epoch(1, kMembers);
+  for (const uint32_t peer : {0, 1}) crash_server(peer);
+  corrupt_value(2, make_value(25));
+  EXPECT_EQ(read_value(2, 1, "25"), "<corruption>");
+  ASSERT_TRUE(wait_for_install(2, 0));
+  simulation.run_for(10s);
+  EXPECT_TRUE(read_value(2, 1, "0") == make_value(0));
+  start_server(0);
+  ASSERT_TRUE(wait_for_install(2, 1));
+  expect_large_epoch(2, 1);
+}
+
+TEST_F(CatchUpTest, DropsDataOnlyWhenRemovedOrDeleted) {
+  commit_large_epoch(1, kMembers);
+  const auto has_data = [&](uint32_t server) {
+    simulation.run_for(5s);
+    return get_node(server).get_disk().get_used_bytes() > 100'000;
+  };
+  coordinator.state.mutable_map()->mutable_servers(2)->set_state(wire::ServerEntry::DRAINING);
+  set_members({0, 1, 2, 3});
+  ASSERT_TRUE(wait_for_install(3, 1));
+  EXPECT_TRUE(has_data(2));
+  set_members({0, 1, 3});
+  EXPECT_FALSE(has_data(2));
+  EXPECT_EQ(read_value(2, 1, "key"), "<unavailable>");
+  coordinator.state.clear_containers();
+  publish_state();
+  EXPECT_FALSE(has_data(0));
+}
+
+TEST_F(CatchUpTest, RemovalDuringATransferLeavesNoData) {
+  commit_large_epoch(1, kMembers);
+  set_members({0, 1, 2, 3});
+  ASSERT_TRUE(wait_for_metric(3, "transferred_bytes_total"));
+  set_members(kMembers);
+  simulation.run_for(5s);
+  EXPECT_LT(get_node(3).get_disk().get_used_bytes(), 10'000);
+}
+
+TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {
+  commit_large_epoch(1, kMembers);
+  set_members({0, 1, 2, 3});
+  for (const uint32_t server : kMembers) {
+    auto& disk_options = get_node(server).get_disk().get_options();
+    disk_options.min_latency = disk_options.max_latency = 10ms;
+  }
+  const auto rebuild_during_writes = [&] {
+    crash_server(3);
+    get_node(3).get_disk().restore_image({});
+    start_server(3);
+    const double initial_count = get_metric(3, "full_transfers_total");
+    while (get_metric(3, "full_transfers_total") == initial_count) {
+      write_to_servers({3}, make_put(3, "key", std::string(2000, 'x')));
+      simulation.run_for(50ms);
+    }
+    return std::exchange(get_node(3).get_metrics().get_series("throttled_transfer_parts_total"), 0);
+  };
+  EXPECT_GT(rebuild_during_writes(), 0);
+  seal_epoch(2);
+  EXPECT_EQ(rebuild_during_writes(), 0);
+}
+
+// Any server that answers gives the value of the last commit, and all of them converge.
+TEST(CatchUpPropertyTest, RandomFaultsNeverChangeACommittedValue) {
+  EXPECT_TRUE(rc::check([] {
+    ServerFixture cluster(*rc::gen::arbitrary<uint32_t>());
+    std::map<std::string, std::string> expected_values;
+    std::map<uint32_t, simulation::DiskImage> old_images;
+    const auto epoch_count = *rc::gen::inRange<EpochNumber>(1, 12);
+    for (EpochNumber epoch = 1; epoch <= epoch_count; ++epoch) {
+      const uint32_t faulty_server = *rc::gen::elementOf(ServerFixture::kMembers);
+      ServerFixture::ServerList writers = ServerFixture::kMembers;
+      std::erase(writers, faulty_server);
+      const std::string key = *rc::gen::element<std::string>("a", "b", "c");
+      const std::string value = std::to_string(epoch);
+      const bool is_deletion = *rc::gen::element(false, false, true);
+      cluster.commit_put(epoch, key, is_deletion ? std::nullopt : std::optional(value), writers);
+      expected_values[key] = is_deletion ? "<not_found>" : value;
+      if (*rc::gen::arbitrary<bool>()) cluster.drop_digests();
+
+      cluster.simulation.run_for(1us * *rc::gen::inRange(0, 10'000));
+      cluster.crash_server(faulty_server);
+      auto& disk = cluster.get_node(faulty_server).get_disk();
+      if (*rc::gen::arbitrary<bool>()) {
+        disk.restore_image(std::exchange(old_images[faulty_server], disk.capture_image()));
+      }
+      cluster.start_server(faulty_server);
+      for (const auto& [expected_key, expected_value] : expected_values) {
+        const std::string answer = cluster.read_value(faulty_server, epoch, expected_key);
+        RC_ASSERT(answer == expected_value || answer == "<unavailable>");
+      }
+      RC_ASSERT(cluster.wait_for_install(faulty_server, epoch));
+      for (const auto& [expected_key, expected_value] : expected_values) {
+        RC_ASSERT(cluster.read_value(faulty_server, epoch, expected_key) == expected_value);
+      }
+    }
+  }));
+}
+
+}  // namespace
+}  // namespace epochstore::server

@@ -1,0 +1,175 @@
+#include <rapidcheck.h>
+
+#include "epochstore/limits.h"
+#include "server_fixture/server_fixture.h"
+
+namespace epochstore::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+using ReadServiceTest = ServerFixture;
+
+wire::Message make_list(uint32_t limit, const std::string& start_key) {
+  wire::Message message;
+  wire::ListRequest& request = *message.mutable_list();
+  *request.mutable_view() = ServerFixture::make_get(1, "").read().view();
+  request.set_object_high(ServerFixture::kObject.high);
+  request.set_object_low(ServerFixture::kObject.low);
+  for (const uint32_t group : {0, 1, 1}) request.add_groups(group);
+  request.set_limit(limit);
+  request.set_start_key(start_key);
+  request.set_include_values(true);
+  return message;
+}
+
+TEST_F(ReadServiceTest, ServesOnlyRetainedEpochs) {
+  commit_put(1, "key", "first");
+  write_to_servers(kMembers, make_put(2, "key", "second"));
+  commit_epoch(2, {1});
+  ASSERT_TRUE(wait_for_install(0, 2));
+  EXPECT_EQ(read_value(0, 1, "key"), "first");
+  EXPECT_EQ(read_value(0, 2, "key"), "second");
+  EXPECT_EQ(read_value(0, 2, "other"), "<not_found>");
+  commit_epoch(3, {1});
+  EXPECT_EQ(read_value(0, 2, "key"), "<snapshot_released>");
+  EXPECT_EQ(read_value(0, 3, "key"), "second");
+
+  wire::Message lower_bound = make_get(2, "key");
+  lower_bound.mutable_read()->mutable_view()->set_is_lower_bound(true);
+  EXPECT_EQ(describe_value(call_server(0, lower_bound)), "second");
+}
+
+TEST_F(ReadServiceTest, WaitsBrieflyForAnUnseenCommit) {
+  write_to_servers({0}, make_put(1, "key", "value"));
+  seal_epoch(1);
+  ASSERT_TRUE(wait_for_certificate(0, 1));
+  EXPECT_EQ(read_value(0, 1, "key"), "<unavailable>");
+  const auto channel = connect_client(0);
+  auto read = start_call(*channel, make_get(1, "key"));
+  simulation.run_for(10ms);
+  commit_epoch(1);
+  EXPECT_EQ(describe_value(simulation.run_task(std::move(read))), "value");
+}
+
+TEST_F(ReadServiceTest, IncompleteReplicaRefusesOnlyWhatItLacks) {
+  commit_put(1, "key", "first");
+  for (const uint32_t peer : {0, 1}) crash_server(peer);
+  make_put(2, "key", "second");
+  commit_epoch(2, {1});
+  EXPECT_EQ(read_value(2, 2, "key"), "<unavailable>");
+  EXPECT_EQ(read_value(2, 1, "key"), "first");
+  EXPECT_EQ(read_value(2, 2, "key", 1), "<not_found>");
+  EXPECT_EQ(read_value(3, 2, "key", 1), "<unavailable>");
+  drop_digests();
+  EXPECT_EQ(read_value(2, 2, "key"), "<unavailable>");
+}
+
+TEST_F(ReadServiceTest, ReadsRegionsWithTheFillValue) {
+  const std::string written_region = encode_region({{2, 4}});
+  write_to_servers(
+      {0},
+      make_batch({.object = kObject, .key = "chunk", .region = written_region, .payload = "ABCD"},
+                 {kContainer, 1, GroupId(0)}));
+  commit_epoch(1);
+  ASSERT_TRUE(wait_for_install(0, 1));
+  wire::Message request = make_get(1, "chunk");
+  request.mutable_read()->mutable_items(0)->set_region(encode_region({{0, 8}}));
+  EXPECT_EQ(describe_value(call_server(0, request)), "<invalid_argument>");
+  request.mutable_read()->set_fill_value("_.");
+  EXPECT_EQ(describe_value(call_server(0, request)), "_.ABCD_.");
+  request.mutable_read()->mutable_items(0)->set_region("\xff");
+  EXPECT_EQ(describe_value(call_server(0, request)), "<invalid_argument>");
+}
+
+TEST_F(ReadServiceTest, ValidatesEveryField) {
+  commit_put(1, "key", "value");
+  EXPECT_EQ(read_value(0, 1, "key", kGroupCount), "<invalid_argument>");
+  EXPECT_EQ(read_value(0, 1, std::string(kMaxKeyBytes + 1, 'k')), "<limit_exceeded>");
+  EXPECT_EQ(call_server(0, make_list(0, "")).status().code(), ErrorCode::kInvalidArgument);
+  wire::Message request = make_get(1, "key");
+  request.mutable_read()->mutable_view()->set_container(0);
+  EXPECT_EQ(describe_value(call_server(0, request)), "<not_found>");
+}
+
+TEST_F(ReadServiceTest, LargeValuesYieldANonEmptyPrefix) {
+  const std::string value(100'000, 'x');
+  commit_put(1, "key", value);
+  wire::Message request = make_get(1, "key");
+  for (int index = 1; index < 100; ++index) {
+    *request.mutable_read()->add_items() = request.read().items(0);
+  }
+  const Response response = call_server(0, request);
+  const size_t item_count = response->message.read_response().items().size();
+  EXPECT_GT(item_count, 0);
+  EXPECT_LT(item_count, 100);
+  EXPECT_EQ(response->payload.size(), item_count * value.size());
+}
+
+TEST_F(ReadServiceTest, ReaderThatTakesNoResponsesDoesNotBlockOthers) {
+  const std::string value(100'000, 'x');
+  commit_put(1, "key", value);
+  const auto stalled_reader = connect_client(0);
+  simulation.run_for(10ms);
+  simulation.get_network().block_link(get_node(0).get_host(),
+                                      simulation.get_nodes().back()->get_host());
+  for (int index = 0; index < 1000; ++index) {
+    std::ignore = start_call(*stalled_reader, make_get(1, "key"));
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(read_value(0, 1, "key"), value);
+  EXPECT_LT(get_metric(0, "client_read_bytes_total"), 100 * value.size());
+}
+
+TEST_F(ReadServiceTest, VerifyDistinguishesViewsAndNotReplicas) {
+  const auto verify_group = [&](uint32_t server, EpochNumber epoch) {
+    wire::Message request;
+    *request.mutable_verify()->mutable_view() = make_get(epoch, "").read().view();
+    return decode_digest(call_server(server, request)->message.verify_response().view_digest());
+  };
+  commit_put(1, "key", "first");
+  const Digest first_digest = verify_group(0, 1);
+  commit_put(2, "key", "second", {0, 1});
+  ASSERT_TRUE(wait_for_install(2, 2));
+  EXPECT_NE(verify_group(0, 2), first_digest);
+  EXPECT_EQ(verify_group(0, 2), verify_group(2, 2));
+}
+
+TEST(ListingTest, PagesConcatenateToTheSortedKeysOfAllGroups) {
+  EXPECT_TRUE(rc::check([] {
+    ServerFixture cluster;
+    const auto key_generator =
+        rc::gen::nonEmpty(rc::gen::container<std::string>(rc::gen::inRange('a', 'e')));
+    const auto keys = *rc::gen::nonEmpty(rc::gen::container<std::set<std::string>>(key_generator));
+    const auto limit = *rc::gen::inRange<uint32_t>(1, 80);
+    const auto padding = std::string(*rc::gen::inRange<size_t>(0, 3000), '.');
+    BufferList batches;
+    std::string expected_values;
+    for (const std::string& key : keys) {
+      const uint32_t group = *rc::gen::element(0U, 0U, 0U, 1U);
+      batches.push_back(cluster.make_put(1, key, key + padding, group).bytes);
+      expected_values += key + padding;
+    }
+    RC_ASSERT(cluster.call_server(0, ServerFixture::make_write(), batches).is_ok());
+    cluster.commit_epoch(1);
+    cluster.simulation.run_for(100ms);
+
+    std::vector<std::string> listed_keys;
+    std::string listed_values;
+    for (bool has_more = true; has_more;) {
+      const std::string start_key = listed_keys.empty() ? "" : listed_keys.back() + '\0';
+      const Response response = cluster.call_server(0, make_list(limit, start_key));
+      const wire::ListResponse& page = response->message.list_response();
+      RC_ASSERT(!page.entries().empty() && std::cmp_less_equal(page.entries_size(), limit));
+      RC_ASSERT(page.payload_checksum() == compute_hash64(response->payload.view()));
+      for (const auto& entry : page.entries()) listed_keys.push_back(entry.key());
+      listed_values += response->payload.view();
+      has_more = page.has_more();
+    }
+    RC_ASSERT(std::ranges::equal(listed_keys, keys));
+    RC_ASSERT(listed_values == expected_values);
+  }));
+}
+
+}  // namespace
+}  // namespace epochstore::server

@@ -1,0 +1,71 @@
+#include "server_fixture/server_fixture.h"
+
+namespace epochstore::server {
+namespace {
+
+using RequestRouterTest = ServerFixture;
+
+TEST_F(RequestRouterTest, ReadOnlyCredentialCannotWrite) {
+  commit_put(1, "key", "value");
+  client_principal = {Access::kReadOnly, kContainer, 5};
+  EXPECT_EQ(read_value(0, 1, "key"), "value");
+  EXPECT_EQ(write_batch(0, make_put(2, "key", "other")).code(), ErrorCode::kPermissionDenied);
+  wire::Message credit;
+  credit.mutable_write_credit()->set_byte_count(1);
+  EXPECT_EQ(call_server(0, credit).status().code(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(RequestRouterTest, CredentialIsLimitedToItsContainer) {
+  commit_put(1, "key", "value");
+  client_principal = {Access::kReadWrite, ContainerId(2), 5};
+  EXPECT_EQ(write_batch(0, make_put(2, "key", "other")).code(), ErrorCode::kPermissionDenied);
+  std::vector<wire::Message> requests(3, make_get(1, "key"));
+  const wire::ReadView view = requests[0].read().view();
+  *requests[1].mutable_list()->mutable_view() = view;
+  requests[1].mutable_list()->set_limit(1);
+  *requests[2].mutable_verify()->mutable_view() = view;
+  for (const wire::Message& request : requests) {
+    EXPECT_EQ(call_server(0, request).status().code(), ErrorCode::kPermissionDenied);
+  }
+}
+
+TEST_F(RequestRouterTest, ContainerCredentialCannotActAsANode) {
+  client_principal = {Access::kReadWrite, kContainer, 5};
+  commit_put(1, "key", "value");
+  std::vector<wire::Message> requests(5);
+  requests[0].mutable_list_batches()->set_container(kContainer.value);
+  requests[1].mutable_fetch_batches()->set_container(kContainer.value);
+  requests[2].mutable_open_transfer()->set_container(kContainer.value);
+  requests[3].mutable_read_transfer();
+  requests[4].mutable_get_node_status();
+  for (const wire::Message& request : requests) {
+    EXPECT_EQ(call_server(0, request).status().code(), ErrorCode::kPermissionDenied);
+  }
+}
+
+TEST_F(RequestRouterTest, RevocationAppliesToOpenConnections) {
+  commit_put(1, "key", "value");
+  const auto channel = connect_client(0, {Access::kReadOnly, kContainer, 5});
+  const auto read_key = [&] {
+    return describe_value(simulation.run_task(start_call(*channel, make_get(1, "key"))));
+  };
+  EXPECT_EQ(read_key(), "value");
+  coordinator.state.add_revoked_credentials(5);
+  publish_state();
+  EXPECT_EQ(read_key(), "<permission_denied>");
+}
+
+TEST_F(RequestRouterTest, InvalidRequestsGetErrorsAndChangeNothing) {
+  commit_put(1, "key", "value");
+  std::vector<wire::Message> requests(6);
+  requests[1].mutable_directive()->set_is_complete(true);
+  requests[2].mutable_fetch_batches();
+  requests[3].mutable_fetch_batches()->add_batches();
+  requests[4].mutable_open_transfer()->set_group(~0U);
+  requests[5].mutable_read_transfer()->set_transfer_id(1);
+  for (const wire::Message& request : requests) EXPECT_FALSE(call_server(0, request).is_ok());
+  EXPECT_EQ(read_value(0, 1, "key"), "value");
+}
+
+}  // namespace
+}  // namespace epochstore::server

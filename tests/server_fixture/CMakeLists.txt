@@ -1,0 +1,1 @@
+epochstore_add_module(server_fixture DEPENDS epochstore_server epochstore_simulated_runtime GTest::gtest)
