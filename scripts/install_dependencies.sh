@@ -17,6 +17,7 @@ readonly build_packages=(
 readonly test_packages=(
   ccache clang-format-19 clang-tidy-19 gcc iproute2 llvm-19 nftables python3 shellcheck spin
   libclang-rt-19-dev libgmock-dev libgtest-dev librapidcheck-dev
+  dpkg-dev ferret-datasets file gfortran git libmpich-dev mpich pkg-config
 )
 readonly compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd libradospp-dev python3)
 # Pinned, because later versions change the memory ownership rules of raft_step().
@@ -98,6 +99,7 @@ command -v apt-get >/dev/null ||
   exit_with_error "apt-get is missing; install the equivalents of: ${build_packages[*]}"
 case ${1:-build} in
   build) install_missing_packages "${build_packages[@]}" ;;
+  venv) install_missing_packages python3-dev python3-venv ;;
   test) install_missing_packages "${build_packages[@]}" "${test_packages[@]}" ;;
   compare) install_missing_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
   *) exit_with_error "unknown dependency set '$1'; expected build, test or compare" ;;

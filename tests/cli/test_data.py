@@ -156,7 +156,9 @@ class DataTest(CliTestCase):
 
         self.run_command("credential", "revoke", credential["id"])
         self.run_command(*as_reader, "get", "ocean", "table", "key", exit_code=5)
-        listed = [(item["label"], item["is_revoked"]) for item in self.run_json("credential", "list")]
+        listed = [
+            (item["label"], item["is_revoked"]) for item in self.run_json("credential", "list")
+        ]
         self.assertEqual(listed, [("alice", True), ("", False)])
 
     def test_wrong_key_is_refused(self):

@@ -1,0 +1,23 @@
+# libepochstore.so: the C API and the C++ client.
+add_library(epochstore_shared SHARED client_api.cc conversion.cc reader_api.cc writer_api.cc)
+add_library(epochstore::client ALIAS epochstore_shared)
+set_target_properties(epochstore_shared PROPERTIES
+  OUTPUT_NAME epochstore EXPORT_NAME client
+  SOVERSION ${PROJECT_VERSION_MAJOR}
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_include_directories(epochstore_shared PUBLIC
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+
+# Debian's libprotobuf.a is not position-independent. The shared library precedes it on the command
+# line, so the linker extracts nothing from the archive.
+find_library(EPOCHSTORE_SHARED_PROTOBUF libprotobuf.so REQUIRED)
+target_link_libraries(epochstore_shared PRIVATE ${EPOCHSTORE_SHARED_PROTOBUF}
+                      $<LINK_LIBRARY:WHOLE_ARCHIVE,epochstore_client>)
+target_link_options(epochstore_shared PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+  # A library thread can outlive dlclose().
+  LINKER:-z,nodelete)
+if(NOT EPOCHSTORE_SANITIZERS)
+  target_link_options(epochstore_shared PRIVATE LINKER:--no-undefined)
+endif()

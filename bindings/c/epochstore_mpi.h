@@ -1,0 +1,27 @@
+// An optional helper for MPI programs. It is inline so that libepochstore.so depends on no MPI.
+
+#ifndef EPOCHSTORE_EPOCHSTORE_MPI_H
+#define EPOCHSTORE_EPOCHSTORE_MPI_H
+
+#include <epochstore/epochstore.h>
+#include <mpi.h>
+
+// Collective; call it once per launch. Sets run_id, rank and writer_count in `options`. `run_id`
+// is a buffer of EPOCHSTORE_RUN_ID_BYTES bytes that must outlive `options`.
+static inline epochstore_status epochstore_derive_epoch_options(MPI_Comm communicator, char* run_id,
+                                                                epochstore_epoch_options* options) {
+  int rank = 0;
+  int rank_count = 0;
+  MPI_Comm_rank(communicator, &rank);
+  MPI_Comm_size(communicator, &rank_count);
+  epochstore_status status = rank == 0 ? epochstore_generate_run_id(run_id) : EPOCHSTORE_OK;
+  MPI_Bcast(&status, 1, MPI_INT32_T, 0, communicator);
+  if (status != EPOCHSTORE_OK) return status;
+  MPI_Bcast(run_id, EPOCHSTORE_RUN_ID_BYTES, MPI_CHAR, 0, communicator);
+  options->run_id = run_id;
+  options->rank = (uint32_t)rank;
+  options->writer_count = (uint32_t)rank_count;
+  return EPOCHSTORE_OK;
+}
+
+#endif  // EPOCHSTORE_EPOCHSTORE_MPI_H

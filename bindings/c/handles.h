@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "epochstore/client.h"
+#include "epochstore/epochstore.h"
+
+struct epochstore_client {
+  epochstore::Client client;
+};
+
+struct epochstore_container {
+  epochstore::Container container;
+};
+
+struct epochstore_array_writer {
+  epochstore::ArrayWriter writer;
+  std::vector<const char*> dimension_names;
+};
+
+struct epochstore_key_value_writer {
+  epochstore::KeyValueWriter writer;
+};
+
+struct epochstore_array_reader {
+  epochstore::ArrayReader reader;
+  std::vector<const char*> dimension_names;
+};
+
+struct epochstore_key_value_reader {
+  epochstore::KeyValueReader reader;
+};
+
+// Writers and readers are kept by name, so that opening one repeatedly uses no more memory.
+struct epochstore_epoch {
+  epochstore::Epoch epoch;
+  std::optional<epochstore::Future<epochstore::Result<epochstore::CommitResult>>> pending_commit;
+  std::map<std::string, epochstore_array_writer> arrays;
+  std::map<std::string, epochstore_key_value_writer> key_values;
+};
+
+struct epochstore_snapshot {
+  epochstore::Snapshot snapshot;
+  std::mutex mutex;  // Guards the maps; their elements are immutable.
+  std::map<std::string, epochstore_array_reader> arrays;
+  std::map<std::string, epochstore_key_value_reader> key_values;
+};

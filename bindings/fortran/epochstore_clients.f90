@@ -1,0 +1,246 @@
+!> Connections and containers. The module epochstore re-exports the public names.
+module epochstore_clients
+  use epochstore_readers
+  use epochstore_support
+  use epochstore_writers
+  implicit none
+  private
+  public :: epochstore_generate_run_id
+
+  !> A writer's identity in the epochs of one job launch. `rank` counts from 0, as in MPI.
+  type, public :: epochstore_job
+    character(:), allocatable :: run_id
+    integer :: rank = 0, writer_count = 1
+  end type
+
+  type, public :: epochstore_client
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: connect, create_container, open_container, delete_container
+    procedure :: close => close_client
+  end type
+
+  type, public :: epochstore_container
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: open_epoch, acquire_snapshot, borrow_snapshot
+    procedure :: get_committed_epoch, get_next_epoch, wait_for_epoch
+    procedure :: create_named_snapshot, delete_named_snapshot
+    procedure :: close => close_container
+  end type
+
+contains
+
+  function epochstore_generate_run_id() result(run_id)
+    character(run_id_bytes - 1) :: run_id
+    character(run_id_bytes, c_char) :: buffer
+    buffer = ''
+    call finish_call(c_generate_run_id(buffer))
+    run_id = buffer(:len(run_id))
+  end function
+
+  !> Without `config_path`, uses the value of EPOCHSTORE_CONFIG.
+  subroutine connect(self, config_path, write_buffer_bytes, unreachable_timeout, connect_timeout, &
+      status)
+    class(epochstore_client), intent(inout) :: self
+    character(*), intent(in), optional :: config_path
+    integer(int64), intent(in), optional :: write_buffer_bytes
+    real(real64), intent(in), optional :: unreachable_timeout, connect_timeout
+    integer, intent(out), optional :: status
+    type(c_client_options) :: options
+    character(:), allocatable :: path
+    integer :: code
+    code = epochstore_ok
+    path = ''
+    if (present(config_path)) path = config_path
+    if (present(write_buffer_bytes)) then
+      call check_minimum('write_buffer_bytes', [write_buffer_bytes], 1, code)
+      options%write_buffer_bytes = write_buffer_bytes
+    end if
+    options%unreachable_timeout_ms = &
+      to_milliseconds('unreachable_timeout', unreachable_timeout, code)
+    options%connect_timeout_ms = to_milliseconds('connect_timeout', connect_timeout, code)
+    call self%close()
+    if (code == epochstore_ok) code = c_connect(to_c_string(path), options, self%handle)
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine create_container(self, name, container, retain_count, writer_timeout, stall_timeout, &
+      epoch_timeout, status)
+    class(epochstore_client), intent(in) :: self
+    character(*), intent(in) :: name
+    type(epochstore_container), intent(inout) :: container
+    integer, intent(in), optional :: retain_count
+    real(real64), intent(in), optional :: writer_timeout, stall_timeout, epoch_timeout
+    integer, intent(out), optional :: status
+    type(c_container_options) :: options
+    integer :: code
+    code = epochstore_ok
+    if (present(retain_count)) then
+      call check_minimum('retain_count', [int(retain_count, int64)], 1, code)
+      options%retain_count = retain_count
+    end if
+    options%writer_timeout_ms = to_milliseconds('writer_timeout', writer_timeout, code)
+    options%stall_timeout_ms = to_milliseconds('stall_timeout', stall_timeout, code)
+    options%epoch_timeout_ms = to_milliseconds('epoch_timeout', epoch_timeout, code)
+    call container%close()
+    if (code == epochstore_ok) then
+      code = c_create_container(self%handle, to_c_string(name), options, container%handle)
+    end if
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine open_container(self, name, container, status)
+    class(epochstore_client), intent(in) :: self
+    character(*), intent(in) :: name
+    type(epochstore_container), intent(inout) :: container
+    integer, intent(out), optional :: status
+    call container%close()
+    call finish_call(c_open_container(self%handle, to_c_string(name), container%handle), status)
+  end subroutine
+
+  subroutine delete_container(self, name, status)
+    class(epochstore_client), intent(in) :: self
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: status
+    call finish_call(c_delete_container(self%handle, to_c_string(name)), status)
+  end subroutine
+
+  subroutine close_client(self)
+    class(epochstore_client), intent(inout) :: self
+    call c_close_client(self%handle)
+    self%handle = c_null_ptr
+  end subroutine
+
+  !> Joins epoch `number` as one rank; the first caller creates it. Closes `epoch` first.
+  subroutine open_epoch(self, number, job, epoch, independent, writer_timeout, status)
+    class(epochstore_container), intent(in) :: self
+    integer(int64), intent(in) :: number
+    type(epochstore_job), intent(in) :: job
+    type(epochstore_epoch), intent(inout) :: epoch
+    logical, intent(in), optional :: independent
+    real(real64), intent(in), optional :: writer_timeout
+    integer, intent(out), optional :: status
+    character(:, c_char), allocatable, target :: run_id
+    type(c_epoch_options) :: options
+    integer :: code
+    code = epochstore_ok
+    call check_minimum('number', [number], 0, code)
+    call check_minimum('job%rank', [int(job%rank, int64)], 0, code)
+    call check_minimum('job%writer_count', [int(job%writer_count, int64)], 1, code)
+    run_id = c_null_char
+    if (allocated(job%run_id)) run_id = to_c_string(job%run_id)
+    options = c_epoch_options(c_loc(run_id), job%rank, job%writer_count)
+    if (present(independent)) options%independent = independent
+    options%writer_timeout_ms = to_milliseconds('writer_timeout', writer_timeout, code)
+    call epoch%close()
+    if (code == epochstore_ok) code = c_open_epoch(self%handle, number, options, epoch%handle)
+    call finish_call(code, status)
+  end subroutine
+
+  !> Pins the highest committed epoch, a retained `epoch`, or the snapshot called `name`.
+  !> Releases `snapshot` first.
+  subroutine acquire_snapshot(self, snapshot, epoch, name, time_to_live, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_snapshot), intent(inout) :: snapshot
+    integer(int64), intent(in), optional :: epoch
+    character(*), intent(in), optional :: name
+    real(real64), intent(in), optional :: time_to_live
+    integer, intent(out), optional :: status
+    character(:, c_char), allocatable, target :: c_name
+    type(c_snapshot_options) :: options
+    integer :: code
+    call snapshot%release(code)
+    if (present(epoch)) then
+      call check_minimum('epoch', [epoch], 1, code)
+      options%epoch = epoch
+    end if
+    if (present(name)) then
+      c_name = to_c_string(name)
+      options%name = c_loc(c_name)
+    end if
+    options%time_to_live_ms = to_milliseconds('time_to_live', time_to_live, code)
+    if (code == epochstore_ok) code = c_acquire_snapshot(self%handle, options, snapshot%handle)
+    call finish_call(code, status)
+  end subroutine
+
+  !> Yields a snapshot that relies on a pin that another rank holds. Releases `snapshot` first.
+  subroutine borrow_snapshot(self, snapshot, epoch, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_snapshot), intent(inout) :: snapshot
+    integer(int64), intent(in) :: epoch
+    integer, intent(out), optional :: status
+    integer :: code
+    call snapshot%release(code)
+    if (code == epochstore_ok) code = c_borrow_snapshot(self%handle, epoch, snapshot%handle)
+    call finish_call(code, status)
+  end subroutine
+
+  !> Yields 0 before the first commit.
+  subroutine get_committed_epoch(self, epoch, status)
+    class(epochstore_container), intent(in) :: self
+    integer(int64), intent(out) :: epoch
+    integer, intent(out), optional :: status
+    epoch = 0
+    call finish_call(c_get_committed_epoch(self%handle, epoch), status)
+  end subroutine
+
+  !> Yields the lowest number above every epoch that was ever opened.
+  subroutine get_next_epoch(self, epoch, status)
+    class(epochstore_container), intent(in) :: self
+    integer(int64), intent(out) :: epoch
+    integer, intent(out), optional :: status
+    epoch = 0
+    call finish_call(c_get_next_epoch(self%handle, epoch), status)
+  end subroutine
+
+  !> Waits until the highest committed epoch is at least `epoch`.
+  subroutine wait_for_epoch(self, epoch, committed_epoch, timeout, status)
+    class(epochstore_container), intent(in) :: self
+    integer(int64), intent(in) :: epoch
+    integer(int64), intent(out) :: committed_epoch
+    real(real64), intent(in), optional :: timeout
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: timeout_ms
+    integer :: code
+    code = epochstore_ok
+    committed_epoch = 0
+    timeout_ms = -1
+    if (present(timeout)) timeout_ms = to_milliseconds('timeout', timeout, code)
+    if (code == epochstore_ok) then
+      code = c_wait_for_epoch(self%handle, epoch, timeout_ms, committed_epoch)
+    end if
+    call finish_call(code, status)
+  end subroutine
+
+  !> Retains `epoch` (default: the highest committed one) under `name` until it is deleted.
+  subroutine create_named_snapshot(self, name, epoch, status)
+    class(epochstore_container), intent(in) :: self
+    character(*), intent(in) :: name
+    integer(int64), intent(in), optional :: epoch
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: number
+    integer :: code
+    code = epochstore_ok
+    number = 0
+    if (present(epoch)) then
+      call check_minimum('epoch', [epoch], 1, code)
+      number = epoch
+    end if
+    if (code == epochstore_ok) code = c_create_named_snapshot(self%handle, to_c_string(name), number)
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine delete_named_snapshot(self, name, status)
+    class(epochstore_container), intent(in) :: self
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: status
+    call finish_call(c_delete_named_snapshot(self%handle, to_c_string(name)), status)
+  end subroutine
+
+  subroutine close_container(self)
+    class(epochstore_container), intent(inout) :: self
+    call c_close_container(self%handle)
+    self%handle = c_null_ptr
+  end subroutine
+end module

@@ -1,0 +1,157 @@
+!> Reads at a committed epoch. The module epochstore re-exports the types.
+module epochstore_readers
+  use epochstore_support
+  implicit none
+  private
+
+  !> Valid until its snapshot is released.
+  type, public :: epochstore_array_reader
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: read => read_array
+    procedure :: get_shape, get_data_type
+  end type
+
+  !> Valid until its snapshot is released.
+  type, public :: epochstore_key_value_reader
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: get => get_value
+    procedure :: get_text
+  end type
+
+  type, public :: epochstore_snapshot
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: get_epoch, open_array, open_key_value, get_attribute, get_text_attribute, release
+  end type
+
+contains
+
+  !> Fills `values`, which may be any array section, with the elements from `start` (default 1).
+  subroutine read_array(self, values, start, count, step, status)
+    class(epochstore_array_reader), intent(in) :: self
+    type(*), intent(inout), target :: values(..)
+    integer(int64), intent(in), optional :: start(:), count(:), step(:)
+    integer, intent(out), optional :: status
+    type(c_array_spec) :: spec
+    type(memory_layout) :: layout
+    type(row_major_selection), target :: selection
+    integer :: code
+    call get_memory_layout(values, layout)
+    code = c_get_reader_spec(self%handle, spec)
+    call convert_transfer(spec, layout, start, count, step, selection, code)
+    if (code == epochstore_ok) code = c_read_array(self%handle, make_c_selection(selection), &
+      layout%data, get_byte_count(layout), selection%strides)
+    call finish_call(code, status)
+  end subroutine
+
+  function get_shape(self) result(shape)
+    class(epochstore_array_reader), intent(in) :: self
+    integer(int64), allocatable :: shape(:)
+    type(c_array_spec) :: spec
+    call finish_call(c_get_reader_spec(self%handle, spec))
+    shape = get_spec_shape(spec)
+  end function
+
+  integer function get_data_type(self)
+    class(epochstore_array_reader), intent(in) :: self
+    type(c_array_spec) :: spec
+    call finish_call(c_get_reader_spec(self%handle, spec))
+    get_data_type = spec%data_type
+  end function
+
+  !> `value` is a contiguous variable of exactly the stored size.
+  subroutine get_value(self, key, value, status)
+    class(epochstore_key_value_reader), intent(in) :: self
+    character(*), intent(in) :: key
+    type(*), intent(inout), target :: value(..)
+    integer, intent(out), optional :: status
+    type(memory_layout) :: layout
+    type(c_buffer) :: buffer
+    integer :: code
+    code = c_get_value(self%handle, key, len_trim(key, c_size_t), buffer)
+    call get_contiguous_layout('value', value, layout, code)
+    call move_buffer(buffer, layout, code)
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine get_text(self, key, text, status)
+    class(epochstore_key_value_reader), intent(in) :: self
+    character(*), intent(in) :: key
+    character(:), allocatable, intent(out) :: text
+    integer, intent(out), optional :: status
+    type(c_buffer) :: buffer
+    call finish_call(c_get_value(self%handle, key, len_trim(key, c_size_t), buffer), status)
+    text = to_text(buffer%data, buffer%byte_count)
+    call c_free(buffer%data)
+  end subroutine
+
+  integer(int64) function get_epoch(self)
+    class(epochstore_snapshot), intent(in) :: self
+    get_epoch = 0
+    call finish_call(c_get_snapshot_epoch(self%handle, get_epoch))
+  end function
+
+  subroutine open_array(self, name, array, status)
+    class(epochstore_snapshot), intent(in) :: self
+    character(*), intent(in) :: name
+    type(epochstore_array_reader), intent(out) :: array
+    integer, intent(out), optional :: status
+    call finish_call(c_open_array(self%handle, to_c_string(name), array%handle), status)
+  end subroutine
+
+  subroutine open_key_value(self, name, key_value, status)
+    class(epochstore_snapshot), intent(in) :: self
+    character(*), intent(in) :: name
+    type(epochstore_key_value_reader), intent(out) :: key_value
+    integer, intent(out), optional :: status
+    call finish_call(c_open_key_value(self%handle, to_c_string(name), key_value%handle), status)
+  end subroutine
+
+  !> `value` has the stored type and size. A blank `object_name` means the container.
+  subroutine get_attribute(self, object_name, name, value, status)
+    class(epochstore_snapshot), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    type(*), intent(inout), target :: value(..)
+    integer, intent(out), optional :: status
+    type(memory_layout) :: layout
+    type(c_buffer) :: buffer
+    integer :: code, data_type
+    data_type = text_data_type
+    code = c_get_attribute(self%handle, to_c_string(object_name), to_c_string(name), data_type, &
+      buffer)
+    call get_contiguous_layout('value', value, layout, code)
+    call check_data_type('value', layout%data_type, data_type, code)
+    call move_buffer(buffer, layout, code)
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine get_text_attribute(self, object_name, name, text, status)
+    class(epochstore_snapshot), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    character(:), allocatable, intent(out) :: text
+    integer, intent(out), optional :: status
+    type(c_buffer) :: buffer
+    integer :: code, data_type
+    data_type = text_data_type
+    code = c_get_attribute(self%handle, to_c_string(object_name), to_c_string(name), data_type, &
+      buffer)
+    call check_data_type('attribute ' // trim(name), data_type, text_data_type, code)
+    text = to_text(buffer%data, merge(buffer%byte_count, 0_c_size_t, code == epochstore_ok))
+    call c_free(buffer%data)
+    call finish_call(code, status)
+  end subroutine
+
+  !> Ends the pin, and frees the handle and its readers. Idempotent.
+  subroutine release(self, status)
+    class(epochstore_snapshot), intent(inout) :: self
+    integer, intent(out), optional :: status
+    integer :: code
+    code = epochstore_ok
+    if (c_associated(self%handle)) code = c_release_snapshot(self%handle)
+    call c_close_snapshot(self%handle)
+    self%handle = c_null_ptr
+    call finish_call(code, status)
+  end subroutine
+end module

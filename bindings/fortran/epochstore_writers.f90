@@ -1,0 +1,277 @@
+!> One rank's updates to an open epoch. The module epochstore re-exports the types.
+module epochstore_writers
+  use epochstore_support
+  implicit none
+  private
+
+  !> Valid until its epoch is closed.
+  type, public :: epochstore_array_writer
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: write => write_array
+    procedure :: punch => punch_array
+    procedure :: resize => resize_array
+    procedure :: get_shape
+  end type
+
+  !> Valid until its epoch is closed.
+  type, public :: epochstore_key_value_writer
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: put => put_value
+    procedure :: delete_key
+  end type
+
+  type, public :: epochstore_epoch
+    type(c_ptr) :: handle = c_null_ptr
+  contains
+    procedure :: require_array, open_array, require_key_value, delete_object
+    procedure :: set_attribute, delete_attribute
+    procedure :: commit, commit_async, poll_commit, is_open
+    procedure :: abort => abort_epoch
+    procedure :: close => close_epoch
+  end type
+
+contains
+
+  !> Copies `values`, which may be any array section, to the elements from `start` (default 1).
+  subroutine write_array(self, values, start, count, step, status)
+    class(epochstore_array_writer), intent(in) :: self
+    type(*), intent(in), target :: values(..)
+    integer(int64), intent(in), optional :: start(:), count(:), step(:)
+    integer, intent(out), optional :: status
+    type(c_array_spec) :: spec
+    type(memory_layout) :: layout
+    type(row_major_selection), target :: selection
+    integer :: code
+    call get_memory_layout(values, layout)
+    code = c_get_writer_spec(self%handle, spec)
+    call convert_transfer(spec, layout, start, count, step, selection, code)
+    if (code == epochstore_ok) code = c_write_array(self%handle, make_c_selection(selection), &
+      layout%data, get_byte_count(layout), selection%strides)
+    call finish_call(code, status)
+  end subroutine
+
+  !> Resets the selected elements to the fill value.
+  subroutine punch_array(self, start, count, step, status)
+    class(epochstore_array_writer), intent(in) :: self
+    integer(int64), intent(in) :: start(:), count(:)
+    integer(int64), intent(in), optional :: step(:)
+    integer, intent(out), optional :: status
+    type(c_array_spec) :: spec
+    type(row_major_selection), target :: selection
+    integer :: code
+    code = c_get_writer_spec(self%handle, spec)
+    call convert_selection(spec, start, count, step, selection, code)
+    if (code == epochstore_ok) code = c_punch_array(self%handle, make_c_selection(selection))
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine resize_array(self, shape, status)
+    class(epochstore_array_writer), intent(in) :: self
+    integer(int64), intent(in) :: shape(:)
+    integer, intent(out), optional :: status
+    integer :: code
+    code = epochstore_ok
+    call check_minimum('shape', shape, 0, code)
+    if (code == epochstore_ok) then
+      code = c_resize_array(self%handle, size(shape, kind=c_size_t), reverse_dimensions(shape))
+    end if
+    call finish_call(code, status)
+  end subroutine
+
+  function get_shape(self) result(shape)
+    class(epochstore_array_writer), intent(in) :: self
+    integer(int64), allocatable :: shape(:)
+    type(c_array_spec) :: spec
+    call finish_call(c_get_writer_spec(self%handle, spec))
+    shape = get_spec_shape(spec)
+  end function
+
+  !> Stores the bytes of `value`: a string, a number or a contiguous array.
+  subroutine put_value(self, key, value, status)
+    class(epochstore_key_value_writer), intent(in) :: self
+    character(*), intent(in) :: key
+    type(*), intent(in), target :: value(..)
+    integer, intent(out), optional :: status
+    type(memory_layout) :: layout
+    integer :: code
+    code = epochstore_ok
+    call get_contiguous_layout('value', value, layout, code)
+    if (code == epochstore_ok) code = c_put_value(self%handle, key, len_trim(key, c_size_t), &
+      layout%data, get_byte_count(layout))
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine delete_key(self, key, status)
+    class(epochstore_key_value_writer), intent(in) :: self
+    character(*), intent(in) :: key
+    integer, intent(out), optional :: status
+    call finish_call(c_delete_key(self%handle, key, len_trim(key, c_size_t)), status)
+  end subroutine
+
+  !> Creates the array, or opens it if it exists with the same specification.
+  subroutine require_array(self, name, data_type, shape, array, chunk_shape, fill_value, &
+      dimension_names, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: name
+    integer, intent(in) :: data_type
+    integer(int64), intent(in) :: shape(:)
+    type(epochstore_array_writer), intent(out) :: array
+    integer(int64), intent(in), optional :: chunk_shape(:)
+    type(*), intent(in), optional, target :: fill_value(..)
+    character(*), intent(in), optional :: dimension_names(:)
+    integer, intent(out), optional :: status
+    ! The extra element keeps c_loc valid for a scalar, which has no dimensions.
+    integer(c_int64_t), target :: row_major_shape(size(shape) + 1)
+    integer(c_int64_t), target :: row_major_chunk_shape(size(shape) + 1)
+    type(c_ptr), target :: name_pointers(size(shape) + 1)
+    character(:, c_char), allocatable, target :: joined_names
+    type(c_array_spec) :: spec
+    integer :: code, n
+    n = size(shape)
+    code = epochstore_ok
+    call check_minimum('shape', shape, 0, code)
+    row_major_shape(:n) = reverse_dimensions(shape)
+    spec = c_array_spec(data_type=data_type, dimension_count=n, shape=c_loc(row_major_shape))
+    if (present(chunk_shape)) then
+      call check_length('chunk_shape', size(chunk_shape), n, code)
+      call check_minimum('chunk_shape', chunk_shape, 1, code)
+      if (code == epochstore_ok) row_major_chunk_shape(:n) = reverse_dimensions(chunk_shape)
+      spec%chunk_shape = c_loc(row_major_chunk_shape)
+    end if
+    if (present(fill_value)) call set_fill_value(fill_value, spec, code)
+    if (present(dimension_names)) then
+      call check_length('dimension_names', size(dimension_names), n, code)
+      if (code == epochstore_ok) call convert_names(dimension_names, joined_names, name_pointers)
+      spec%dimension_names = c_loc(name_pointers)
+    end if
+    if (code == epochstore_ok) then
+      code = c_require_array(self%handle, to_c_string(name), spec, array%handle)
+    end if
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine set_fill_value(fill_value, spec, code)
+    type(*), intent(in), target :: fill_value(..)
+    type(c_array_spec), intent(inout) :: spec
+    integer, intent(inout) :: code
+    type(memory_layout) :: layout
+    call get_memory_layout(fill_value, layout)
+    call check_data_type('fill_value', layout%data_type, spec%data_type, code)
+    if (layout%dimension_count /= 0) call refuse_argument('fill_value is not a scalar', code)
+    spec%fill_value = layout%data
+  end subroutine
+
+  !> Sets `pointers` to the NUL-terminated `names` in `joined_names`, in reverse order.
+  subroutine convert_names(names, joined_names, pointers)
+    character(*), intent(in) :: names(:)
+    character(:, c_char), allocatable, target, intent(out) :: joined_names
+    type(c_ptr), intent(out) :: pointers(:)
+    integer :: i, first
+    allocate (character((len(names) + 1) * size(names), c_char) :: joined_names)
+    do i = 1, size(names)
+      first = (i - 1) * (len(names) + 1) + 1
+      joined_names(first:first + len(names)) = to_c_string(names(i))
+      pointers(size(names) + 1 - i) = c_loc(joined_names(first:first))
+    end do
+  end subroutine
+
+  subroutine open_array(self, name, array, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: name
+    type(epochstore_array_writer), intent(out) :: array
+    integer, intent(out), optional :: status
+    call finish_call(c_open_array_writer(self%handle, to_c_string(name), array%handle), status)
+  end subroutine
+
+  subroutine require_key_value(self, name, key_value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: name
+    type(epochstore_key_value_writer), intent(out) :: key_value
+    integer, intent(out), optional :: status
+    call finish_call(c_require_key_value(self%handle, to_c_string(name), key_value%handle), status)
+  end subroutine
+
+  subroutine delete_object(self, name, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: status
+    call finish_call(c_delete_object(self%handle, to_c_string(name)), status)
+  end subroutine
+
+  !> `value` is a string, a number or a vector. A blank `object_name` means the container.
+  subroutine set_attribute(self, object_name, name, value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    type(*), intent(in), target :: value(..)
+    integer, intent(out), optional :: status
+    type(memory_layout) :: layout
+    integer :: code
+    code = epochstore_ok
+    call get_contiguous_layout('value', value, layout, code)
+    if (layout%data_type < 0 .or. &
+        layout%dimension_count > merge(0, 1, layout%data_type == text_data_type)) then
+      call refuse_argument('value is not a string, a number or a vector of numbers', code)
+    end if
+    if (code == epochstore_ok) code = c_set_attribute(self%handle, to_c_string(object_name), &
+      to_c_string(name), layout%data_type, logical(layout%dimension_count == 0, c_bool), &
+      layout%data, get_byte_count(layout))
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine delete_attribute(self, object_name, name, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    integer, intent(out), optional :: status
+    call finish_call(c_delete_attribute(self%handle, to_c_string(object_name), to_c_string(name)), &
+      status)
+  end subroutine
+
+  !> Finishes this rank if it has not finished, and waits for the decision on the whole epoch.
+  subroutine commit(self, min_copy_count, status)
+    class(epochstore_epoch), intent(in) :: self
+    integer, intent(out), optional :: min_copy_count, status
+    type(c_commit_result) :: decision
+    call finish_call(c_commit(self%handle, decision), status)
+    if (present(min_copy_count)) min_copy_count = decision%min_copy_count
+  end subroutine
+
+  !> Finishes this rank without waiting. commit later returns the decision.
+  subroutine commit_async(self, status)
+    class(epochstore_epoch), intent(in) :: self
+    integer, intent(out), optional :: status
+    call finish_call(c_commit_async(self%handle), status)
+  end subroutine
+
+  !> After commit_async, yields whether its outcome is known.
+  subroutine poll_commit(self, is_ready, status)
+    class(epochstore_epoch), intent(in) :: self
+    logical, intent(out) :: is_ready
+    integer, intent(out), optional :: status
+    logical(c_bool) :: c_is_ready
+    c_is_ready = .false.
+    call finish_call(c_poll_commit(self%handle, c_is_ready), status)
+    is_ready = c_is_ready
+  end subroutine
+
+  subroutine abort_epoch(self, reason, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: reason
+    integer, intent(out), optional :: status
+    call finish_call(c_abort(self%handle, to_c_string(reason)), status)
+  end subroutine
+
+  !> Returns whether the variable holds a handle that close has not freed.
+  logical function is_open(self)
+    class(epochstore_epoch), intent(in) :: self
+    is_open = c_associated(self%handle)
+  end function
+
+  !> Frees the handle and its writers. Aborts the epoch if this rank has not finished.
+  subroutine close_epoch(self)
+    class(epochstore_epoch), intent(inout) :: self
+    call c_close_epoch(self%handle)
+    self%handle = c_null_ptr
+  end subroutine
+end module

@@ -1,0 +1,36 @@
+if(EPOCHSTORE_PYTHON)
+  # FindPython keeps the results for a previous interpreter unless this is a cache entry.
+  set(Python_EXECUTABLE ${EPOCHSTORE_PYTHON} CACHE FILEPATH "" FORCE)
+endif()
+find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir
+  OUTPUT_VARIABLE nanobind_directory OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+set(nanobind_DIR ${nanobind_directory} CACHE PATH "" FORCE)
+find_package(nanobind CONFIG REQUIRED)
+
+nanobind_add_module(python_core NB_SUPPRESS_WARNINGS native/blocking_call.cc native/module.cc)
+target_link_libraries(python_core PRIVATE epochstore_shared)
+set_target_properties(python_core PROPERTIES OUTPUT_NAME _core INSTALL_RPATH $ORIGIN)
+
+if(SKBUILD)
+  install(TARGETS python_core LIBRARY DESTINATION epochstore COMPONENT python)
+  install(TARGETS epochstore_shared LIBRARY DESTINATION epochstore COMPONENT python NAMELINK_SKIP)
+  return()
+endif()
+
+# For scripts/python.sh: an importable package in the build tree, with links to the sources and
+# the metadata through which xarray finds the back end.
+set(site_directory ${PROJECT_BINARY_DIR}/python)
+set_target_properties(python_core PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${site_directory}/epochstore)
+file(MAKE_DIRECTORY ${site_directory}/epochstore)
+file(GLOB sources CONFIGURE_DEPENDS epochstore/*.py epochstore/*.pyi epochstore/py.typed)
+foreach(source IN LISTS sources)
+  cmake_path(GET source FILENAME name)
+  file(CREATE_LINK ${source} ${site_directory}/epochstore/${name} SYMBOLIC)
+endforeach()
+file(WRITE ${site_directory}/epochstore.dist-info/METADATA
+  "Metadata-Version: 2.1\nName: epochstore\nVersion: ${PROJECT_VERSION}\n")
+file(STRINGS ${PROJECT_SOURCE_DIR}/pyproject.toml entry_point REGEX "^epochstore = ")
+string(REPLACE "\"" "" entry_point ${entry_point})
+file(WRITE ${site_directory}/epochstore.dist-info/entry_points.txt
+  "[xarray.backends]\n${entry_point}\n")

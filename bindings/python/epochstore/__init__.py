@@ -1,0 +1,57 @@
+"""Client for EpochStore: many writers group updates into epochs, and readers see whole epochs.
+
+The xarray functions are in `epochstore.dataset`.
+"""
+
+from .client import Client, Container, connect
+from .errors import (
+    AlreadyExistsError,
+    ConflictError,
+    CorruptionError,
+    EpochAbortedError,
+    EpochClosedError,
+    Error,
+    InvalidArgumentError,
+    IoError,
+    LimitExceededError,
+    NoSpaceError,
+    NotFoundError,
+    PermissionDeniedError,
+    SnapshotReleasedError,
+    TimeoutError,
+    UnavailableError,
+    VersionMismatchError,
+)
+from .reader import ArrayReader, KeyValueReader, ObjectInfo, Snapshot
+from .writer import ArrayWriter, AttributeWriter, CommitResult, Epoch, KeyValueWriter
+
+__all__ = [
+    "AlreadyExistsError",
+    "ArrayReader",
+    "ArrayWriter",
+    "AttributeWriter",
+    "Client",
+    "CommitResult",
+    "ConflictError",
+    "Container",
+    "CorruptionError",
+    "Epoch",
+    "EpochAbortedError",
+    "EpochClosedError",
+    "Error",
+    "InvalidArgumentError",
+    "IoError",
+    "KeyValueReader",
+    "KeyValueWriter",
+    "LimitExceededError",
+    "NoSpaceError",
+    "NotFoundError",
+    "ObjectInfo",
+    "PermissionDeniedError",
+    "Snapshot",
+    "SnapshotReleasedError",
+    "TimeoutError",
+    "UnavailableError",
+    "VersionMismatchError",
+    "connect",
+]

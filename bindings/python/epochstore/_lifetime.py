@@ -1,0 +1,37 @@
+"""Ends this process's pins and open epochs when the interpreter exits."""
+
+import atexit
+import os
+import weakref
+from typing import Protocol
+
+# Bounds implicit cleanup, so that an unreachable cluster does not delay an exception or an exit.
+CLEANUP_TIMEOUT_SECONDS = 10.0
+
+
+class Handle(Protocol):
+    def _close_at_exit(self) -> None: ...
+
+    def _reset_after_fork(self) -> None: ...
+
+
+_handles: weakref.WeakSet[Handle] = weakref.WeakSet()
+
+
+def register_handle(handle: Handle) -> None:
+    _handles.add(handle)
+
+
+def _close_handles() -> None:
+    for handle in list(_handles):
+        handle._close_at_exit()
+
+
+def _disown_handles() -> None:
+    for handle in list(_handles):
+        handle._reset_after_fork()
+    _handles.clear()
+
+
+atexit.register(_close_handles)
+os.register_at_fork(after_in_child=_disown_handles)

@@ -1,0 +1,169 @@
+"""Connections and containers. Threads may share both. Timeouts are in seconds."""
+
+import functools
+import os
+import uuid
+from typing import Any
+
+from . import _core
+from ._conversion import check_optional_unsigned, check_unsigned
+from .errors import InvalidArgumentError
+from .reader import Snapshot
+from .writer import Epoch
+
+
+class Container:
+    """The unit of atomicity: named objects and one sequence of epochs."""
+
+    def __init__(self, client: "Client", name: str, handle: _core.Container) -> None:
+        self.name = name
+        self._client = client
+        self._handle = handle
+
+    def open_epoch(
+        self,
+        epoch: int,
+        *,
+        run_id: str | None = None,
+        rank: int = 0,
+        writer_count: int = 1,
+        independent: bool = False,
+        writer_timeout: float | None = None,
+    ) -> Epoch:
+        """Joins `epoch` as one rank; the first caller creates it.
+
+        `run_id` is unique per job launch and equal on all ranks; a single writer may omit it.
+        Unless it is `independent`, the epoch aborts if an earlier epoch of this rank aborts whose
+        outcome the caller has not observed.
+        """
+        if run_id is None:
+            if writer_count != 1:
+                raise InvalidArgumentError(f"run_id is required if writer_count is {writer_count}")
+            run_id = self._client._default_run_id
+        number = check_unsigned("epoch", epoch)
+        handle = self._handle.open_epoch(
+            number,
+            run_id,
+            check_unsigned("rank", rank, 32),
+            check_unsigned("writer_count", writer_count, 32),
+            bool(independent),
+            writer_timeout,
+        )
+        return Epoch(number, handle)
+
+    def acquire_snapshot(
+        self,
+        epoch: int | None = None,
+        *,
+        name: str | None = None,
+        time_to_live: float | None = None,
+    ) -> Snapshot:
+        """Pins the highest committed epoch, a retained `epoch`, or the snapshot called `name`."""
+        number = check_optional_unsigned("epoch", epoch)
+        return Snapshot(self, self._handle.acquire_snapshot(number, name, time_to_live))
+
+    def borrow_snapshot(self, epoch: int) -> Snapshot:
+        """Returns a snapshot that relies on a pin that another process of the job holds."""
+        return Snapshot(self, self._handle.borrow_snapshot(check_unsigned("epoch", epoch)))
+
+    def create_named_snapshot(self, name: str, epoch: int | None = None) -> int:
+        """Retains `epoch` (default: the highest committed one) under `name`, and returns it."""
+        return self._handle.create_named_snapshot(name, check_optional_unsigned("epoch", epoch))
+
+    def delete_named_snapshot(self, name: str) -> None:
+        self._handle.delete_named_snapshot(name)
+
+    def get_committed_epoch(self) -> int:
+        """Returns the highest committed epoch, or 0 before the first commit."""
+        return self._handle.get_committed_epoch()
+
+    def get_next_epoch(self) -> int:
+        """Returns the lowest number above every epoch that was ever opened."""
+        return self._handle.get_next_epoch()
+
+    def wait_for_epoch(self, epoch: int, timeout: float | None = None) -> int:
+        """Waits until the highest committed epoch is at least `epoch`, and returns it."""
+        return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Client.open_container, (self._client, self.name)
+
+    def __repr__(self) -> str:
+        return f"<epochstore.Container {self.name!r}>"
+
+
+class Client:
+    """One library thread and its connections. After fork() the child must connect again."""
+
+    def __init__(self, config_path: str, options: "_Options") -> None:
+        self.config_path = config_path
+        self._options = options
+        self._default_run_id = uuid.uuid4().hex
+        self._handle = _core.connect(os.fsencode(config_path), *options)
+
+    def create_container(
+        self,
+        name: str,
+        *,
+        retain_count: int | None = None,
+        writer_timeout: float | None = None,
+        stall_timeout: float | None = None,
+        epoch_timeout: float | None = None,
+    ) -> Container:
+        """Raises AlreadyExistsError if `name` is in use."""
+        handle = self._handle.create_container(
+            name,
+            check_optional_unsigned("retain_count", retain_count, 32),
+            writer_timeout,
+            stall_timeout,
+            epoch_timeout,
+        )
+        return Container(self, name, handle)
+
+    def open_container(self, name: str) -> Container:
+        return Container(self, name, self._handle.open_container(name))
+
+    def list_containers(self) -> list[str]:
+        return self._handle.list_containers()
+
+    def delete_container(self, name: str) -> None:
+        self._handle.delete_container(name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _restore_client, (self.config_path, self._options, self._default_run_id)
+
+    def __repr__(self) -> str:
+        return f"<epochstore.Client {self.config_path!r}>"
+
+
+_Options = tuple[int | None, float | None, float | None]
+
+
+def connect(
+    config_path: str | os.PathLike[str] | None = None,
+    *,
+    write_buffer_bytes: int | None = None,
+    unreachable_timeout: float | None = None,
+    connect_timeout: float | None = None,
+) -> Client:
+    """Connects to the cluster that `config_path` (default: EPOCHSTORE_CONFIG) describes.
+
+    `write_buffer_bytes` bounds the written data that is not yet acknowledged (default 128 MiB). A
+    call raises TimeoutError once the nodes that it needs have been unreachable for
+    `unreachable_timeout` (default 300); `connect_timeout` is that limit for this call (default 10).
+    """
+    path = os.fspath(config_path or os.environ.get("EPOCHSTORE_CONFIG", ""))
+    buffer_bytes = check_optional_unsigned("write_buffer_bytes", write_buffer_bytes)
+    # Worker processes that unpickle the client can have another working directory.
+    absolute_path = path and os.path.join(os.getcwd(), path)
+    return Client(absolute_path, (buffer_bytes, unreachable_timeout, connect_timeout))
+
+
+def _restore_client(config_path: str, options: _Options, origin_id: str) -> Client:
+    return _get_shared_client(config_path, options, origin_id, os.getpid())
+
+
+@functools.lru_cache(maxsize=8)
+def _get_shared_client(config_path: str, options: _Options, origin_id: str, pid: int) -> Client:
+    """All unpickled copies of one client share one connection per process."""
+    return Client(config_path, options)

@@ -1,0 +1,238 @@
+"""Reads at a committed epoch. Threads may share every object here."""
+
+import contextlib
+import uuid
+from collections.abc import Callable, ItemsView, Iterable, Iterator, Mapping, ValuesView
+from functools import cached_property, partial
+from types import MappingProxyType
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from . import _core
+from ._array import ArrayDescription
+from ._conversion import decode_attribute, decode_key, encode_key, encode_keys
+from ._indexing import AdvancedIndex, parse_index
+from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
+from .errors import Error, InvalidArgumentError, NotFoundError
+
+if TYPE_CHECKING:
+    from .client import Container
+
+_Entry = TypeVar("_Entry")
+
+
+class ObjectInfo(NamedTuple):
+    name: str
+    is_array: bool
+
+
+def _iterate_pages(
+    get_page: Callable[[bytes], tuple[list[_Entry], bytes | None]],
+) -> Iterator[_Entry]:
+    start_key: bytes | None = b""
+    while start_key is not None:
+        entries, start_key = get_page(start_key)
+        yield from entries
+
+
+class ArrayReader(ArrayDescription):
+    """Accepts NumPy indexing, and reads the selected elements into a new array."""
+
+    def __init__(self, snapshot: "Snapshot", name: str, handle: _core.ArrayReader) -> None:
+        super().__init__(name, handle.get_spec())
+        self._snapshot = snapshot
+        self._handle = handle
+
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        return self._snapshot._get_attributes(self.name)
+
+    def __getitem__(self, key: Any) -> Any:
+        index = parse_index(key, self._shape)
+        values = np.empty(index.shape, self.dtype)
+        for selection, destination in index.list_parts(values):
+            self._handle.read(selection, destination)
+        return values[()] if index.is_scalar else values
+
+    def read_into(self, destination: NDArray[Any], key: Any = ...) -> None:
+        """Reads into `destination`, which has the selection's shape and dtype and any strides."""
+        index = parse_index(key, self._shape)
+        if list(destination.shape) != index.shape or destination.dtype != self.dtype:
+            raise InvalidArgumentError(
+                f"destination is {destination.shape} {destination.dtype}; "
+                f"the selection is {tuple(index.shape)} {self.dtype}"
+            )
+        if isinstance(index, AdvancedIndex) and not destination.flags.c_contiguous:
+            destination[...] = self[key]
+            return
+        for selection, view in index.list_parts(np.asarray(destination)):
+            self._handle.read(selection, view)
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise ValueError(f"array {self.name!r} cannot be read without a copy")
+        return np.asarray(self[...], dtype)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Snapshot.open_array, (self._snapshot, self.name)
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+
+class KeyValueReader(Mapping[str, bytes]):
+    """A read-only mapping that iterates in ascending byte order. len() lists every key."""
+
+    def __init__(self, snapshot: "Snapshot", name: str, handle: _core.KeyValueReader) -> None:
+        self.name = name
+        self._snapshot = snapshot
+        self._handle = handle
+
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        return self._snapshot._get_attributes(self.name)
+
+    def __getitem__(self, key: str) -> bytes:
+        value = self._handle.get_many((encode_key(key),))[0]
+        if value is None:
+            raise NotFoundError(f"object {self.name!r} has no key {key!r}")
+        return value
+
+    def __contains__(self, key: object) -> bool:
+        return isinstance(key, str) and super().__contains__(key)
+
+    def __iter__(self) -> Iterator[str]:
+        return self.list_keys()
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+    def __bool__(self) -> bool:
+        return next(iter(self), None) is not None
+
+    def items(self) -> ItemsView[str, bytes]:
+        return _PagedItemsView(self)
+
+    def values(self) -> ValuesView[bytes]:
+        return _PagedValuesView(self)
+
+    def get_many(self, keys: Iterable[str]) -> list[bytes | None]:
+        """Returns one element per key, None where the key is absent."""
+        return self._handle.get_many(encode_keys(keys))
+
+    def list_keys(self, prefix: str = "") -> Iterator[str]:
+        return (key for key, _ in self._iterate_entries(prefix, include_values=False))
+
+    def list_items(self, prefix: str = "") -> Iterator[tuple[str, bytes]]:
+        return self._iterate_entries(prefix, include_values=True)
+
+    def _iterate_entries(self, prefix: str, include_values: bool) -> Iterator[tuple[str, bytes]]:
+        encoded_prefix = encode_key(prefix)
+        entries = _iterate_pages(
+            lambda start_key: self._handle.list_keys(encoded_prefix, start_key, include_values)
+        )
+        return ((decode_key(key), value) for key, value in entries)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Snapshot.open_key_value, (self._snapshot, self.name)
+
+    def __repr__(self) -> str:
+        return f"<epochstore.KeyValueReader {self.name!r}>"
+
+
+# The default views would make one round trip per key.
+class _PagedItemsView(ItemsView[str, bytes]):
+    _mapping: KeyValueReader
+
+    def __iter__(self) -> Iterator[tuple[str, bytes]]:
+        return self._mapping.list_items()
+
+
+class _PagedValuesView(ValuesView[bytes]):
+    _mapping: KeyValueReader
+
+    def __iter__(self) -> Iterator[bytes]:
+        return (value for _, value in self._mapping.list_items())
+
+
+class Snapshot:
+    """A pinned, committed epoch.
+
+    The pin ends on release(), at the end of a `with` block, when the snapshot and its readers are
+    garbage-collected, or when the interpreter exits. An unpickled copy reads the same epoch under
+    the original's pin.
+    """
+
+    def __init__(self, container: "Container", handle: _core.Snapshot) -> None:
+        self.epoch = handle.get_epoch()
+        self._container = container
+        self._handle = handle
+        register_handle(self)
+
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        """The attributes of the container."""
+        return self._get_attributes("")
+
+    def open_array(self, name: str) -> ArrayReader:
+        return ArrayReader(self, name, self._handle.open_array(name))
+
+    def open_key_value(self, name: str) -> KeyValueReader:
+        return KeyValueReader(self, name, self._handle.open_key_value(name))
+
+    def list_objects(self, prefix: str = "") -> list[ObjectInfo]:
+        """Returns the objects in ascending byte order of their names."""
+        entries = _iterate_pages(partial(self._handle.list_objects, encode_key(prefix)))
+        return [ObjectInfo(*entry) for entry in entries]
+
+    def release(self) -> None:
+        """Ends the pin; later reads raise SnapshotReleasedError. Idempotent."""
+        self._handle.release(None)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is None:
+            self.release()
+        else:
+            self._close_at_exit()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self._container).borrow_snapshot, (self._container, self.epoch)
+
+    def __deepcopy__(self, memo: object) -> Self:
+        # A copy through __reduce__ would not keep the pin alive.
+        return self
+
+    def __copy__(self) -> Self:
+        return self
+
+    def __dask_tokenize__(self) -> tuple[object, ...]:
+        # A name and an epoch do not identify the data: a container can be deleted and re-created.
+        return ("epochstore.Snapshot", self._token)
+
+    @cached_property
+    def _token(self) -> str:
+        return uuid.uuid4().hex
+
+    def __repr__(self) -> str:
+        return f"<epochstore.Snapshot of {self._container.name!r} at epoch {self.epoch}>"
+
+    def _get_attributes(self, object_name: str) -> Mapping[str, Any]:
+        entries = self._handle.get_attributes(object_name)
+        return MappingProxyType(
+            {
+                name: decode_attribute(data_type, is_scalar, data)
+                for name, data_type, is_scalar, data in entries
+            }
+        )
+
+    def _close_at_exit(self) -> None:
+        with contextlib.suppress(Error):
+            self._handle.release(CLEANUP_TIMEOUT_SECONDS)
+
+    def _reset_after_fork(self) -> None:
+        """A snapshot has no Python-level lock."""

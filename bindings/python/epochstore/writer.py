@@ -1,0 +1,273 @@
+"""One rank's updates to an open epoch."""
+
+import contextlib
+import threading
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import Future
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from . import _core
+from ._array import ArrayDescription
+from ._conversion import (
+    ShapeLike,
+    encode_attribute,
+    encode_dtype,
+    encode_key,
+    encode_keys,
+    encode_shape,
+)
+from ._indexing import parse_index
+from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
+from .errors import Error, InvalidArgumentError
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+
+class CommitResult(NamedTuple):
+    epoch: int
+    min_copy_count: int
+    """The fewest durable copies of any group at the decision."""
+
+
+class AttributeWriter:
+    """Sets and deletes the attributes of an object or of the container."""
+
+    def __init__(self, epoch: "Epoch", object_name: str) -> None:
+        self._epoch = epoch
+        self._object_name = object_name
+
+    def __setitem__(self, name: str, value: object) -> None:
+        encoded = encode_attribute(name, value)
+        with self._epoch._lock:
+            self._epoch._handle.set_attribute(self._object_name, name, *encoded)
+
+    def __delitem__(self, name: str) -> None:
+        with self._epoch._lock:
+            self._epoch._handle.delete_attribute(self._object_name, name)
+
+    def update(self, attributes: Mapping[str, object]) -> None:
+        for name, value in attributes.items():
+            self[name] = value
+
+
+class ArrayWriter(ArrayDescription):
+    """Accepts NumPy assignment. The values are copied before the assignment returns."""
+
+    def __init__(self, epoch: "Epoch", name: str, handle: _core.ArrayWriter) -> None:
+        super().__init__(name, handle.get_spec())
+        self._epoch = epoch
+        self._handle = handle
+        self._resize_count = epoch._resize_count
+        self.attrs = AttributeWriter(epoch, name)
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        # Another writer of the same array may have resized it.
+        if self._resize_count != self._epoch._resize_count:
+            with self._epoch._lock:
+                self._shape = tuple(self._handle.get_spec()[2])
+                self._resize_count = self._epoch._resize_count
+        return self._shape
+
+    def __setitem__(self, key: Any, value: ArrayLike) -> None:
+        index = parse_index(key, self.shape)
+        values = np.asarray(value, self.dtype)
+        if list(values.shape) != index.shape:
+            values = _broadcast_values(values, tuple(index.shape))
+        with self._epoch._lock:
+            for selection, source in index.list_parts(values):
+                self._handle.write(selection, source)
+
+    def punch(self, key: Any = ...) -> None:
+        """Resets the elements that the index expression `key` selects to the fill value."""
+        with self._epoch._lock:
+            for selection in parse_index(key, self.shape).list_selections():
+                self._handle.punch(selection)
+
+    def resize(self, shape: ShapeLike) -> None:
+        """Every rank that uses the array in this epoch must end with the same shape."""
+        with self._epoch._lock:
+            self._handle.resize(encode_shape("shape", shape))
+            self._epoch._resize_count += 1
+
+
+def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
+    # NumPy assignment also ignores extra leading axes of length 1.
+    squeezed = values
+    while squeezed.ndim > len(shape) and len(squeezed) == 1:
+        squeezed = squeezed[0, ...]
+    try:
+        return np.broadcast_to(squeezed, shape)
+    except ValueError:
+        raise InvalidArgumentError(
+            f"values of shape {values.shape} cannot be broadcast to the selection's shape {shape}"
+        ) from None
+
+
+class KeyValueWriter:
+    """Puts and deletes keys. Deleting an absent key is not an error."""
+
+    def __init__(self, epoch: "Epoch", name: str, handle: _core.KeyValueWriter) -> None:
+        self.name = name
+        self._epoch = epoch
+        self._handle = handle
+        self.attrs = AttributeWriter(epoch, name)
+
+    def __setitem__(self, key: str, value: "ReadableBuffer") -> None:
+        with self._epoch._lock:
+            self._handle.put(encode_key(key), value)
+
+    def __delitem__(self, key: str) -> None:
+        self.delete_keys((key,))
+
+    def update(
+        self, pairs: "Mapping[str, ReadableBuffer] | Iterable[tuple[str, ReadableBuffer]]"
+    ) -> None:
+        for key, value in pairs.items() if isinstance(pairs, Mapping) else pairs:
+            self[key] = value
+
+    def delete_keys(self, keys: Iterable[str]) -> None:
+        encoded_keys = encode_keys(keys)
+        with self._epoch._lock:
+            self._handle.delete_keys(encoded_keys)
+
+
+class Epoch:
+    """One rank's handle on an open epoch; threads may share it.
+
+    Leaving a `with` block commits and waits for the decision; an exception aborts.
+    """
+
+    def __init__(self, number: int, handle: _core.Epoch) -> None:
+        self.number = number
+        self._handle = handle
+        self._lock = threading.RLock()
+        self._resize_count = 0
+        self._is_aborted = False
+        self._is_finished = False
+        register_handle(self)
+
+    @property
+    def attrs(self) -> AttributeWriter:
+        """The attributes of the container."""
+        return AttributeWriter(self, "")
+
+    def require_array(
+        self,
+        name: str,
+        shape: ShapeLike,
+        dtype: DTypeLike = "float64",
+        *,
+        chunk_shape: ShapeLike | None = None,
+        fill_value: Any = None,
+        dimension_names: Sequence[str] | None = None,
+    ) -> ArrayWriter:
+        """Creates the array, or opens it if it exists with the same specification.
+
+        An omitted `chunk_shape` or `fill_value` is the stored one; for a new array it is an
+        automatic chunk shape, or 0.
+        """
+        data_type, native_dtype = encode_dtype(dtype)
+        with self._lock:
+            handle = self._handle.require_array(
+                name,
+                data_type,
+                native_dtype.itemsize,
+                encode_shape("shape", shape),
+                () if chunk_shape is None else encode_shape("chunk_shape", chunk_shape),
+                b"" if fill_value is None else np.asarray(fill_value, native_dtype).tobytes(),
+                () if dimension_names is None else dimension_names,
+            )
+            return ArrayWriter(self, name, handle)
+
+    def open_array(self, name: str) -> ArrayWriter:
+        """Opens an existing array with its stored specification."""
+        with self._lock:
+            return ArrayWriter(self, name, self._handle.open_array(name))
+
+    def require_key_value(self, name: str) -> KeyValueWriter:
+        with self._lock:
+            return KeyValueWriter(self, name, self._handle.require_key_value(name))
+
+    def delete_object(self, name: str) -> None:
+        """Removes what earlier epochs and this rank wrote to the object."""
+        with self._lock:
+            self._handle.delete_object(name)
+
+    def commit(self) -> CommitResult:
+        """Finishes this rank and waits for the decision on the whole epoch.
+
+        EpochAbortedError is definite. After TimeoutError or KeyboardInterrupt the outcome is
+        unknown, and another call waits for it again.
+        """
+        with self._lock:
+            self._is_finished = True
+            result = self._handle.commit()
+        return CommitResult(result.epoch, result.min_copy_count)
+
+    def commit_async(self) -> Future[CommitResult]:
+        """Finishes this rank. The interpreter waits for the decision before it exits."""
+        with self._lock:
+            self._is_finished = True
+            pending_commit = self._handle.commit_async()
+        future: Future[CommitResult] = Future()
+        future.set_running_or_notify_cancel()
+
+        def wait_for_decision() -> None:
+            try:
+                result = pending_commit.get()
+            except Error as error:
+                future.set_exception(error)
+            else:
+                future.set_result(CommitResult(result.epoch, result.min_copy_count))
+
+        # Done-callbacks run on this thread, where they may block, not on the library's.
+        name = f"epochstore-commit-{self.number}"
+        threading.Thread(target=wait_for_decision, name=name, daemon=False).start()
+        return future
+
+    def abort(self, reason: str = "abort() was called") -> None:
+        """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""
+        with self._lock:
+            self._handle.abort(reason, None)
+            self._is_aborted = True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        exception_type: type[BaseException] | None,
+        exception: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if exception_type is not None:
+            self._abort_quietly(f"{exception_type.__name__} was raised")
+        elif not self._is_aborted:
+            self.commit()
+
+    def __repr__(self) -> str:
+        return f"<epochstore.Epoch {self.number}>"
+
+    def _abort_quietly(self, reason: str) -> None:
+        # If the abort is not delivered, the epoch still aborts after writer_timeout.
+        if self._lock.acquire(timeout=CLEANUP_TIMEOUT_SECONDS):
+            try:
+                with contextlib.suppress(Error):
+                    self._handle.abort(reason, CLEANUP_TIMEOUT_SECONDS)
+                    self._is_aborted = True
+            finally:
+                self._lock.release()
+
+    def _close_at_exit(self) -> None:
+        if not self._is_finished and not self._is_aborted:
+            self._abort_quietly("the interpreter exited before commit()")
+
+    def _reset_after_fork(self) -> None:
+        # Another thread of the parent may have held the lock.
+        self._lock = threading.RLock()

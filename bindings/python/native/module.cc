@@ -1,0 +1,364 @@
+// The extension module epochstore._core: the C++ client with plain argument types. The public
+// classes wrap it in Python; _core.pyi has the signatures.
+
+#include <nanobind/nanobind.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "blocking_call.h"
+#include "epochstore/client.h"
+
+namespace epochstore::python {
+namespace {
+
+namespace nb = nanobind;
+using Seconds = std::optional<double>;
+
+std::optional<std::chrono::milliseconds> to_milliseconds(std::string_view name, Seconds seconds) {
+  if (!seconds) return {};
+  if (!(*seconds >= 0)) {
+    raise_if_failed({ErrorCode::kInvalidArgument, std::string(name) + " is " +
+                                                      std::to_string(*seconds) +
+                                                      "; expected non-negative seconds"});
+  }
+  constexpr double kMaxSeconds = 1e9;  // Keeps deadlines in nanoseconds within 64 bits.
+  return std::chrono::milliseconds(std::llround(std::ceil(std::min(*seconds, kMaxSeconds) * 1e3)));
+}
+
+std::string_view get_view(const nb::bytes& bytes) { return {bytes.c_str(), bytes.size()}; }
+nb::bytes to_bytes(std::string_view text) { return nb::bytes(text.data(), text.size()); }
+
+nb::object to_optional_bytes(const std::optional<std::string>& text) {
+  return text ? nb::object(to_bytes(*text)) : nb::none();
+}
+
+std::vector<std::string> to_strings(const std::vector<nb::bytes>& items) {
+  std::vector<std::string> strings;
+  for (const nb::bytes& item : items) strings.emplace_back(get_view(item));
+  return strings;
+}
+
+// Holds an object's memory through the buffer protocol, without a copy.
+class BufferLease {
+ public:
+  BufferLease(nb::handle object, int flags) {
+    if (PyObject_GetBuffer(object.ptr(), &buffer_, flags) != 0) nb::raise_python_error();
+  }
+  BufferLease(const BufferLease&) = delete;
+  BufferLease& operator=(const BufferLease&) = delete;
+  ~BufferLease() { PyBuffer_Release(&buffer_); }
+
+  template <typename View>
+  View get_memory_view() const {
+    View view{.data = buffer_.buf, .byte_count = static_cast<size_t>(buffer_.len)};
+    if (PyBuffer_IsContiguous(&buffer_, 'C') == 0) {
+      view.strides.assign(buffer_.strides, buffer_.strides + buffer_.ndim);
+    }
+    return view;
+  }
+
+ private:
+  Py_buffer buffer_{};
+};
+
+// `selection` is the tuple (start, count, step), or a contiguous uint64 array of element indexes.
+Selection to_selection(nb::handle selection) {
+  if (nb::isinstance<nb::tuple>(selection)) {
+    const auto fields = nb::borrow<nb::tuple>(selection);
+    return Hyperslab{nb::cast<Shape>(fields[0]), nb::cast<Shape>(fields[1]),
+                     nb::cast<Shape>(fields[2])};
+  }
+  const BufferLease lease(selection, PyBUF_C_CONTIGUOUS);
+  const auto view = lease.get_memory_view<MemoryView>();
+  const auto* indexes = static_cast<const uint64_t*>(view.data);
+  return IndexList{{indexes, indexes + view.byte_count / sizeof(uint64_t)}};
+}
+
+nb::tuple to_tuple(const ArraySpec& spec) {
+  return nb::make_tuple(static_cast<int>(spec.data_type), spec.element_bytes, spec.shape,
+                        spec.chunk_shape, to_bytes(spec.fill_value), spec.dimension_names);
+}
+
+ListOptions make_list_options(const nb::bytes& prefix, const nb::bytes& start_key) {
+  return {.prefix = std::string(get_view(prefix)), .start_key = std::string(get_view(start_key))};
+}
+
+void bind_writers(nb::module_& module) {
+  nb::class_<ArrayWriter>(module, "ArrayWriter")
+      .def("get_spec", [](const ArrayWriter& self) { return to_tuple(self.get_spec()); })
+      .def("write",
+           [](ArrayWriter& self, nb::handle selection_object, nb::handle source) {
+             const Selection selection = to_selection(selection_object);
+             const BufferLease lease(source, PyBUF_STRIDES);
+             const auto view = lease.get_memory_view<MemoryView>();
+             call_blocking([&] { return self.write(selection, view); });
+           })
+      .def("punch",
+           [](ArrayWriter& self, nb::handle selection_object) {
+             const Selection selection = to_selection(selection_object);
+             call_blocking([&] { return self.punch(selection); });
+           })
+      .def("resize", [](ArrayWriter& self, const Shape& shape) {
+        call_blocking([&] { return self.resize(shape); });
+      });
+
+  nb::class_<KeyValueWriter>(module, "KeyValueWriter")
+      .def("put",
+           [](KeyValueWriter& self, const nb::bytes& key, nb::handle value) {
+             const BufferLease lease(value, PyBUF_SIMPLE);
+             const auto view = lease.get_memory_view<MemoryView>();
+             const std::string_view key_view = get_view(key);
+             call_blocking([&] {
+               return self.put(key_view, {static_cast<const char*>(view.data), view.byte_count});
+             });
+           })
+      .def("delete_keys", [](KeyValueWriter& self, const std::vector<nb::bytes>& keys) {
+        const auto strings = to_strings(keys);
+        call_blocking([&] { return self.delete_keys(strings); });
+      });
+}
+
+void bind_epoch(nb::module_& module) {
+  nb::class_<CommitResult>(module, "CommitResult")
+      .def_ro("epoch", &CommitResult::epoch)
+      .def_ro("min_copy_count", &CommitResult::min_copy_count);
+
+  using CommitFuture = Future<Result<CommitResult>>;
+  nb::class_<CommitFuture>(module, "CommitFuture").def("get", [](const CommitFuture& self) {
+    return call_blocking([&] { return self.get(); });
+  });
+
+  nb::class_<Epoch>(module, "Epoch")
+      .def("require_array",
+           [](Epoch& self, std::string_view name, uint8_t data_type, uint32_t element_bytes,
+              const Shape& shape, const Shape& chunk_shape, const nb::bytes& fill_value,
+              const std::vector<std::string>& dimension_names) {
+             const ArraySpec spec{.data_type = static_cast<DataType>(data_type),
+                                  .shape = shape,
+                                  .chunk_shape = chunk_shape,
+                                  .fill_value = std::string(get_view(fill_value)),
+                                  .dimension_names = dimension_names,
+                                  .element_bytes = element_bytes};
+             return call_blocking([&] { return self.require_array(name, spec); });
+           })
+      .def("open_array",
+           [](Epoch& self, std::string_view name) {
+             return call_blocking([&] { return self.open_array(name); });
+           })
+      .def("require_key_value",
+           [](Epoch& self, std::string_view name) {
+             return call_blocking([&] { return self.require_key_value(name); });
+           })
+      .def("delete_object",
+           [](Epoch& self, std::string_view name) {
+             call_blocking([&] { return self.delete_object(name); });
+           })
+      .def("set_attribute",
+           [](Epoch& self, std::string_view object_name, std::string_view name, uint8_t data_type,
+              bool is_scalar, const nb::bytes& bytes) {
+             Attribute value{.is_scalar = is_scalar, .bytes = std::string(get_view(bytes))};
+             if (data_type != 0) value.data_type = static_cast<DataType>(data_type);
+             call_blocking([&] { return self.set_attribute(object_name, name, value); });
+           })
+      .def("delete_attribute",
+           [](Epoch& self, std::string_view object_name, std::string_view name) {
+             call_blocking([&] { return self.delete_attribute(object_name, name); });
+           })
+      .def("commit", [](Epoch& self) { return call_blocking([&] { return self.commit(); }); })
+      .def("commit_async",
+           [](Epoch& self) {
+             return call_blocking([&] { return Result<CommitFuture>(self.commit_async()); });
+           })
+      .def(
+          "abort",
+          [](Epoch& self, std::string_view reason, Seconds timeout) {
+            call_blocking([&] { return self.abort(reason); }, to_milliseconds("timeout", timeout));
+          },
+          nb::arg("reason"), nb::arg("timeout").none());
+}
+
+void bind_readers(nb::module_& module) {
+  nb::class_<ArrayReader>(module, "ArrayReader")
+      .def("get_spec", [](const ArrayReader& self) { return to_tuple(self.get_spec()); })
+      .def("read",
+           [](const ArrayReader& self, nb::handle selection_object, nb::handle destination) {
+             const Selection selection = to_selection(selection_object);
+             const BufferLease lease(destination, PyBUF_STRIDES | PyBUF_WRITABLE);
+             const auto view = lease.get_memory_view<MutableMemoryView>();
+             call_blocking([&] { return self.read(selection, view); });
+           });
+
+  nb::class_<KeyValueReader>(module, "KeyValueReader")
+      .def("get_many",
+           [](const KeyValueReader& self, const std::vector<nb::bytes>& keys) {
+             const auto strings = to_strings(keys);
+             nb::list values;
+             for (const auto& value : call_blocking([&] { return self.get_many(strings); })) {
+               values.append(to_optional_bytes(value));
+             }
+             return values;
+           })
+      .def("list_keys", [](const KeyValueReader& self, const nb::bytes& prefix,
+                           const nb::bytes& start_key, bool include_values) {
+        ListOptions options = make_list_options(prefix, start_key);
+        options.include_values = include_values;
+        const auto page = call_blocking([&] { return self.list_keys(options); });
+        nb::list entries;
+        for (const auto& [key, value] : page.entries) {
+          entries.append(nb::make_tuple(to_bytes(key), to_bytes(value)));
+        }
+        return nb::make_tuple(entries, to_optional_bytes(page.next_start_key));
+      });
+}
+
+void bind_snapshot(nb::module_& module) {
+  nb::class_<Snapshot>(module, "Snapshot")
+      .def("get_epoch", &Snapshot::get_epoch)
+      .def("open_array",
+           [](const Snapshot& self, std::string_view name) {
+             return call_blocking([&] { return self.open_array(name); });
+           })
+      .def("open_key_value",
+           [](const Snapshot& self, std::string_view name) {
+             return call_blocking([&] { return self.open_key_value(name); });
+           })
+      .def("list_objects",
+           [](const Snapshot& self, const nb::bytes& prefix, const nb::bytes& start_key) {
+             const ListOptions options = make_list_options(prefix, start_key);
+             const auto page = call_blocking([&] { return self.list_objects(options); });
+             nb::list entries;
+             for (const ObjectInfo& object : page.entries) {
+               entries.append(nb::make_tuple(object.name, object.array.has_value()));
+             }
+             return nb::make_tuple(entries, to_optional_bytes(page.next_start_key));
+           })
+      .def("get_attributes",
+           [](const Snapshot& self, std::string_view object_name) {
+             nb::list entries;
+             for (const auto& [name, value] :
+                  call_blocking([&] { return self.get_attributes(object_name); })) {
+               const int data_type = value.data_type ? static_cast<int>(*value.data_type) : 0;
+               entries.append(
+                   nb::make_tuple(name, data_type, value.is_scalar, to_bytes(value.bytes)));
+             }
+             return entries;
+           })
+      .def(
+          "release",
+          [](Snapshot& self, Seconds timeout) {
+            call_blocking([&] { return self.release(); }, to_milliseconds("timeout", timeout));
+          },
+          nb::arg("timeout").none());
+}
+
+void bind_container(nb::module_& module) {
+  nb::class_<Container>(module, "Container")
+      .def(
+          "open_epoch",
+          [](const Container& self, EpochNumber epoch, const std::string& run_id, uint32_t rank,
+             uint32_t writer_count, bool independent, Seconds writer_timeout) {
+            const EpochOptions options{run_id, rank, writer_count, independent,
+                                       to_milliseconds("writer_timeout", writer_timeout)};
+            return call_blocking([&] { return self.open_epoch(epoch, options); });
+          },
+          nb::arg("epoch"), nb::arg("run_id"), nb::arg("rank"), nb::arg("writer_count"),
+          nb::arg("independent"), nb::arg("writer_timeout").none())
+      .def(
+          "acquire_snapshot",
+          [](const Container& self, std::optional<EpochNumber> epoch,
+             const std::optional<std::string>& name, Seconds time_to_live) {
+            const SnapshotOptions options{epoch, name,
+                                          to_milliseconds("time_to_live", time_to_live)};
+            return call_blocking([&] { return self.acquire_snapshot(options); });
+          },
+          nb::arg("epoch").none(), nb::arg("name").none(), nb::arg("time_to_live").none())
+      .def("borrow_snapshot",
+           [](const Container& self, EpochNumber epoch) {
+             return call_blocking([&] { return self.borrow_snapshot(epoch); });
+           })
+      .def(
+          "create_named_snapshot",
+          [](const Container& self, std::string_view name, std::optional<EpochNumber> epoch) {
+            return call_blocking([&] { return self.create_named_snapshot(name, epoch); });
+          },
+          nb::arg("name"), nb::arg("epoch").none())
+      .def("delete_named_snapshot",
+           [](const Container& self, std::string_view name) {
+             call_blocking([&] { return self.delete_named_snapshot(name); });
+           })
+      .def("get_committed_epoch",
+           [](const Container& self) {
+             return call_blocking([&] { return self.get_committed_epoch(); });
+           })
+      .def("get_next_epoch",
+           [](const Container& self) {
+             return call_blocking([&] { return self.get_next_epoch(); });
+           })
+      .def(
+          "wait_for_epoch",
+          [](const Container& self, EpochNumber epoch, Seconds timeout) {
+            const auto milliseconds = to_milliseconds("timeout", timeout);
+            return call_blocking([&] { return self.wait_for_epoch(epoch, milliseconds); });
+          },
+          nb::arg("epoch"), nb::arg("timeout").none());
+}
+
+Client connect_client(const nb::bytes& config_path, std::optional<size_t> write_buffer_bytes,
+                      Seconds unreachable_timeout, Seconds connect_timeout) {
+  ClientOptions options{.should_interrupt = should_interrupt};
+  options.write_buffer_bytes = write_buffer_bytes.value_or(options.write_buffer_bytes);
+  options.unreachable_timeout = to_milliseconds("unreachable_timeout", unreachable_timeout)
+                                    .value_or(options.unreachable_timeout);
+  options.connect_timeout =
+      to_milliseconds("connect_timeout", connect_timeout).value_or(options.connect_timeout);
+  const std::filesystem::path path = get_view(config_path);
+  return call_blocking([&] { return Client::connect(path, options); });
+}
+
+void bind_client(nb::module_& module) {
+  nb::class_<Client>(module, "Client")
+      .def(
+          "create_container",
+          [](const Client& self, std::string_view name, std::optional<uint32_t> retain_count,
+             Seconds writer_timeout, Seconds stall_timeout, Seconds epoch_timeout) {
+            const ContainerOptions options{retain_count,
+                                           to_milliseconds("writer_timeout", writer_timeout),
+                                           to_milliseconds("stall_timeout", stall_timeout),
+                                           to_milliseconds("epoch_timeout", epoch_timeout)};
+            return call_blocking([&] { return self.create_container(name, options); });
+          },
+          nb::arg("name"), nb::arg("retain_count").none(), nb::arg("writer_timeout").none(),
+          nb::arg("stall_timeout").none(), nb::arg("epoch_timeout").none())
+      .def("open_container",
+           [](const Client& self, std::string_view name) {
+             return call_blocking([&] { return self.open_container(name); });
+           })
+      .def("list_containers",
+           [](const Client& self) { return call_blocking([&] { return self.list_containers(); }); })
+      .def("delete_container", [](const Client& self, std::string_view name) {
+        call_blocking([&] { return self.delete_container(name); });
+      });
+  module.def("connect", connect_client, nb::arg("config_path"),
+             nb::arg("write_buffer_bytes").none(), nb::arg("unreachable_timeout").none(),
+             nb::arg("connect_timeout").none());
+}
+
+}  // namespace
+
+NB_MODULE(_core, module) {
+  // Handles that daemon threads or other modules keep until exit are not leaks.
+  nb::set_leak_warnings(false);
+  bind_writers(module);
+  bind_epoch(module);
+  bind_readers(module);
+  bind_snapshot(module);
+  bind_container(module);
+  bind_client(module);
+}
+
+}  // namespace epochstore::python

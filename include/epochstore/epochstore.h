@@ -1,0 +1,269 @@
+// The C API. Within one major version of libepochstore.so, functions are only added, and no
+// signature, structure or constant changes.
+//
+// A function that returns epochstore_status returns EPOCHSTORE_OK or an error code, and writes its
+// output parameters only on success. Names are NUL-terminated UTF-8. In an options structure, 0 or
+// NULL selects the default; so does a NULL pointer to the structure. An epoch and its writers are
+// used by one thread at a time; all other handles are thread-safe.
+
+#ifndef EPOCHSTORE_EPOCHSTORE_H
+#define EPOCHSTORE_EPOCHSTORE_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef int32_t epochstore_status;
+enum {
+  EPOCHSTORE_OK = 0,
+  EPOCHSTORE_INVALID_ARGUMENT = 1,
+  EPOCHSTORE_NOT_FOUND = 2,
+  EPOCHSTORE_ALREADY_EXISTS = 3,
+  EPOCHSTORE_CONFLICT = 4,
+  EPOCHSTORE_EPOCH_CLOSED = 5,
+  EPOCHSTORE_EPOCH_ABORTED = 6,
+  EPOCHSTORE_SNAPSHOT_RELEASED = 7,
+  EPOCHSTORE_PERMISSION_DENIED = 8,
+  EPOCHSTORE_UNAVAILABLE = 9,
+  EPOCHSTORE_TIMEOUT = 10,
+  EPOCHSTORE_NO_SPACE = 11,
+  EPOCHSTORE_CORRUPTION = 12,
+  EPOCHSTORE_IO_ERROR = 13,
+  EPOCHSTORE_LIMIT_EXCEEDED = 14,
+  EPOCHSTORE_VERSION_MISMATCH = 15,
+  EPOCHSTORE_INTERRUPTED = 16
+};
+
+typedef int32_t epochstore_data_type;
+enum {
+  EPOCHSTORE_TEXT = 0,  // Attributes only.
+  EPOCHSTORE_INT8 = 1,
+  EPOCHSTORE_INT16 = 2,
+  EPOCHSTORE_INT32 = 3,
+  EPOCHSTORE_INT64 = 4,
+  EPOCHSTORE_UINT8 = 5,
+  EPOCHSTORE_UINT16 = 6,
+  EPOCHSTORE_UINT32 = 7,
+  EPOCHSTORE_UINT64 = 8,
+  EPOCHSTORE_FLOAT16 = 9,
+  EPOCHSTORE_FLOAT32 = 10,
+  EPOCHSTORE_FLOAT64 = 11,
+  EPOCHSTORE_COMPLEX64 = 12,
+  EPOCHSTORE_COMPLEX128 = 13,
+  EPOCHSTORE_BOOL = 14,
+  EPOCHSTORE_BYTES = 15
+};
+
+enum { EPOCHSTORE_RUN_ID_BYTES = 33 };
+
+// The caller closes these four, in any order.
+typedef struct epochstore_client epochstore_client;
+typedef struct epochstore_container epochstore_container;
+typedef struct epochstore_epoch epochstore_epoch;
+typedef struct epochstore_snapshot epochstore_snapshot;
+// These belong to their epoch or snapshot, and are valid until it is closed.
+typedef struct epochstore_array_writer epochstore_array_writer;
+typedef struct epochstore_key_value_writer epochstore_key_value_writer;
+typedef struct epochstore_array_reader epochstore_array_reader;
+typedef struct epochstore_key_value_reader epochstore_key_value_reader;
+
+typedef struct epochstore_client_options {
+  uint64_t write_buffer_bytes;
+  uint64_t unreachable_timeout_ms;
+  uint64_t connect_timeout_ms;
+} epochstore_client_options;
+
+typedef struct epochstore_container_options {
+  uint32_t retain_count;
+  uint64_t writer_timeout_ms;
+  uint64_t stall_timeout_ms;
+  uint64_t epoch_timeout_ms;
+} epochstore_container_options;
+
+// `run_id` and `writer_count` have no default.
+typedef struct epochstore_epoch_options {
+  const char* run_id;  // Unique per job launch, equal on all ranks.
+  uint32_t rank;
+  uint32_t writer_count;
+  bool independent;  // The epoch does not depend on this rank's earlier, unobserved epochs.
+  uint64_t writer_timeout_ms;
+} epochstore_epoch_options;
+
+// At most one of `epoch` and `name`. With neither, the highest committed epoch is pinned.
+typedef struct epochstore_snapshot_options {
+  uint64_t epoch;
+  const char* name;
+  uint64_t time_to_live_ms;
+} epochstore_snapshot_options;
+
+typedef struct epochstore_commit_result {
+  uint64_t epoch;
+  uint32_t min_copy_count;
+} epochstore_commit_result;
+
+// Arrays are row-major.
+typedef struct epochstore_array_spec {
+  epochstore_data_type data_type;
+  uint32_t element_bytes;  // Required for EPOCHSTORE_BYTES; otherwise derived.
+  size_t dimension_count;
+  const uint64_t* shape;
+  const uint64_t* chunk_shape;         // NULL: the stored one, or an automatic one.
+  const void* fill_value;              // One element. NULL: the stored one, or 0.
+  const char* const* dimension_names;  // NULL, or one per dimension.
+} epochstore_array_spec;
+
+// If `indexes` is NULL, the elements start[d] + i * step[d] for i < count[d]. Otherwise
+// `index_count` row-major element indexes. A NULL pointer to a selection means the whole array.
+typedef struct epochstore_selection {
+  size_t dimension_count;
+  const uint64_t* start;
+  const uint64_t* count;
+  const uint64_t* step;  // NULL: 1 in every dimension.
+  size_t index_count;
+  const uint64_t* indexes;
+} epochstore_selection;
+
+// The caller frees `data` with epochstore_free(). A NUL byte follows the `byte_count` bytes.
+typedef struct epochstore_buffer {
+  char* data;
+  size_t byte_count;
+} epochstore_buffer;
+
+// Receives one name or key, followed by a NUL byte. Returning false ends the listing.
+typedef bool (*epochstore_name_callback)(void* context, const char* name, size_t name_bytes);
+
+// Returns the message of the calling thread's last failed call. It is valid until the next one.
+const char* epochstore_get_error_message(void);
+// For bindings on top of this API: sets that message, and returns EPOCHSTORE_INVALID_ARGUMENT.
+epochstore_status epochstore_report_invalid_argument(const char* message);
+void epochstore_free(void* data);
+// Writes a random, NUL-terminated run_id of EPOCHSTORE_RUN_ID_BYTES bytes.
+epochstore_status epochstore_generate_run_id(char* run_id);
+
+// A NULL or empty `config_path` means the value of EPOCHSTORE_CONFIG.
+epochstore_status epochstore_connect(const char* config_path,
+                                     const epochstore_client_options* options,
+                                     epochstore_client** client);
+void epochstore_close_client(epochstore_client* client);
+
+epochstore_status epochstore_create_container(const epochstore_client* client, const char* name,
+                                              const epochstore_container_options* options,
+                                              epochstore_container** container);
+epochstore_status epochstore_open_container(const epochstore_client* client, const char* name,
+                                            epochstore_container** container);
+epochstore_status epochstore_list_containers(const epochstore_client* client,
+                                             epochstore_name_callback callback, void* context);
+epochstore_status epochstore_delete_container(const epochstore_client* client, const char* name);
+void epochstore_close_container(epochstore_container* container);
+
+// Yields 0 before the first commit.
+epochstore_status epochstore_get_committed_epoch(const epochstore_container* container,
+                                                 uint64_t* epoch);
+epochstore_status epochstore_get_next_epoch(const epochstore_container* container, uint64_t* epoch);
+// Waits until the highest committed epoch is at least `epoch`. A negative timeout is infinite.
+epochstore_status epochstore_wait_for_epoch(const epochstore_container* container, uint64_t epoch,
+                                            int64_t timeout_ms, uint64_t* committed_epoch);
+// `epoch` 0 means the highest committed one.
+epochstore_status epochstore_create_named_snapshot(const epochstore_container* container,
+                                                   const char* name, uint64_t epoch);
+epochstore_status epochstore_delete_named_snapshot(const epochstore_container* container,
+                                                   const char* name);
+
+epochstore_status epochstore_open_epoch(const epochstore_container* container, uint64_t number,
+                                        const epochstore_epoch_options* options,
+                                        epochstore_epoch** epoch);
+// Finishes this rank if it has not finished, and waits for the decision. `result` may be NULL.
+epochstore_status epochstore_commit(epochstore_epoch* epoch, epochstore_commit_result* result);
+// Finishes this rank without waiting. epochstore_commit() later returns the decision.
+epochstore_status epochstore_commit_async(epochstore_epoch* epoch);
+// After epochstore_commit_async(), yields whether its outcome is known.
+epochstore_status epochstore_poll_commit(const epochstore_epoch* epoch, bool* is_ready);
+// `reason` may be NULL.
+epochstore_status epochstore_abort(epochstore_epoch* epoch, const char* reason);
+// Aborts the epoch if this rank has not finished.
+void epochstore_close_epoch(epochstore_epoch* epoch);
+
+epochstore_status epochstore_require_array(epochstore_epoch* epoch, const char* name,
+                                           const epochstore_array_spec* spec,
+                                           epochstore_array_writer** writer);
+epochstore_status epochstore_open_array_writer(epochstore_epoch* epoch, const char* name,
+                                               epochstore_array_writer** writer);
+// The pointers in `spec` are valid until the array is resized, deleted or opened again.
+epochstore_status epochstore_get_writer_spec(epochstore_array_writer* writer,
+                                             epochstore_array_spec* spec);
+// `data` points to the first selected element, and `byte_count` is the size of the selected
+// elements. `strides` holds the byte distance between neighbours in each dimension of the
+// selection, or is NULL for contiguous data. The data is copied before the call returns.
+epochstore_status epochstore_write_array(epochstore_array_writer* writer,
+                                         const epochstore_selection* selection, const void* data,
+                                         size_t byte_count, const int64_t* strides);
+epochstore_status epochstore_punch_array(epochstore_array_writer* writer,
+                                         const epochstore_selection* selection);
+epochstore_status epochstore_resize_array(epochstore_array_writer* writer, size_t dimension_count,
+                                          const uint64_t* shape);
+
+epochstore_status epochstore_require_key_value(epochstore_epoch* epoch, const char* name,
+                                               epochstore_key_value_writer** writer);
+epochstore_status epochstore_put_value(epochstore_key_value_writer* writer, const char* key,
+                                       size_t key_bytes, const void* value, size_t value_bytes);
+epochstore_status epochstore_delete_key(epochstore_key_value_writer* writer, const char* key,
+                                        size_t key_bytes);
+
+epochstore_status epochstore_delete_object(epochstore_epoch* epoch, const char* name);
+// An empty `object_name` means the container. `is_scalar` tells a number from a vector of one.
+epochstore_status epochstore_set_attribute(epochstore_epoch* epoch, const char* object_name,
+                                           const char* name, epochstore_data_type data_type,
+                                           bool is_scalar, const void* data, size_t byte_count);
+epochstore_status epochstore_delete_attribute(epochstore_epoch* epoch, const char* object_name,
+                                              const char* name);
+
+epochstore_status epochstore_acquire_snapshot(const epochstore_container* container,
+                                              const epochstore_snapshot_options* options,
+                                              epochstore_snapshot** snapshot);
+// Yields a snapshot that relies on a pin that another process of the job holds.
+epochstore_status epochstore_borrow_snapshot(const epochstore_container* container, uint64_t epoch,
+                                             epochstore_snapshot** snapshot);
+epochstore_status epochstore_get_snapshot_epoch(const epochstore_snapshot* snapshot,
+                                                uint64_t* epoch);
+// Ends the pin; later reads fail with EPOCHSTORE_SNAPSHOT_RELEASED. Idempotent.
+epochstore_status epochstore_release_snapshot(epochstore_snapshot* snapshot);
+// Ends the pin if it has not ended.
+void epochstore_close_snapshot(epochstore_snapshot* snapshot);
+
+// `prefix` may be NULL.
+epochstore_status epochstore_list_objects(const epochstore_snapshot* snapshot, const char* prefix,
+                                          epochstore_name_callback callback, void* context);
+epochstore_status epochstore_get_attribute(const epochstore_snapshot* snapshot,
+                                           const char* object_name, const char* name,
+                                           epochstore_data_type* data_type,
+                                           epochstore_buffer* value);
+
+epochstore_status epochstore_open_array(epochstore_snapshot* snapshot, const char* name,
+                                        const epochstore_array_reader** reader);
+// The pointers in `spec` are valid until the snapshot is closed.
+epochstore_status epochstore_get_reader_spec(const epochstore_array_reader* reader,
+                                             epochstore_array_spec* spec);
+// `data`, `byte_count` and `strides` are as in epochstore_write_array().
+epochstore_status epochstore_read_array(const epochstore_array_reader* reader,
+                                        const epochstore_selection* selection, void* data,
+                                        size_t byte_count, const int64_t* strides);
+
+epochstore_status epochstore_open_key_value(epochstore_snapshot* snapshot, const char* name,
+                                            const epochstore_key_value_reader** reader);
+// Fails with EPOCHSTORE_NOT_FOUND if the key is absent.
+epochstore_status epochstore_get_value(const epochstore_key_value_reader* reader, const char* key,
+                                       size_t key_bytes, epochstore_buffer* value);
+// Lists the keys that start with `prefix`, in ascending byte order.
+epochstore_status epochstore_list_keys(const epochstore_key_value_reader* reader,
+                                       const char* prefix, size_t prefix_bytes,
+                                       epochstore_name_callback callback, void* context);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif  // EPOCHSTORE_EPOCHSTORE_H
