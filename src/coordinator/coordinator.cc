@@ -1,0 +1,168 @@
+#include "coordinator/coordinator.h"
+
+#include "common/error.h"
+#include "consensus/replicated_log.h"
+#include "coordinator/connection_table.h"
+#include "coordinator/leader.h"
+#include "coordinator/peer_links.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// Connects the network, the replicated log, the state machine and, while it leads, a Leader.
+class ReplicatedCoordinator final : public Coordinator, private consensus::LogListener {
+ public:
+  ReplicatedCoordinator(Runtime& runtime, CoordinatorOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        peers_(runtime, options_.cluster),
+        connections_(runtime, options_.cluster.settings,
+                     {.on_message =
+                          [this](const Requester& requester, wire::Message message) {
+                            handle_message(requester, std::move(message));
+                          },
+                      .on_close =
+                          [this](ConnectionId connection) {
+                            if (leader_) leader_->handle_close(connection);
+                          }}) {}
+
+  Task<Status> open_log_and_listen(Disk& disk) {
+    const ClusterDefinition& cluster = options_.cluster;
+    const consensus::LogOptions log_options{
+        .voter = options_.index,
+        .voter_count = static_cast<uint32_t>(cluster.coordinator_addresses.size()),
+        .election_timeout = cluster.settings.election_timeout,
+        .snapshot_entry_count = cluster.settings.log_snapshot_entry_count};
+    auto log = co_await consensus::ReplicatedLog::open(runtime_, disk, log_options, *this);
+    CO_RETURN_IF_ERROR(log);
+    log_ = *std::move(log);
+    auto listener = runtime_.get_network().listen(
+        options_.listen_address, [this](std::unique_ptr<Connection> connection) {
+          connections_.add_connection(std::move(connection));
+        });
+    CO_RETURN_IF_ERROR(listener);
+    listener_ = *std::move(listener);
+    co_return Status();
+  }
+
+ private:
+  void handle_message(const Requester& requester, wire::Message message) {
+    if (has_failed_) return;
+    const bool is_local = message.has_consensus() || message.has_get_node_status();
+    if (!is_local && !leader_) {
+      if (message.has_server_report()) connections_.close_connection(requester.connection);
+      connections_.send_response(requester, make_redirect());
+    } else if (Status status = state_.authorize_request(requester.principal, message);
+               !status.is_ok()) {
+      runtime_.get_metrics().increment("refused_requests_total");
+      connections_.send_response(requester, std::move(status));
+    } else if (message.has_consensus()) {
+      log_->receive_message(message.consensus());
+    } else if (message.has_get_node_status()) {
+      connections_.send_response(requester, describe_node());
+    } else {
+      leader_->handle_request(requester, std::move(message));
+    }
+  }
+
+  // The message is the leader's address, or empty.
+  Status make_redirect() const {
+    const std::optional<uint32_t> leader = log_->get_leader();
+    return {ErrorCode::kNotLeader, leader ? options_.cluster.coordinator_addresses[*leader] : ""};
+  }
+
+  wire::Message describe_node() {
+    wire::Message message;
+    wire::NodeStatus& status = *message.mutable_node_status() = options_.identity;
+    const std::optional<std::string> recovery = log_->describe_recovery();
+    status.set_is_ready(!recovery);
+    status.set_is_leader(leader_ != nullptr);
+    status.set_detail(recovery.value_or(""));
+    runtime_.get_metrics().set_gauge("applied_log_index", static_cast<double>(applied_index_));
+    for (const auto& [name, value] : runtime_.get_metrics().get_values()) {
+      auto& metric = *status.add_metrics();
+      metric.set_name(name);
+      metric.set_value(value);
+    }
+    return message;
+  }
+
+  void apply_command(uint64_t index, std::string_view command) override {
+    if (has_failed_) return;
+    stored::LogEntry entry;
+    if (!entry.ParseFromArray(command.data(), static_cast<int>(command.size())) ||
+        entry.format_version() != kFormatVersion) {
+      stop_with_error(make_error(ErrorCode::kVersionMismatch,
+                                 "log entry {} has format_version {}, and this program supports {}",
+                                 index, entry.format_version(), kFormatVersion));
+      return;
+    }
+    Changes changes;
+    std::vector<Reply> replies;
+    replies.reserve(entry.commands_size());
+    for (const stored::Command& next : entry.commands()) {
+      replies.push_back(state_.apply_command(next, entry.unix_ms(), changes));
+    }
+    applied_index_ = index;
+    if (leader_) leader_->handle_entry(std::move(replies), changes);
+  }
+
+  // After a failure the state lacks entries, and an empty snapshot is refused when it is loaded.
+  std::string save_snapshot() override { return has_failed_ ? "" : state_.save_snapshot(); }
+
+  void restore_snapshot(uint64_t index, std::string_view snapshot) override {
+    EPOCHSTORE_CHECK(!leader_);
+    Result<StateMachine> state = StateMachine::restore_snapshot(snapshot);
+    if (!state.is_ok()) {
+      stop_with_error(state.status());
+      return;
+    }
+    state_ = *std::move(state);
+    applied_index_ = index;
+  }
+
+  void change_leadership(bool is_leader) override {
+    runtime_.log(LogLevel::kInfo, "{} leadership at log index {}", is_leader ? "gained" : "lost",
+                 applied_index_);
+    if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
+    if (!is_leader || has_failed_) return;
+    leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
+                                       connections_, *log_);
+  }
+
+  void send_message(uint32_t voter, std::string message) override {
+    peers_.send_message(voter, std::move(message));
+  }
+
+  void stop_with_error(const Status& error) {
+    has_failed_ = true;
+    runtime_.stop_with_error(error);
+  }
+
+  Runtime& runtime_;
+  const CoordinatorOptions options_;
+  StateMachine state_;
+  uint64_t applied_index_ = 0;
+  bool has_failed_ = false;
+  PeerLinks peers_;
+  ConnectionTable connections_;
+  std::unique_ptr<consensus::ReplicatedLog> log_;
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Coordinator>>> Coordinator::start(Runtime& runtime, Disk& disk,
+                                                              CoordinatorOptions options) {
+  if (options.index >= options.cluster.coordinator_addresses.size()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "coordinator {} does not exist: the cluster has {} coordinators",
+                         options.index, options.cluster.coordinator_addresses.size());
+  }
+  auto coordinator = std::make_unique<ReplicatedCoordinator>(runtime, std::move(options));
+  CO_RETURN_IF_ERROR(co_await coordinator->open_log_and_listen(disk));
+  co_return std::unique_ptr<Coordinator>(std::move(coordinator));
+}
+
+}  // namespace epochstore::coordinator

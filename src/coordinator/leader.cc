@@ -1,0 +1,234 @@
+#include "coordinator/leader.h"
+
+#include "coordinator/lookup.h"
+#include "coordinator/request_traits.h"
+#include "coordinator/server_loads.h"
+#include "protocol/catalog.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// An entry with such a request must still fit in one frame between coordinators.
+constexpr size_t kMaxLoggedRequestBytes = size_t{16} << 20;
+
+}  // namespace
+
+Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
+               const uint64_t& applied_index, ConnectionTable& connections,
+               consensus::ReplicatedLog& log)
+    : context_{runtime,
+               cluster.settings,
+               state,
+               applied_index,
+               connections,
+               Proposer(runtime, log),
+               ActiveClock(runtime, Duration(cluster.settings.heartbeat_interval) / 2)},
+      map_version_(state.get_membership().get_map().version()),
+      monitor_(context_),
+      sessions_(
+          context_, monitor_,
+          [this](uint32_t server, const Container& container, wire::ContainerDirective& directive) {
+            commits_.add_seal_orders(server, container, directive);
+          }),
+      commits_(context_, monitor_, sessions_),
+      pruner_(context_, monitor_),
+      leases_(context_),
+      membership_(context_, monitor_),
+      queries_(context_, monitor_, sessions_, commits_, leases_) {
+  if (map_version_ == 0) propose_format(cluster);
+  handle_tick();
+}
+
+void Leader::propose_format(const ClusterDefinition& cluster) {
+  Result<wire::ClusterMap> map = make_initial_map(cluster);
+  if (!map.is_ok()) {
+    context_.runtime.stop_with_error(map.status());
+    return;
+  }
+  stored::Command command;
+  *command.mutable_format() = *std::move(map);
+  context_.proposer.propose_command(std::move(command));
+}
+
+void Leader::handle_request(const Requester& requester, wire::Message request) {
+  if (request.has_server_report()) {
+    handle_report(requester.connection, *request.mutable_server_report());
+  } else if (request.has_heartbeat()) {
+    answer_heartbeat(requester, request.heartbeat());
+  } else if (context_.proposer.is_overloaded()) {
+    // The peer repeats its requests on a new connection, after a delay.
+    context_.increment_metric("overloaded_connections_total");
+    context_.connections.close_connection(requester.connection);
+  } else if (request.has_register_server()) {
+    register_server(requester, request.register_server());
+  } else if (get_request_traits(request)->is_logged) {
+    propose_request(requester, std::move(request));
+  } else {
+    queries_.handle_request(requester, std::move(request));
+  }
+}
+
+void Leader::propose_request(const Requester& requester, wire::Message request) {
+  if (const size_t byte_count = request.ByteSizeLong(); byte_count > kMaxLoggedRequestBytes) {
+    context_.connections.send_response(
+        requester, Status(ErrorCode::kLimitExceeded,
+                          fmt::format("the request has {} bytes, and the limit is {}", byte_count,
+                                      kMaxLoggedRequestBytes)));
+    return;
+  }
+  EpochId id{get_request_traits(request)->container.value_or(0)};
+  std::optional<uint64_t> joining_client;
+  if (request.has_join_epoch()) {
+    id.epoch = request.join_epoch().epoch();
+    joining_client = request.join_epoch().process().client_id();
+  } else if (request.has_finish_epoch()) {
+    id.epoch = request.finish_epoch().epoch();
+    commits_.anticipate_finish(request.finish_epoch());
+  }
+  context_.proposer.propose_command(
+      make_request_command(requester.principal, std::move(request)),
+      [this, requester, id, joining_client](Reply reply) {
+        if (reply.is_ok()) {
+          if (joining_client) leases_.record_contact(requester.principal, *joining_client);
+          if (id.epoch != 0) leases_.record_progress(id);
+          if (reply->has_pin_info()) leases_.record_pin(id.container, reply->pin_info());
+        }
+        context_.connections.send_response(requester, std::move(reply));
+      });
+}
+
+void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
+  leases_.record_heartbeat(requester.principal, heartbeat);
+  wire::Message message;
+  wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();
+  response.set_map_version(map_version_);
+  for (const uint32_t server : monitor_.get_suspected_servers()) {
+    response.add_suspected_servers(server);
+  }
+  context_.connections.send_response(requester, std::move(message));
+}
+
+void Leader::register_server(const Requester& requester,
+                             const wire::RegisterServerRequest& request) {
+  stored::Command command;
+  stored::RegisterServer& registration = *command.mutable_register_server();
+  *registration.mutable_request() = request;
+  registration.set_allow_takeover(!monitor_.has_reported_incarnation(request.server()));
+  context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
+    if (reply.is_ok()) {
+      open_session(requester, request);
+    } else {
+      context_.connections.send_response(requester, std::move(reply));
+    }
+  });
+}
+
+void Leader::open_session(const Requester& requester, const wire::RegisterServerRequest& request) {
+  const uint32_t server = request.server();
+  const std::optional<ConnectionId> previous = sessions_.find_connection(server);
+  // A later command of the same entry may have replaced this process already.
+  const bool is_usable =
+      context_.get_membership().get_process(server).start_nonce() == request.start_nonce() &&
+      context_.connections.find_channel(requester.connection) != nullptr &&
+      sessions_.find_server(requester.connection).value_or(server) == server;
+  if (!sessions_.is_current(server) || (is_usable && previous != requester.connection)) {
+    if (previous) end_session(server);
+    if (previous && previous != requester.connection) {
+      context_.connections.close_connection(*previous);
+    }
+    if (is_usable) {
+      sessions_.open_session(server, requester.connection);
+      monitor_.start_session(server);
+      context_.increment_metric("server_sessions_total");
+    }
+  }
+  if (is_usable) {
+    context_.connections.send_response(
+        requester, sessions_.make_complete_directive(server, request.map_version()));
+  } else {
+    context_.connections.close_connection(requester.connection);
+  }
+}
+
+void Leader::end_session(uint32_t server) {
+  sessions_.erase_session(server);
+  monitor_.end_session(server);
+  commits_.handle_session_end(server);
+}
+
+void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) {
+  const std::optional<uint32_t> server = sessions_.find_server(connection);
+  if (!server) {
+    context_.connections.close_connection(connection);
+    return;
+  }
+  monitor_.record_report(*server, report, [this](uint64_t container, uint32_t group) {
+    pruner_.note_progress(container, group);
+  });
+  for (wire::SealReport& seal : *report.mutable_seals()) {
+    commits_.handle_report(*server, std::move(seal));
+  }
+  if (report.is_heartbeat()) sessions_.request_directive(*server);
+}
+
+void Leader::handle_close(ConnectionId connection) {
+  queries_.handle_close(connection);
+  if (const std::optional<uint32_t> server = sessions_.find_server(connection)) {
+    context_.runtime.log(LogLevel::kInfo, "the session of server {} closed", *server);
+    end_session(*server);
+  }
+}
+
+void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
+  const uint64_t map_version = context_.get_membership().get_map().version();
+  const bool has_map_changed = std::exchange(map_version_, map_version) != map_version;
+  if (has_map_changed) monitor_.handle_map_change();
+  for (const uint64_t container : changes.containers) {
+    if (context_.state.get_containers().contains(container)) continue;
+    monitor_.handle_container_deletion(container);
+  }
+  for (const uint64_t credential : changes.revoked_credentials) {
+    context_.connections.close_connections_of(credential);
+  }
+  sessions_.publish_changes(changes, has_map_changed);
+  commits_.handle_changes(changes, has_map_changed);
+  leases_.handle_changes(changes);
+  context_.proposer.complete_entry(std::move(replies));
+  queries_.handle_changes(changes);
+  for (const EpochId& id : changes.decided_epochs) record_decision(id);
+}
+
+void Leader::record_decision(EpochId id) {
+  const Container* container = find_or_null(context_.state.get_containers(), id.container);
+  if (!container) return;
+  const wire::EpochInfo info = container->describe_epoch(id.epoch);
+  if (info.state() == wire::EpochInfo::COMMITTED) {
+    context_.increment_metric("committed_epochs_total");
+    if (info.min_copy_count() < kReplicaCount) context_.increment_metric("degraded_commits_total");
+    context_.runtime.log(LogLevel::kDebug, "epoch {} of container {} committed with {} copies",
+                         id.epoch, id.container, info.min_copy_count());
+  } else {
+    context_.increment_metric("aborted_epochs_total");
+    context_.runtime.log(LogLevel::kWarning, "epoch {} of container {} aborted: {}", id.epoch,
+                         quote_text(container->get_name()), quote_text(info.detail()));
+  }
+}
+
+void Leader::step_down(const Status& error) {
+  context_.proposer.fail_all(error);
+  queries_.fail_held_requests(error);
+  sessions_.close_all_connections();
+}
+
+void Leader::handle_tick() {
+  context_.clock.handle_tick();
+  monitor_.handle_tick();
+  leases_.handle_tick();
+  if (map_version_ != 0) membership_.handle_tick();
+  commits_.handle_tick(!membership_.is_pausing_commits());
+  pruner_.propose_drops();
+  tick_timer_ =
+      context_.runtime.start_timer(context_.clock.get_tick_interval(), [this] { handle_tick(); });
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coordinator/commit_driver.h"
+#include "coordinator/digest_pruner.h"
+#include "coordinator/lease_monitor.h"
+#include "coordinator/membership_planner.h"
+#include "coordinator/query_service.h"
+
+namespace epochstore::coordinator {
+
+// Everything that a coordinator does only while it leads. All of its state is volatile: the next
+// leader rebuilds it from the state machine and from what servers and clients send again.
+class Leader {
+ public:
+  Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
+         const uint64_t& applied_index, ConnectionTable& connections,
+         consensus::ReplicatedLog& log);
+
+  // The request is authorized.
+  void handle_request(const Requester& requester, wire::Message request);
+  void handle_close(ConnectionId connection);
+  // Called after each of this leader's entries has applied.
+  void handle_entry(std::vector<Reply> replies, const Changes& changes);
+  // Fails the outstanding requests with `error`, and closes the servers' sessions.
+  void step_down(const Status& error);
+
+ private:
+  void propose_format(const ClusterDefinition& cluster);
+  void propose_request(const Requester& requester, wire::Message request);
+  void answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat);
+  void register_server(const Requester& requester, const wire::RegisterServerRequest& request);
+  void open_session(const Requester& requester, const wire::RegisterServerRequest& request);
+  void end_session(uint32_t server);
+  void handle_report(ConnectionId connection, wire::ServerReport& report);
+  void record_decision(EpochId id);
+  void handle_tick();
+
+  LeaderContext context_;
+  uint64_t map_version_;
+  ServerMonitor monitor_;
+  ServerSessions sessions_;
+  CommitDriver commits_;
+  DigestPruner pruner_;
+  LeaseMonitor leases_;
+  MembershipDriver membership_;
+  QueryService queries_;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,303 @@
+#include "coordinator/membership_planner.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "coordinator/server_loads.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr auto kMapDistributionTimePerServer = std::chrono::milliseconds(1);
+
+using Members = std::vector<const wire::Member*>;
+
+class Planner {
+ public:
+  Planner(const LeaderContext& context, const ServerMonitor& monitor,
+          std::span<const uint64_t> change_versions)
+      : context_(context),
+        monitor_(monitor),
+        membership_(context.get_membership()),
+        change_versions_(change_versions) {
+    classify_servers();
+    for (const auto& [id, container] : context.state.get_containers()) {
+      for (const auto& [number, epoch] : container.get_open_epochs()) {
+        oldest_open_version_ = std::min(oldest_open_version_, epoch.get_open_map_version());
+      }
+    }
+  }
+
+  MembershipPlan make_plan(bool may_rebalance) {
+    plan_.changes.set_map_version(membership_.get_map().version());
+    std::vector<uint32_t> settled_groups;
+    std::vector<std::pair<uint32_t, Members>> unsettled_groups;
+    for (uint32_t group = 0; group < membership_.get_group_count(); ++group) {
+      if (is_settled(group)) {
+        settled_groups.push_back(group);
+      } else {
+        if (domains_.empty()) domains_ = number_domains(membership_.get_map());
+        unsettled_groups.emplace_back(group, choose_kept_members(group));
+      }
+    }
+    may_rebalance &= !has_missing_server_ && unsettled_groups.empty();
+    if (unsettled_groups.empty() && !may_rebalance) return std::move(plan_);
+
+    ServerLoads loads(membership_.get_map());
+    for (const uint32_t group : settled_groups) {
+      for (const auto& member : membership_.get_group(group).members()) {
+        loads.add_load(member.server(), 1);
+      }
+    }
+    for (const auto& [group, kept] : unsettled_groups) {
+      for (const wire::Member* member : kept) loads.add_load(member->server(), 1);
+    }
+    for (uint32_t server = 0; server < servers_.size(); ++server) {
+      if (servers_[server].is_up && !servers_[server].is_leaving) loads.add_candidate(server);
+    }
+    for (const auto& [group, kept] : unsettled_groups) {
+      promote_learners(group);
+      if (!add_learner(group, kept, loads)) remove_member(group, kept);
+    }
+    if (may_rebalance) rebalance_groups(std::move(settled_groups), loads);
+    return std::move(plan_);
+  }
+
+ private:
+  struct Server {
+    bool is_up = false;
+    bool is_down = false;     // For long enough that a commit should not wait for its return.
+    bool is_lost = false;     // For rebuild_delay.
+    bool is_leaving = false;  // Lost, draining or removed.
+  };
+
+  void classify_servers() {
+    const Settings& settings = context_.settings;
+    size_t active_count = 0;
+    for (uint32_t server = 0; server < membership_.get_server_count(); ++server) {
+      active_count += !membership_.is_retired(server);
+    }
+    // If most servers seem down, the leader's own network is the likelier fault.
+    const bool is_majority_down = 2 * monitor_.get_suspected_servers().size() > active_count;
+    const Duration down_timeout =
+        is_majority_down ? settings.lag_timeout : settings.suspect_timeout;
+    for (uint32_t id = 0; id < membership_.get_server_count(); ++id) {
+      const Duration down_duration = monitor_.get_down_duration(id);
+      Server& server = servers_.emplace_back();
+      server.is_up = monitor_.is_up(id);
+      server.is_lost = down_duration > settings.rebuild_delay;
+      server.is_down = down_duration >= down_timeout || server.is_lost;
+      server.is_leaving =
+          server.is_lost || membership_.get_server(id).state() != wire::ServerEntry::ACTIVE;
+      has_missing_server_ |=
+          !server.is_up && !server.is_leaving && !membership_.get_groups_of(id).empty();
+    }
+  }
+
+  bool is_settled(uint32_t group) const {
+    const auto& members = membership_.get_group(group).members();
+    return members.size() == kReplicaCount &&
+           std::ranges::none_of(members, [this](const wire::Member& member) {
+             const Server& server = servers_[member.server()];
+             return member.is_learner() || server.is_down || server.is_leaving;
+           });
+  }
+
+  // The members that the group should end with: up to three, in distinct failure domains. Complete
+  // ones go first, and then older ones, so a learner is undone if the members it covered return.
+  Members choose_kept_members(uint32_t group) const {
+    const auto& members = membership_.get_group(group).members();
+    const auto is_being_replaced = [&](uint32_t server) {
+      return std::ranges::any_of(members, [&](const wire::Member& member) {
+        return member.has_replaced_server() && member.replaced_server() == server &&
+               !servers_[member.server()].is_leaving;
+      });
+    };
+    std::vector<std::tuple<bool, bool, bool, uint64_t, int>> ranking;
+    for (int index = 0; index < members.size(); ++index) {
+      const wire::Member& member = members[index];
+      if (servers_[member.server()].is_leaving) continue;
+      ranking.emplace_back(is_being_replaced(member.server()),
+                           !monitor_.is_caught_up(group, member), !servers_[member.server()].is_up,
+                           member.assignment(), index);
+    }
+    std::ranges::sort(ranking);
+    Members kept;
+    for (const auto& rank : ranking) {
+      const wire::Member& member = members[std::get<4>(rank)];
+      if (kept.size() < kReplicaCount && std::ranges::none_of(kept, [&](const wire::Member* other) {
+            return domains_[other->server()] == domains_[member.server()];
+          })) {
+        kept.push_back(&member);
+      }
+    }
+    return kept;
+  }
+
+  void promote_learners(uint32_t group) {
+    for (const wire::Member& member : membership_.get_group(group).members()) {
+      if (!member.is_learner() || !monitor_.is_caught_up(group, member)) continue;
+      auto& promotion = *plan_.changes.add_promotions();
+      promotion.set_group(group);
+      promotion.set_server(member.server());
+    }
+  }
+
+  bool add_learner(uint32_t group, const Members& kept, ServerLoads& loads) {
+    const wire::GroupEntry& entry = membership_.get_group(group);
+    if (entry.members_size() >= kMaxMemberCount) return false;
+    std::vector<uint32_t> peers;
+    for (const wire::Member& member : entry.members()) {
+      if (!servers_[member.server()].is_down) peers.push_back(member.server());
+    }
+    const bool blocks_commit = peers.size() == 1 && oldest_open_version_ != kNoOpenEpoch;
+    if (!blocks_commit) {
+      if (kept.size() == kReplicaCount) return false;
+      peers.clear();
+      for (const wire::Member* member : kept) peers.push_back(member->server());
+    }
+    const auto server = loads.choose_server(entry, peers, std::numeric_limits<int>::max());
+    if (!server) return false;
+    context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
+    loads.add_load(*server, 1);
+    auto& addition = *plan_.changes.add_additions();
+    addition.set_group(group);
+    addition.set_server(*server);
+    return true;
+  }
+
+  void remove_member(uint32_t group, const Members& kept) {
+    const auto& members = membership_.get_group(group).members();
+    if (members.size() <= kReplicaCount) return;
+    // A full group sheds a dead member with two witnesses, to make room for a learner.
+    const bool is_full = members.size() >= kMaxMemberCount;
+    const wire::Member* surplus = nullptr;
+    for (const wire::Member& member : members) {
+      if (std::ranges::find(kept, &member) != kept.end()) continue;
+      if (!surplus || !servers_[member.server()].is_up) surplus = &member;
+    }
+    const int required_count =
+        is_full && servers_[surplus->server()].is_down ? kMinCopyCount : kReplicaCount;
+    // The member may hold one of the two acknowledged copies of an undecided epoch's batch. One
+    // removal per epoch leaves the other.
+    if (oldest_open_version_ < change_versions_[group]) return;
+
+    stored::ChangeMembers::Removal removal;
+    int caught_up_count = 0;
+    for (const wire::Member* member : kept) {
+      if (!monitor_.is_caught_up(group, *member)) continue;
+      ++caught_up_count;
+      stored::Witness witness = monitor_.make_witness(group, *member);
+      if (context_.state.is_complete(group, witness)) *removal.add_witnesses() = std::move(witness);
+    }
+    if (removal.witnesses_size() < required_count) {
+      plan_.has_delayed_removal |= caught_up_count >= required_count;
+      return;
+    }
+    removal.set_group(group);
+    removal.set_server(surplus->server());
+    *plan_.changes.add_removals() = std::move(removal);
+  }
+
+  void rebalance_groups(std::vector<uint32_t> groups, ServerLoads& loads) {
+    std::erase_if(groups, [this](uint32_t group) {
+      return !std::ranges::all_of(membership_.get_group(group).members(), [&](const auto& member) {
+        return monitor_.is_caught_up(group, member);
+      });
+    });
+    for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups))) {
+      context_.increment_metric("rebalance_learners_total");
+      auto& addition = *plan_.changes.add_additions();
+      addition.set_group(move.group);
+      addition.set_server(move.target);
+      addition.set_replaced_server(move.source);
+    }
+  }
+
+  static constexpr uint64_t kNoOpenEpoch = std::numeric_limits<uint64_t>::max();
+
+  const LeaderContext& context_;
+  const ServerMonitor& monitor_;
+  const Membership& membership_;
+  std::span<const uint64_t> change_versions_;
+  std::vector<Server> servers_;
+  std::vector<uint32_t> domains_;
+  bool has_missing_server_ = false;
+  uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
+  MembershipPlan plan_;
+};
+
+}  // namespace
+
+MembershipPlan plan_membership(const LeaderContext& context, const ServerMonitor& monitor,
+                               std::span<const uint64_t> change_versions, bool may_rebalance) {
+  return Planner(context, monitor, change_versions).make_plan(may_rebalance);
+}
+
+void MembershipDriver::handle_tick() {
+  const Duration now = context_.get_time();
+  if (is_change_proposed_ || (now < next_plan_time_ && !is_pausing_commits())) return;
+  const Membership& membership = context_.get_membership();
+  change_versions_.resize(membership.get_group_count(), membership.get_map().version());
+  const bool may_rebalance = now >= next_rebalance_time_;
+  if (may_rebalance) next_rebalance_time_ = now + context_.settings.suspect_timeout;
+  next_plan_time_ = now + context_.settings.heartbeat_interval;
+
+  MembershipPlan plan = plan_membership(context_, monitor_, change_versions_, may_rebalance);
+  const stored::ChangeMembers& changes = plan.changes;
+  if (changes.additions().empty() && changes.promotions().empty() && changes.removals().empty()) {
+    record_delay(plan.has_delayed_removal);
+    return;
+  }
+  next_plan_time_ += kMapDistributionTimePerServer * membership.get_server_count();
+  propose_plan(std::move(plan));
+}
+
+void MembershipDriver::propose_plan(MembershipPlan plan) {
+  const stored::ChangeMembers& changes = plan.changes;
+  context_.runtime.log(LogLevel::kInfo,
+                       "changing map version {}: {} additions, {} promotions, {} removals",
+                       changes.map_version(), changes.additions_size(), changes.promotions_size(),
+                       changes.removals_size());
+  context_.increment_metric("member_removals_total", changes.removals_size());
+  std::vector<std::pair<uint32_t, int>> group_sizes;
+  const auto add_group = [&](uint32_t group) {
+    group_sizes.emplace_back(group, context_.get_membership().get_group(group).members_size());
+  };
+  for (const auto& addition : changes.additions()) add_group(addition.group());
+  for (const auto& removal : changes.removals()) add_group(removal.group());
+  stored::Command command;
+  *command.mutable_change_members() = std::move(plan.changes);
+  is_change_proposed_ = true;
+  context_.proposer.propose_command(
+      std::move(command), [this, group_sizes = std::move(group_sizes),
+                           has_delayed_removal = plan.has_delayed_removal](const Reply& reply) {
+        is_change_proposed_ = false;
+        if (!reply.is_ok()) context_.increment_metric("refused_member_changes_total");
+        record_delay(has_delayed_removal || !reply.is_ok());
+        const Membership& membership = context_.get_membership();
+        for (const auto& [group, size] : group_sizes) {
+          if (membership.get_group(group).members_size() == size) continue;
+          change_versions_[group] = membership.get_map().version();
+        }
+      });
+}
+
+void MembershipDriver::record_delay(bool is_removal_delayed) {
+  const Duration now = context_.get_time();
+  const bool has_pause_ended = delay_start_time_ && !is_pausing_commits() &&
+                               now - *delay_start_time_ >= context_.settings.lag_timeout;
+  if (!is_removal_delayed || has_pause_ended) {
+    delay_start_time_.reset();
+  } else if (!delay_start_time_) {
+    delay_start_time_ = now;
+  }
+}
+
+bool MembershipDriver::is_pausing_commits() const {
+  if (!delay_start_time_) return false;
+  const Duration pause = context_.get_time() - *delay_start_time_ - context_.settings.lag_timeout;
+  return pause >= Duration::zero() && pause < context_.settings.suspect_timeout;
+}
+
+}  // namespace epochstore::coordinator

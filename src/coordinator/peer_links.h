@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/channel.h"
+
+namespace epochstore::coordinator {
+
+// Carries consensus messages to the other coordinators. Raft tolerates loss, so a message is
+// dropped when its link is down or congested.
+class PeerLinks {
+ public:
+  PeerLinks(Runtime& runtime, const ClusterDefinition& cluster);
+
+  void send_message(uint32_t peer, std::string bytes);
+
+ private:
+  struct Link {
+    std::unique_ptr<Channel> channel;
+    Time retry_time = Time::min();
+    bool is_ping_outstanding = false;
+    // Grows with each silent connection, so that a large snapshot on a slow link gets through.
+    int silence_multiplier = 1;
+  };
+
+  void connect_link(uint32_t peer);
+  void check_links();
+
+  Runtime& runtime_;
+  const ClusterDefinition& cluster_;
+  std::vector<Link> links_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,222 @@
+#include "coordinator/query_service.h"
+
+#include <limits>
+
+#include "coordinator/lookup.h"
+#include "coordinator/request_traits.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using wire::Message;
+
+constexpr size_t kMaxHeldRequestCount = 1 << 16;  // Per connection.
+constexpr size_t kListedDecisionCount = 256;
+constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
+
+}  // namespace
+
+bool QueryService::HeldRequests::add_request(EpochId id, const Requester& requester) {
+  std::set<Key>& keys = by_connection_[requester.connection];
+  if (keys.size() >= kMaxHeldRequestCount) return false;
+  requests_.insert(*keys.emplace(id, requester.connection, requester.request_id).first);
+  return true;
+}
+
+std::vector<Requester> QueryService::HeldRequests::take_requests(EpochId first, EpochId last) {
+  std::vector<Requester> requesters;
+  auto key = requests_.lower_bound({first, 0, 0});
+  for (; key != requests_.end() && std::get<0>(*key) <= last; key = requests_.erase(key)) {
+    const auto& [id, connection, request_id] = *key;
+    requesters.push_back({connection, request_id});
+    by_connection_.at(connection).erase(*key);
+  }
+  return requesters;
+}
+
+void QueryService::HeldRequests::erase_connection(ConnectionId connection) {
+  const auto keys = by_connection_.extract(connection);
+  if (!keys) return;
+  for (const Key& key : keys.mapped()) requests_.erase(key);
+}
+
+void QueryService::handle_request(const Requester& requester, Message request) {
+  // A decision never changes, so even a deposed leader may report one or wait for one.
+  if (request.has_get_epoch()) {
+    const wire::GetEpochRequest& query = request.get_epoch();
+    const Container* container = find_or_null(context_.state.get_containers(), query.container());
+    if (container &&
+        (container->get_outcomes().get_state(query.epoch()) != wire::EpochInfo::UNKNOWN ||
+         (query.wait_for_decision() && container->get_open_epochs().contains(query.epoch())))) {
+      answer_request(requester, request);
+      return;
+    }
+  }
+  if (request.get_container().name().size() > kMaxNameBytes) {
+    request.mutable_get_container()->mutable_name()->resize(kMaxNameBytes + 1);  // Still invalid.
+  }
+  request.DiscardUnknownFields();
+  context_.proposer.order_read([this, requester, request = std::move(request)](Status status) {
+    if (status.is_ok()) status = context_.state.authorize_request(requester.principal, request);
+    if (!status.is_ok()) {
+      context_.connections.send_response(requester, std::move(status));
+    } else if (context_.connections.find_channel(requester.connection)) {
+      answer_request(requester, request);
+    }
+  });
+}
+
+void QueryService::answer_request(const Requester& requester, const Message& request) {
+  std::optional<Reply> reply;
+  if (const auto id = get_request_traits(request)->container; id || request.has_get_container()) {
+    const Result<const Container*> container =
+        id ? context_.state.get_container(*id)
+           : context_.state.get_container_by_name(request.get_container().name());
+    reply = container.is_ok() ? query_container(requester, **container, request)
+                              : Reply(container.status());
+  } else {
+    reply = query_cluster(requester.principal, request);
+  }
+  if (reply) context_.connections.send_response(requester, *std::move(reply));
+}
+
+std::optional<Reply> QueryService::query_container(const Requester& requester,
+                                                   const Container& container,
+                                                   const Message& request) {
+  Message response;
+  if (request.has_get_epoch()) {
+    const EpochNumber epoch = request.get_epoch().epoch();
+    if (request.get_epoch().wait_for_decision() && container.get_open_epochs().contains(epoch)) {
+      hold_request(decision_requests_, {container.get_id(), epoch}, requester);
+      return std::nullopt;
+    }
+    *response.mutable_epoch_info() = describe_epoch(container, epoch);
+  } else if (request.has_list_epochs()) {
+    *response.mutable_epoch_list() = list_epochs(container);
+  } else if (request.has_list_pins()) {
+    *response.mutable_pin_list() = list_pins(requester.principal, container);
+  } else if (request.wait_for_epoch().epoch() > container.get_committed_epoch()) {
+    hold_request(commit_requests_, {container.get_id(), request.wait_for_epoch().epoch()},
+                 requester);
+    return std::nullopt;
+  } else {
+    *response.mutable_container_info() = container.describe_container();
+  }
+  return response;
+}
+
+Reply QueryService::query_cluster(const Principal& principal, const Message& request) {
+  Message response;
+  switch (request.body_case()) {
+    case Message::kGetClusterMap:
+      return sessions_.make_map_response();
+    case Message::kGetClusterStatus:
+      *response.mutable_cluster_status() = monitor_.describe_cluster();
+      return response;
+    case Message::kListContainers: {
+      wire::ContainerList& list = *response.mutable_container_list();
+      for (const auto& [id, container] : context_.state.get_containers()) {
+        if (principal.access != Access::kCluster && principal.container.value != id) continue;
+        *list.add_containers() = container.describe_container();
+      }
+      return response;
+    }
+    case Message::kListCredentials: {
+      wire::CredentialList& list = *response.mutable_credential_list();
+      for (const auto& [id, credential] : context_.state.get_credentials()) {
+        *list.add_credentials() = credential;
+      }
+      return response;
+    }
+    default:
+      return Status(ErrorCode::kInvalidArgument, "the request is not a query");
+  }
+}
+
+// Requests that a client has cancelled stay held. On a new connection it repeats only the others.
+void QueryService::hold_request(HeldRequests& held, EpochId id, const Requester& requester) {
+  if (held.add_request(id, requester)) return;
+  context_.increment_metric("overloaded_connections_total");
+  context_.connections.close_connection(requester.connection);
+}
+
+void QueryService::handle_changes(const Changes& changes) {
+  const auto send_responses = [this](const std::vector<Requester>& requesters, const Reply& reply) {
+    for (const Requester& requester : requesters) {
+      context_.connections.send_response(requester, reply);
+    }
+  };
+  for (const uint64_t id : changes.containers) {
+    const Result<const Container*> container = context_.state.get_container(id);
+    if (!container.is_ok()) {
+      send_responses(decision_requests_.take_requests({id, 0}, {id, kMaxId}), container.status());
+      send_responses(commit_requests_.take_requests({id, 0}, {id, kMaxId}), container.status());
+      continue;
+    }
+    const auto requesters =
+        commit_requests_.take_requests({id, 0}, {id, (*container)->get_committed_epoch()});
+    if (requesters.empty()) continue;
+    Message response;
+    *response.mutable_container_info() = (*container)->describe_container();
+    send_responses(requesters, response);
+  }
+  for (const EpochId& id : changes.decided_epochs) {
+    const auto requesters = decision_requests_.take_requests(id, id);
+    if (requesters.empty()) continue;
+    Message response;
+    *response.mutable_epoch_info() =
+        context_.state.get_containers().at(id.container).describe_epoch(id.epoch);
+    send_responses(requesters, response);
+  }
+}
+
+void QueryService::handle_close(ConnectionId connection) {
+  decision_requests_.erase_connection(connection);
+  commit_requests_.erase_connection(connection);
+}
+
+void QueryService::fail_held_requests(const Status& error) {
+  for (HeldRequests* held : {&decision_requests_, &commit_requests_}) {
+    for (const Requester& requester : held->take_requests({}, {kMaxId, kMaxId})) {
+      context_.connections.send_response(requester, error);
+    }
+  }
+}
+
+wire::EpochInfo QueryService::describe_epoch(const Container& container, EpochNumber epoch) const {
+  wire::EpochInfo info = container.describe_epoch(epoch);
+  if (info.detail().empty()) info.set_detail(commits_.describe_wait({container.get_id(), epoch}));
+  return info;
+}
+
+wire::EpochList QueryService::list_epochs(const Container& container) const {
+  const auto decided = container.get_outcomes().list_recent_epochs(kListedDecisionCount);
+  std::set<EpochNumber> epochs(decided.begin(), decided.end());
+  for (const auto& [number, epoch] : container.get_open_epochs()) epochs.insert(number);
+  wire::EpochList list;
+  for (const EpochNumber epoch : epochs) *list.add_epochs() = describe_epoch(container, epoch);
+  return list;
+}
+
+wire::PinList QueryService::list_pins(const Principal& principal,
+                                      const Container& container) const {
+  wire::PinList list;
+  for (const auto& [name, snapshot] : container.get_retention().get_named_snapshots()) {
+    *list.add_pins() = snapshot;
+  }
+  for (const auto& [id, pin] : container.get_retention().get_pins()) {
+    wire::PinInfo& info = *list.add_pins() = pin.info();
+    info.set_last_contact_unix_ms(leases_.get_last_contact_unix_ms(pin));
+    // Holders that share a credential tell their pins apart by client_id.
+    if (principal.access != Access::kCluster) info.mutable_holder()->clear_client_id();
+  }
+  const auto retained_bytes = monitor_.sum_retained_bytes(container.get_id());
+  for (wire::PinInfo& info : *list.mutable_pins()) {
+    if (const uint64_t* bytes = find_or_null(retained_bytes, info.epoch())) {
+      info.set_held_bytes(*bytes);
+    }
+  }
+  return list;
+}
+
+}  // namespace epochstore::coordinator

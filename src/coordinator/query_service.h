@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "coordinator/commit_driver.h"
+#include "coordinator/lease_monitor.h"
+
+namespace epochstore::coordinator {
+
+// Answers the requests that change nothing, and holds those that wait for an epoch.
+class QueryService {
+ public:
+  QueryService(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
+               const CommitDriver& commits, const LeaseMonitor& leases)
+      : context_(context),
+        monitor_(monitor),
+        sessions_(sessions),
+        commits_(commits),
+        leases_(leases) {}
+
+  void handle_request(const Requester& requester, wire::Message request);
+  void handle_changes(const Changes& changes);
+  void handle_close(ConnectionId connection);
+  void fail_held_requests(const Status& error);
+
+ private:
+  // Requests by the epoch that they wait for.
+  class HeldRequests {
+   public:
+    // Returns false if the connection holds too many.
+    bool add_request(EpochId id, const Requester& requester);
+    // Removes and returns those from `first` through `last`.
+    std::vector<Requester> take_requests(EpochId first, EpochId last);
+    void erase_connection(ConnectionId connection);
+
+   private:
+    using Key = std::tuple<EpochId, ConnectionId, uint64_t /*request_id*/>;
+    std::set<Key> requests_;
+    std::map<ConnectionId, std::set<Key>> by_connection_;
+  };
+
+  void answer_request(const Requester& requester, const wire::Message& request);
+  // Empty if the request is held.
+  std::optional<Reply> query_container(const Requester& requester, const Container& container,
+                                       const wire::Message& request);
+  Reply query_cluster(const Principal& principal, const wire::Message& request);
+  void hold_request(HeldRequests& held, EpochId id, const Requester& requester);
+  wire::EpochInfo describe_epoch(const Container& container, EpochNumber epoch) const;
+  wire::EpochList list_epochs(const Container& container) const;
+  wire::PinList list_pins(const Principal& principal, const Container& container) const;
+
+  LeaderContext& context_;
+  const ServerMonitor& monitor_;
+  ServerSessions& sessions_;
+  const CommitDriver& commits_;
+  const LeaseMonitor& leases_;
+  HeldRequests decision_requests_;
+  HeldRequests commit_requests_;
+};
+
+}  // namespace epochstore::coordinator
