@@ -21,7 +21,11 @@ SETTINGS = {
     "ms_bind_msgr1": "false",
     **{f"auth_{party}_required": "none" for party in ("cluster", "service", "client")},
     **{f"ms_mon_{party}_mode": "crc" for party in ("cluster", "service", "client")},
-    "admin_socket": "",
+    "admin_socket": "$run_dir/$name.$pid.asok",
+    "rados_mon_op_timeout": str(TIMEOUT_SECONDS),
+    # By default the monitor delays a snapshot until a second after its previous change.
+    "paxos_propose_interval": "0.001",
+    "paxos_min_wait": "0.001",
     "mon_cluster_log_to_file": "false",
     "mon_data_avail_crit": "1",
     "mgr_initial_modules": "iostat",

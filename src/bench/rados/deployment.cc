@@ -39,7 +39,7 @@ class RadosDeployment final : public Deployment {
       : options_(options), pid_directory_(std::move(pid_directory)) {}
 
   Status create_container(const std::string& name) override {
-    auto pool = Pool::connect(options_.config_path, name);
+    auto pool = Pool::connect(options_.config_path, name, options_.timeout_seconds);
     RETURN_IF_ERROR(pool);
     pool_ = *std::move(pool);
     for (uint32_t osd = 0;; ++osd) {

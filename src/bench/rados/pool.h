@@ -14,8 +14,10 @@ Status check_rados_result(int result, std::string_view operation);
 // A connection to the pool "bench", with one RADOS namespace per container.
 class Pool {
  public:
+  // `timeout_seconds` limits each OSD request; 0 sets no limit, and saves a timer per request.
   static Result<std::unique_ptr<Pool>> connect(const std::filesystem::path& config_path,
-                                               const std::string& container_name);
+                                               const std::string& container_name,
+                                               double timeout_seconds);
 
   // Each context has its own snapshot settings.
   librados::IoCtx create_context() const;

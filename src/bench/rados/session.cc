@@ -273,7 +273,7 @@ class RadosSession final : public Session {
 
 Result<std::unique_ptr<Session>> connect_rados_session(const CheckpointOptions& options,
                                                        const std::string& container_name) {
-  auto pool = Pool::connect(options.config_path, container_name);
+  auto pool = Pool::connect(options.config_path, container_name, 0);
   RETURN_IF_ERROR(pool);
   return {std::make_unique<RadosSession>(*std::move(pool), options.chunk_bytes)};
 }
