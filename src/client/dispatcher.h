@@ -11,6 +11,11 @@
 
 namespace epochstore::client {
 
+template <typename T>
+Task<> store_result(Task<T> task, std::optional<T>& result) {
+  result.emplace(co_await task);
+}
+
 // Moves work from a caller to the event loop. The client's operations are coroutines that split,
 // copy and hash on the caller's side, and pass only their waits through a Dispatcher. The same code
 // therefore runs on application threads, where run() blocks, and in the simulator.
@@ -30,12 +35,6 @@ class Dispatcher {
     std::optional<T> result;
     CO_RETURN_IF_ERROR(co_await run(store_result(std::move(task), result)));
     co_return std::move(*result);
-  }
-
- private:
-  template <typename T>
-  static Task<> store_result(Task<T> task, std::optional<T>& result) {
-    result.emplace(co_await task);
   }
 };
 

@@ -64,6 +64,8 @@ class RankWriter {
   // counts as observed, so later epochs of this rank no longer depend on it.
   Task<Result<CommitResult>> commit();
   Task<Status> abort(std::string_view reason);
+  // Starts an abort unless the rank has finished, as destruction does.
+  void abandon();
 
   // For EpochTracker::wait_for_decision(), which leaves the outcome unobserved.
   const std::shared_ptr<RankSession>& get_session() const { return session_; }
@@ -75,11 +77,23 @@ class RankWriter {
     std::optional<ArraySpec> base;  // See CatalogValue.
     bool was_deleted = false;
   };
-  class PartialUpdateGuard;
+  // Aborts the epoch unless it is dismissed, so that part of a call never commits.
+  class PartialUpdateGuard {
+   public:
+    explicit PartialUpdateGuard(RankWriter& writer) : writer_(&writer) {}
+    PartialUpdateGuard(const PartialUpdateGuard&) = delete;
+    PartialUpdateGuard& operator=(const PartialUpdateGuard&) = delete;
+    ~PartialUpdateGuard();
+    void dismiss() { writer_ = nullptr; }
+
+   private:
+    RankWriter* writer_;
+  };
 
   bool is_writable() const;
   // Returns why the rank accepts no more records.
   Task<Status> get_closed_error();
+  Task<Result<CommitResult>> observe_outcome();
   Status check_object(const WritableObject& object) const;
   Task<Status> wait_for_space();
   void abort_unfinished(std::string reason);

@@ -43,11 +43,6 @@ const DataTypeInfo& get_data_type_info(DataType data_type) {
   return kDataTypes[is_data_type(index) ? index : 0];
 }
 
-bool is_utf8(std::string_view text) {
-  return google::protobuf::internal::IsStructurallyValidUTF8(text.data(),
-                                                             static_cast<int>(text.size()));
-}
-
 Status validate_element_type(const ArraySpec& spec) {
   if (!is_data_type(static_cast<size_t>(spec.data_type))) {
     return make_error(ErrorCode::kInvalidArgument, "dtype {} is not a DataType",
@@ -109,6 +104,11 @@ Result<CatalogChange> decode_catalog_change(std::string_view name, const std::st
 }
 
 }  // namespace
+
+bool is_utf8(std::string_view text) {
+  return google::protobuf::internal::IsStructurallyValidUTF8(text.data(),
+                                                             static_cast<int>(text.size()));
+}
 
 Status validate_name(std::string_view parameter, std::string_view name) {
   if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "{} is empty", parameter);

@@ -12,6 +12,7 @@
 
 namespace epochstore {
 
+bool is_utf8(std::string_view text);
 // Checks that `name` is non-empty UTF-8 without NUL, within kMaxNameBytes. `parameter` names it in
 // the error.
 Status validate_name(std::string_view parameter, std::string_view name);

@@ -1,0 +1,316 @@
+#include "client/batch_sender.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::client {
+namespace {
+
+constexpr size_t kFrameBytes = size_t{1} << 20;
+constexpr size_t kCreditBytes = 2 * kFrameBytes;
+constexpr size_t kServerWindowBytes = 4 * kFrameBytes;
+constexpr size_t kQuorumCount = 2;
+// A lagging server is not waited for during this many times lag_timeout.
+constexpr int kLagPenaltyFactor = 4;
+
+// Whether the same server can accept the batch later.
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kCorruption ||
+         code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
+}
+
+}  // namespace
+
+BatchSender::Target* BatchSender::PendingBatch::find_target(ServerId server, Delivery delivery) {
+  if (is_done) return nullptr;
+  const auto target = std::ranges::find(targets, server, &Target::server);
+  return target != targets.end() && target->delivery == delivery ? &*target : nullptr;
+}
+
+BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreOptions& options,
+                         ClusterMonitor& monitor, DoneHandler on_done)
+    : runtime_(runtime),
+      settings_(settings),
+      options_(options),
+      monitor_(monitor),
+      on_done_(std::move(on_done)),
+      links_(runtime, settings, monitor),
+      frame_count_(runtime.get_metrics().get_series("client_write_frames_total")),
+      sent_byte_count_(runtime.get_metrics().get_series("client_sent_bytes_total")) {}
+
+void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
+  const Time now = runtime_.get_time();
+  runtime_.get_metrics().increment("client_batches_total", static_cast<double>(batches.size()));
+  for (OutgoingBatch& batch : batches) {
+    const auto pending = std::make_shared<PendingBatch>();
+    pending->batch = std::move(batch);
+    pending->submit_time = now;
+    pending->position = pending_.insert(pending_.end(), pending);
+    if (pending->batch.rank->epoch->is_closed) {
+      evaluate_batch(*pending);
+    } else {
+      assign_targets(pending);
+    }
+  }
+  for (uint32_t server = 0; server < queues_.size(); ++server) send_queued(ServerId(server));
+  if (!tick_timer_) start_tick_timer();
+}
+
+void BatchSender::apply_map_change() {
+  queues_.resize(std::max(queues_.size(), static_cast<size_t>(monitor_.get_map().servers_size())));
+  for (const PendingPointer& pending : pending_) assign_targets(pending);
+}
+
+void BatchSender::assign_targets(const PendingPointer& pending) {
+  const auto previous_targets = std::exchange(pending->targets, {});
+  for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
+    const ServerId server(member.server());
+    const auto previous = std::ranges::find(previous_targets, server, &Target::server);
+    if (previous != previous_targets.end()) {
+      pending->targets.push_back(*previous);
+      continue;
+    }
+    if (!previous_targets.empty()) runtime_.get_metrics().increment("client_new_targets_total");
+    pending->targets.push_back({server});
+    queues_[server.value].batches.push_back(pending);
+  }
+}
+
+void BatchSender::send_queued(ServerId server) {
+  ServerQueue& queue = queues_[server.value];
+  if (queue.batches.empty() || links_.get_link(server).is_down()) return;
+  while (!queue.is_awaiting_credit && queue.sent_bytes < kServerWindowBytes) {
+    const size_t byte_count = measure_queue(server, kCreditBytes);
+    if (byte_count == 0) return;
+    if (queue.uncredited_bytes + byte_count <= kUncreditedWriteBytes) {
+      send_frame(server, byte_count, /*is_credited=*/false);
+    } else {
+      request_credit(server, byte_count);
+    }
+  }
+}
+
+size_t BatchSender::measure_queue(ServerId server, size_t max_bytes) {
+  std::deque<PendingPointer>& batches = queues_[server.value].batches;
+  while (!batches.empty() && batches.front()->find_target(server, Delivery::kQueued) == nullptr) {
+    batches.pop_front();
+  }
+  size_t byte_count = 0;
+  for (const PendingPointer& pending : batches) {
+    const size_t size = pending->batch.bytes.size();  // 0 once the batch is done.
+    if (byte_count != 0 && byte_count + size > max_bytes) break;
+    byte_count += size;
+  }
+  return byte_count;
+}
+
+void BatchSender::request_credit(ServerId server, size_t byte_count) {
+  queues_[server.value].is_awaiting_credit = true;
+  wire::Message request;
+  request.mutable_write_credit()->set_byte_count(byte_count);
+  links_.get_link(server).call(
+      std::move(request), {}, wire::Message::kEmpty,
+      [this, server, byte_count](const Response& response) {
+        queues_[server.value].is_awaiting_credit = false;
+        if (!response.is_ok()) {
+          fail_queued(server, response.status());
+          return;
+        }
+        for (size_t sent_bytes = 0; sent_bytes < byte_count;) {
+          const size_t frame_bytes =
+              send_frame(server, std::min(kFrameBytes, byte_count - sent_bytes), true);
+          if (frame_bytes == 0) break;
+          sent_bytes += frame_bytes;
+        }
+        send_queued(server);
+      });
+}
+
+size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credited) {
+  ServerQueue& queue = queues_[server.value];
+  std::vector<PendingPointer> batches;
+  BufferList payload;
+  size_t byte_count = 0;
+  for (; !queue.batches.empty(); queue.batches.pop_front()) {
+    PendingPointer& pending = queue.batches.front();
+    Target* const target = pending->find_target(server, Delivery::kQueued);
+    if (target == nullptr) continue;
+    if (byte_count != 0 && byte_count + pending->batch.bytes.size() > max_bytes) break;
+    target->delivery = Delivery::kSent;
+    byte_count += pending->batch.bytes.size();
+    payload.push_back(pending->batch.bytes);
+    batches.push_back(std::move(pending));
+  }
+  if (byte_count == 0) return 0;
+
+  const size_t uncredited_bytes = is_credited ? 0 : byte_count;
+  queue.sent_bytes += byte_count;
+  queue.uncredited_bytes += uncredited_bytes;
+  ++frame_count_;
+  sent_byte_count_ += static_cast<double>(byte_count);
+  wire::Message request;
+  request.mutable_write();
+  links_.get_link(server).call(std::move(request), std::move(payload),
+                               wire::Message::kWriteResponse,
+                               [this, server, byte_count, uncredited_bytes,
+                                batches = std::move(batches)](const Response& response) {
+                                 queues_[server.value].sent_bytes -= byte_count;
+                                 queues_[server.value].uncredited_bytes -= uncredited_bytes;
+                                 handle_write_response(server, batches, response);
+                               });
+  return byte_count;
+}
+
+void BatchSender::handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
+                                        const Response& response) {
+  if (!response.is_ok()) {
+    for (const PendingPointer& pending : batches) {
+      if (pending->find_target(server, Delivery::kSent) == nullptr) continue;
+      record_failure(server, pending, response.status());
+    }
+    return;
+  }
+  const wire::WriteResponse& write = response->message.write_response();
+  monitor_.observe_map_version(write.map_version());
+  std::vector<const wire::Error*> refusals(batches.size());
+  for (const wire::WriteResponse::Refusal& refusal : write.refusals()) {
+    if (refusal.batch_index() < refusals.size()) refusals[refusal.batch_index()] = &refusal.error();
+  }
+  for (size_t index = 0; index < batches.size(); ++index) {
+    Target* const target = batches[index]->find_target(server, Delivery::kSent);
+    if (target == nullptr) continue;
+    if (refusals[index] != nullptr) {
+      target->was_unavailable = true;
+      record_failure(server, batches[index], decode_error(*refusals[index]));
+    } else {
+      target->delivery = Delivery::kAcknowledged;
+      evaluate_batch(*batches[index]);
+    }
+  }
+  send_queued(server);
+}
+
+void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
+                                 const Status& error) {
+  Target& target = *std::ranges::find(pending->targets, server, &Target::server);
+  if (is_retryable(error.code())) {
+    runtime_.get_metrics().increment("client_batch_retries_total");
+    target.delivery = Delivery::kQueued;
+    // A failed connection gets one more attempt; a server that answered is not ready.
+    target.was_unavailable |=
+        error.code() == ErrorCode::kUnavailable && links_.get_link(server).is_responding();
+    queues_[server.value].retries.push_back(pending);
+  } else {
+    runtime_.get_metrics().increment("client_batch_refusals_total");
+    target.delivery = Delivery::kRefused;
+  }
+  if (!pending->last_error || is_retryable(pending->last_error->code())) {
+    pending->last_error = std::make_unique<Status>(error);
+  }
+  evaluate_batch(*pending);
+}
+
+void BatchSender::fail_queued(ServerId server, const Status& error) {
+  for (const PendingPointer& pending : std::exchange(queues_[server.value].batches, {})) {
+    if (pending->find_target(server, Delivery::kQueued) == nullptr) continue;
+    record_failure(server, pending, error);
+  }
+}
+
+bool BatchSender::is_unreachable(const Target& target) {
+  return target.delivery == Delivery::kRefused || target.was_unavailable ||
+         links_.get_link(target.server).is_bypassed();
+}
+
+bool BatchSender::can_skip(const Target& target) {
+  return is_unreachable(target) || queues_[target.server.value].lagging_until > runtime_.get_time();
+}
+
+void BatchSender::evaluate_batch(PendingBatch& pending) {
+  if (pending.batch.rank->epoch->is_closed) {
+    complete_batch(pending, {ErrorCode::kEpochAborted, {}});
+    return;
+  }
+  const auto count_targets = [&](Delivery delivery) {
+    return static_cast<size_t>(std::ranges::count(pending.targets, delivery, &Target::delivery));
+  };
+  const size_t quorum_count = std::min(kQuorumCount, pending.targets.size());
+  const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
+  if (acknowledged_count == pending.targets.size()) {
+    complete_batch(pending, {});
+  } else if (acknowledged_count >= quorum_count) {
+    if (!pending.quorum_time) pending.quorum_time = runtime_.get_time();
+    if (std::ranges::all_of(pending.targets, [this](const Target& target) {
+          return target.delivery == Delivery::kAcknowledged || can_skip(target);
+        })) {
+      runtime_.get_metrics().increment("client_skipped_replicas_total");
+      complete_batch(pending, {});
+    }
+  } else if (pending.targets.size() - count_targets(Delivery::kRefused) < quorum_count) {
+    complete_batch(pending, *pending.last_error);
+  }
+}
+
+void BatchSender::complete_batch(PendingBatch& pending, const Status& status) {
+  const PendingPointer owner = std::move(*pending.position);
+  pending_.erase(pending.position);
+  pending.is_done = true;
+  on_done_(std::exchange(pending.batch, {}), status);
+}
+
+void BatchSender::start_tick_timer() {
+  tick_timer_ =
+      runtime_.start_timer(Duration(settings_.heartbeat_interval) / 2, [this] { handle_tick(); });
+}
+
+void BatchSender::handle_tick() {
+  tick_timer_.reset();
+  const Time now = runtime_.get_time();
+  for (auto position = pending_.begin(); position != pending_.end();) {
+    const PendingPointer pending = *position++;
+    check_deadlines(*pending, now);
+  }
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    const ServerId server(index);
+    ServerQueue& queue = queues_[index];
+    queue.batches.insert(queue.batches.begin(), queue.retries.begin(), queue.retries.end());
+    queue.retries.clear();
+    std::erase_if(queue.batches, [](const PendingPointer& pending) { return pending->is_done; });
+    if (queue.batches.empty()) continue;
+    const ServerLink& link = links_.get_link(server);
+    if (link.is_down() && !is_retryable(link.get_last_error().code())) {
+      fail_queued(server, link.get_last_error());
+    }
+    send_queued(server);
+  }
+  if (!pending_.empty()) start_tick_timer();
+}
+
+void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
+  if (pending.quorum_time && now - *pending.quorum_time >= settings_.lag_timeout) {
+    for (const Target& target : pending.targets) {
+      if (target.delivery == Delivery::kAcknowledged || can_skip(target)) continue;
+      runtime_.get_metrics().increment("client_lagging_servers_total");
+      queues_[target.server.value].lagging_until = now + kLagPenaltyFactor * settings_.lag_timeout;
+    }
+  }
+  evaluate_batch(pending);
+  if (pending.is_done || now - pending.submit_time < settings_.suspect_timeout) return;
+
+  // The batch waits for a quorum. If too few members are usable, only a new map can help.
+  const auto usable_count = std::ranges::count_if(pending.targets, [this](const Target& target) {
+    return target.delivery == Delivery::kAcknowledged || !is_unreachable(target);
+  });
+  if (static_cast<size_t>(usable_count) >= std::min(kQuorumCount, pending.targets.size())) return;
+  monitor_.request_refresh();
+  if (now - pending.submit_time < options_.unreachable_timeout) return;
+  complete_batch(
+      pending,
+      make_error(ErrorCode::kTimeout, "only {} of the {} replicas of group {} answered in {} ms{}",
+                 usable_count, pending.targets.size(), pending.batch.group,
+                 options_.unreachable_timeout / std::chrono::milliseconds(1),
+                 pending.last_error ? "; last error: " + pending.last_error->message() : ""));
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "client/cluster_monitor.h"
+#include "client/server_link.h"
+#include "client/sessions.h"
+
+namespace epochstore::client {
+
+struct OutgoingBatch {
+  std::shared_ptr<RankSession> rank;
+  GroupId group;
+  Buffer bytes;
+  size_t charged_bytes = 0;  // Its share of the write buffer.
+};
+
+// Delivers batches to the members of their groups, in frames that are shared by all ranks. Used on
+// the loop only.
+class BatchSender {
+ public:
+  // Runs once per batch: with success, with the reason why it is undeliverable, or with
+  // kEpochAborted if its epoch was closed meanwhile. It must not call the sender.
+  using DoneHandler = Callback<const OutgoingBatch&, const Status&>;
+
+  BatchSender(Runtime& runtime, const Settings& settings, const CoreOptions& options,
+              ClusterMonitor& monitor, DoneHandler on_done);
+
+  void send_batches(std::vector<OutgoingBatch> batches);
+  void apply_map_change();
+
+ private:
+  enum class Delivery : uint8_t { kQueued, kSent, kAcknowledged, kRefused };
+  struct Target {
+    ServerId server;
+    Delivery delivery = Delivery::kQueued;
+    bool was_unavailable = false;  // It answered that it cannot take the batch yet.
+  };
+  struct PendingBatch;
+  using PendingPointer = std::shared_ptr<PendingBatch>;
+  using PendingList = std::list<PendingPointer>;
+
+  struct PendingBatch {
+    OutgoingBatch batch;
+    absl::InlinedVector<Target, 3> targets;
+    Time submit_time;
+    std::optional<Time> quorum_time;
+    std::unique_ptr<Status> last_error;
+    bool is_done = false;
+    PendingList::iterator position;
+
+    // Returns null if the batch is done, or if `server` is no longer a member.
+    Target* find_target(ServerId server, Delivery delivery);
+  };
+
+  struct ServerQueue {
+    std::deque<PendingPointer> batches;  // Entries that are not kQueued are skipped.
+    std::vector<PendingPointer> retries;  // Join `batches` at the next tick.
+    size_t sent_bytes = 0;               // Unacknowledged.
+    size_t uncredited_bytes = 0;
+    bool is_awaiting_credit = false;
+    Time lagging_until;
+  };
+
+  void assign_targets(const PendingPointer& pending);
+  void send_queued(ServerId server);
+  // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
+  size_t measure_queue(ServerId server, size_t max_bytes);
+  void request_credit(ServerId server, size_t byte_count);
+  // Returns the size of the frame: at least one batch, or 0 if none is queued.
+  size_t send_frame(ServerId server, size_t max_bytes, bool is_credited);
+  void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
+                             const Response& response);
+  void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
+  void fail_queued(ServerId server, const Status& error);
+
+  bool is_unreachable(const Target& target);
+  bool can_skip(const Target& target);
+  void evaluate_batch(PendingBatch& pending);
+  void complete_batch(PendingBatch& pending, const Status& status);
+
+  void start_tick_timer();
+  void handle_tick();
+  void check_deadlines(PendingBatch& pending, Time now);
+
+  Runtime& runtime_;
+  const Settings& settings_;
+  const CoreOptions& options_;
+  ClusterMonitor& monitor_;
+  DoneHandler on_done_;
+  PendingList pending_;              // In order of submission.
+  std::vector<ServerQueue> queues_;  // Indexed by server id.
+  ServerPool links_;
+  std::unique_ptr<Timer> tick_timer_;
+  double& frame_count_;
+  double& sent_byte_count_;
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <string>
+
+namespace epochstore::client {
+
+// The intersection of a selection with one chunk, and where its bytes are in the caller's memory.
+struct ChunkPiece {
+  // Bytes that are contiguous both in memory and in the region's data.
+  struct Block {
+    int64_t memory_offset = 0;
+    uint32_t data_offset = 0;
+    uint32_t length = 0;
+  };
+  struct Loop {
+    uint32_t count = 0;
+    int64_t memory_stride = 0;
+  };
+
+  std::string key;
+  std::string region;
+  uint32_t byte_count = 0;  // Of the region's data.
+  // Blocks that overlap in the data are in selection order.
+  absl::InlinedVector<Block, 1> blocks;
+  // Repeat the only block, outermost first, at consecutive offsets of the data.
+  absl::InlinedVector<Loop, 4> loops;
+};
+
+// `memory` is the first selected element, and `data` has `piece.byte_count` bytes.
+void gather_piece(const ChunkPiece& piece, const void* memory, char* data);
+void scatter_piece(const ChunkPiece& piece, const char* data, void* memory);
+
+}  // namespace epochstore::client

@@ -1,0 +1,326 @@
+#include "client/client_core.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "client/validation.h"
+#include "protocol/catalog.h"
+
+namespace epochstore::client {
+namespace {
+
+using Writers = std::vector<std::unique_ptr<RankWriter>>;
+using SnapshotPointer = std::shared_ptr<SnapshotReader>;
+
+uint64_t encode_timeout(std::optional<std::chrono::milliseconds> timeout) {
+  return timeout ? static_cast<uint64_t>(timeout->count()) : 0;
+}
+
+Status validate_container_options(const ContainerOptions& options) {
+  if (options.retain_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "retain_count is 0; it must be at least 1");
+  }
+  RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
+  RETURN_IF_ERROR(validate_timeout("stall_timeout", options.stall_timeout));
+  return validate_timeout("epoch_timeout", options.epoch_timeout);
+}
+
+Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
+  if (epoch > kMaxEpoch) {
+    return make_error(ErrorCode::kLimitExceeded, "epoch {} exceeds the limit of {}", epoch,
+                      kMaxEpoch);
+  }
+  const EpochOptions& first = options.front();
+  RETURN_IF_ERROR(validate_name("run_id", first.run_id));
+  RETURN_IF_ERROR(validate_timeout("writer_timeout", first.writer_timeout));
+  std::vector<uint32_t> ranks;
+  for (const EpochOptions& rank : options) {
+    if (rank.rank >= rank.writer_count) {
+      return make_error(ErrorCode::kInvalidArgument, "rank {} must be below writer_count {}",
+                        rank.rank, rank.writer_count);
+    }
+    if (rank.run_id != first.run_id || rank.writer_count != first.writer_count ||
+        rank.writer_timeout != first.writer_timeout) {
+      return make_error(ErrorCode::kConflict,
+                        "ranks {} and {} differ in run_id, writer_count or writer_timeout",
+                        first.rank, rank.rank);
+    }
+    ranks.push_back(rank.rank);
+  }
+  std::ranges::sort(ranks);
+  if (const auto duplicate = std::ranges::adjacent_find(ranks); duplicate != ranks.end()) {
+    return make_error(ErrorCode::kConflict, "rank {} is given twice", *duplicate);
+  }
+  return {};
+}
+
+// The coroutines below run on the loop.
+
+// Sends a request that is answered with ContainerInfo.
+Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message request) {
+  CO_RETURN_IF_ERROR(co_await context.monitor.load_map(context.options.unreachable_timeout));
+  if (request.has_create_container()) {
+    request.mutable_create_container()->set_token(context.runtime.generate_random());
+  }
+  const Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
+  CO_RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& info = response->message.container_info();
+  std::shared_ptr<ContainerState>& state = context.containers[ContainerId(info.id())];
+  if (!state) state = std::make_shared<ContainerState>(ContainerId(info.id()), info.name());
+  state->observe_epoch(info.highest_committed_epoch());
+  co_return ContainerClient(context, state);
+}
+
+Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context, ContainerState& state) {
+  wire::Message request;
+  request.mutable_get_container()->set_container(state.id.value);
+  Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
+  CO_RETURN_IF_ERROR(response);
+  wire::ContainerInfo& info = *response->message.mutable_container_info();
+  info.set_highest_committed_epoch(state.observe_epoch(info.highest_committed_epoch()));
+  co_return std::move(info);
+}
+
+// Sends a request that needs a token to identify its retries.
+Task<Response> call_with_token(Context& context, wire::Message request,
+                               wire::Message::BodyCase expected) {
+  const uint64_t token = context.runtime.generate_random();
+  if (request.has_delete_container()) request.mutable_delete_container()->set_token(token);
+  if (request.has_create_named_snapshot()) request.mutable_create_named_snapshot()->set_token(token);
+  if (request.has_delete_named_snapshot()) request.mutable_delete_named_snapshot()->set_token(token);
+  co_return co_await context.monitor.call(std::move(request), expected);
+}
+
+// The writers exist before the caller resumes, so that its cancellation aborts the epoch.
+Task<Result<Writers>> join_ranks(Context& context, std::shared_ptr<ContainerState> container,
+                                 EpochNumber epoch, std::span<const EpochOptions> options) {
+  const auto ranks = co_await context.epochs.join_epoch(std::move(container), epoch, options);
+  CO_RETURN_IF_ERROR(ranks);
+  Writers writers;
+  for (const auto& rank : *ranks) writers.push_back(std::make_unique<RankWriter>(context, rank));
+  co_return writers;
+}
+
+// Outlives a caller that stops waiting, and then releases the pin by destroying the reader. The
+// release thus follows the answer to the request, and cannot overtake it.
+Task<> run_pin_request(Context& context, std::shared_ptr<ContainerState> container,
+                       wire::Message request, Callback<Result<SnapshotPointer>> on_result) {
+  const uint64_t pin = request.acquire_pin().pin();
+  const Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kPinInfo);
+  if (!response.is_ok() && response.status().code() != ErrorCode::kTimeout) {
+    on_result(response.status());
+    co_return;
+  }
+  auto snapshot = std::make_shared<SnapshotReader>(context, container->id, pin);
+  if (!response.is_ok()) {
+    on_result(response.status());
+    co_return;
+  }
+  snapshot->set_epoch(response->message.pin_info().epoch());
+  container->observe_epoch(snapshot->get_epoch());
+  on_result(std::move(snapshot));
+}
+
+Task<Result<SnapshotPointer>> acquire_pin(Context& context,
+                                          std::shared_ptr<ContainerState> container,
+                                          SnapshotOptions options) {
+  wire::Message request;
+  wire::AcquirePinRequest& body = *request.mutable_acquire_pin();
+  body.set_container(container->id.value);
+  body.set_pin(context.runtime.generate_random() | 1);
+  if (options.epoch) body.set_epoch(*options.epoch);
+  if (options.name) body.set_name(*options.name);
+  body.set_time_to_live_ms(encode_timeout(options.time_to_live));
+  *body.mutable_holder() = context.options.process;
+  Completion<Result<SnapshotPointer>> completion;
+  context.cleanup.spawn(run_pin_request(context, std::move(container), std::move(request),
+                                        completion.make_callback()));
+  co_return co_await completion;
+}
+
+Task<Result<EpochNumber>> wait_for_commit(Context& context, ContainerState& container,
+                                          EpochNumber epoch,
+                                          std::optional<std::chrono::milliseconds> timeout) {
+  Completion<Response> completion;
+  std::unique_ptr<Timer> timer;
+  if (timeout) {
+    timer = context.runtime.start_timer(*timeout, [&] {
+      completion.make_callback()(make_error(ErrorCode::kTimeout, "timed out"));
+    });
+  }
+  wire::Message request;
+  request.mutable_wait_for_epoch()->set_container(container.id.value);
+  request.mutable_wait_for_epoch()->set_epoch(epoch);
+  TaskScope scope;
+  scope.spawn(context.monitor.call(std::move(request), wire::Message::kContainerInfo),
+              completion.make_callback());
+  const Response response = co_await completion;
+  // The task that resumed this one must end before its scope does.
+  co_await context.runtime.sleep_for({});
+  if (response.is_ok()) {
+    co_return container.observe_epoch(response->message.container_info().highest_committed_epoch());
+  }
+  if (!timeout || response.status().code() != ErrorCode::kTimeout) co_return response.status();
+
+  // A timeout shorter than a round trip still finds an epoch that has committed.
+  const auto info = co_await fetch_container_info(context, container);
+  CO_RETURN_IF_ERROR(info);
+  if (info->highest_committed_epoch() >= epoch) co_return info->highest_committed_epoch();
+  co_return make_error(ErrorCode::kTimeout,
+                       "epoch {} did not commit within {} ms: highest_committed_epoch is {}", epoch,
+                       timeout->count(), info->highest_committed_epoch());
+}
+
+Task<Status> wait_until_cleaned_up(Context& context, Duration timeout) {
+  if (co_await context.cleanup.wait_until_idle(timeout)) co_return Status();
+  co_return make_error(ErrorCode::kTimeout,
+                       "the coordinators did not confirm all pin releases and aborts within {} ms",
+                       timeout / std::chrono::milliseconds(1));
+}
+
+}  // namespace
+
+const std::string& ContainerClient::get_name() const { return state_->name; }
+
+ContainerId ContainerClient::get_id() const { return state_->id; }
+
+Task<Result<std::unique_ptr<RankWriter>>> ContainerClient::open_epoch(EpochNumber epoch,
+                                                                      EpochOptions options) const {
+  Result<Writers> writers = co_await open_epochs(epoch, {&options, 1});
+  CO_RETURN_IF_ERROR(writers);
+  co_return std::move(writers->front());
+}
+
+Task<Result<Writers>> ContainerClient::open_epochs(EpochNumber epoch,
+                                                   std::span<const EpochOptions> options) const {
+  if (options.empty()) co_return Writers();
+  CO_RETURN_IF_ERROR(validate_join(epoch, options));
+  co_return co_await context_->dispatcher.call(join_ranks(*context_, state_, epoch, options));
+}
+
+Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions options) const {
+  if (options.epoch && options.name) {
+    co_return make_error(ErrorCode::kInvalidArgument, "epoch and name are mutually exclusive");
+  }
+  if (options.name) CO_RETURN_IF_ERROR(validate_name("snapshot name", *options.name));
+  CO_RETURN_IF_ERROR(validate_timeout("time_to_live", options.time_to_live));
+  co_return co_await context_->dispatcher.call(acquire_pin(*context_, state_, std::move(options)));
+}
+
+Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch) const {
+  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, *state_));
+  CO_RETURN_IF_ERROR(info);
+  if (epoch != 0 && std::ranges::count(info->retained_epochs(), epoch) == 0) {
+    co_return make_error(epoch > info->highest_committed_epoch() ? ErrorCode::kNotFound
+                                                                 : ErrorCode::kSnapshotReleased,
+                         "epoch {} is not retained: highest_committed_epoch is {}", epoch,
+                         info->highest_committed_epoch());
+  }
+  const auto snapshot = std::make_shared<SnapshotReader>(*context_, state_->id, /*pin=*/0);
+  snapshot->set_epoch(epoch);
+  co_return snapshot;
+}
+
+Task<Result<EpochNumber>> ContainerClient::create_named_snapshot(
+    std::string name, std::optional<EpochNumber> epoch) const {
+  CO_RETURN_IF_ERROR(validate_name("snapshot name", name));
+  wire::Message request;
+  wire::CreateNamedSnapshotRequest& body = *request.mutable_create_named_snapshot();
+  body.set_container(state_->id.value);
+  body.set_name(std::move(name));
+  if (epoch) body.set_epoch(*epoch);
+  const Response response = co_await context_->dispatcher.call(
+      call_with_token(*context_, std::move(request), wire::Message::kPinInfo));
+  CO_RETURN_IF_ERROR(response);
+  co_return response->message.pin_info().epoch();
+}
+
+Task<Status> ContainerClient::delete_named_snapshot(std::string name) const {
+  CO_RETURN_IF_ERROR(validate_name("snapshot name", name));
+  wire::Message request;
+  request.mutable_delete_named_snapshot()->set_container(state_->id.value);
+  request.mutable_delete_named_snapshot()->set_name(std::move(name));
+  co_return get_status(co_await context_->dispatcher.call(
+      call_with_token(*context_, std::move(request), wire::Message::kEmpty)));
+}
+
+Task<Result<EpochNumber>> ContainerClient::get_committed_epoch() const {
+  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, *state_));
+  CO_RETURN_IF_ERROR(info);
+  co_return info->highest_committed_epoch();
+}
+
+Task<Result<EpochNumber>> ContainerClient::get_next_epoch() const {
+  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, *state_));
+  CO_RETURN_IF_ERROR(info);
+  co_return info->next_epoch();
+}
+
+Task<Result<EpochNumber>> ContainerClient::wait_for_epoch(
+    EpochNumber epoch, std::optional<std::chrono::milliseconds> timeout) const {
+  if (timeout) timeout = std::clamp(*timeout, {}, kMaxTimeout);
+  co_return co_await context_->dispatcher.call(wait_for_commit(*context_, *state_, epoch, timeout));
+}
+
+ClientCore::ClientCore(Runtime& runtime, const ClusterDefinition& cluster, CoreOptions options,
+                       Dispatcher* dispatcher)
+    : context_(std::make_unique<Context>(runtime, cluster, std::move(options), dispatcher)) {}
+
+ClientCore::~ClientCore() = default;
+
+Task<Status> ClientCore::connect(Duration timeout) {
+  return context_->dispatcher.call(context_->monitor.load_map(timeout));
+}
+
+Task<Status> ClientCore::wait_for_cleanup(Duration timeout) {
+  return context_->dispatcher.call(wait_until_cleaned_up(*context_, timeout));
+}
+
+Task<Result<ContainerClient>> ClientCore::create_container(std::string name,
+                                                           ContainerOptions options) {
+  CO_RETURN_IF_ERROR(validate_name("container name", name));
+  CO_RETURN_IF_ERROR(validate_container_options(options));
+  wire::Message request;
+  request.mutable_create_container()->set_name(std::move(name));
+  wire::ContainerSettings& settings = *request.mutable_create_container()->mutable_settings();
+  settings.set_retain_count(options.retain_count.value_or(0));
+  settings.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
+  settings.set_stall_timeout_ms(encode_timeout(options.stall_timeout));
+  settings.set_epoch_timeout_ms(encode_timeout(options.epoch_timeout));
+  co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
+}
+
+Task<Result<ContainerClient>> ClientCore::open_container(std::string name) {
+  CO_RETURN_IF_ERROR(validate_name("container name", name));
+  wire::Message request;
+  request.mutable_get_container()->set_name(std::move(name));
+  co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
+}
+
+Task<Result<std::vector<std::string>>> ClientCore::list_containers() {
+  wire::Message request;
+  request.mutable_list_containers();
+  const Response response = co_await context_->dispatcher.call(
+      context_->monitor.call(std::move(request), wire::Message::kContainerList));
+  CO_RETURN_IF_ERROR(response);
+  std::vector<std::string> names;
+  for (const auto& info : response->message.container_list().containers()) {
+    names.push_back(info.name());
+  }
+  std::ranges::sort(names);
+  co_return names;
+}
+
+Task<Status> ClientCore::delete_container(std::string name) {
+  const Result<ContainerClient> container = co_await open_container(std::move(name));
+  CO_RETURN_IF_ERROR(container);
+  wire::Message request;
+  request.mutable_delete_container()->set_container(container->get_id().value);
+  co_return get_status(co_await context_->dispatcher.call(
+      call_with_token(*context_, std::move(request), wire::Message::kEmpty)));
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "client/batch_sender.h"
+#include "client/cleanup_tasks.h"
+#include "client/cluster_monitor.h"
+#include "client/core_options.h"
+#include "client/dispatcher.h"
+#include "client/epoch_tracker.h"
+#include "client/read_scheduler.h"
+#include "client/server_link.h"
+#include "client/write_buffer.h"
+
+namespace epochstore::client {
+
+// The components of one client. Callers reach those that belong to the loop through `dispatcher`.
+struct Context {
+  Context(Runtime& event_loop, ClusterDefinition cluster_definition, CoreOptions core_options,
+          Dispatcher* custom_dispatcher);
+
+  Runtime& runtime;
+  const ClusterDefinition cluster;
+  const CoreOptions options;
+  DirectDispatcher direct_dispatcher;
+  Dispatcher& dispatcher;
+
+  ClusterMonitor monitor;
+  WriteBuffer write_buffer;
+  BatchSender sender;
+  EpochTracker epochs;
+  ServerPool read_links;
+  ReadScheduler reads;
+  std::map<ContainerId, std::shared_ptr<ContainerState>> containers;
+  CleanupTasks cleanup;
+};
+
+}  // namespace epochstore::client

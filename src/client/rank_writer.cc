@@ -1,0 +1,187 @@
+// The lifecycle and the data records of a rank. Its catalog is in rank_writer_catalog.cc.
+#include "client/rank_writer.h"
+
+#include "client/context.h"
+#include "client/selection.h"
+#include "client/validation.h"
+#include "protocol/catalog.h"
+#include "protocol/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+Status validate_pair(std::string_view key, std::string_view value) {
+  RETURN_IF_ERROR(validate_key(key));
+  return validate_size("value", value, kMaxValueBytes);
+}
+
+}  // namespace
+
+RankWriter::PartialUpdateGuard::~PartialUpdateGuard() {
+  if (writer_ != nullptr) writer_->abort_unfinished("a write was interrupted");
+}
+
+RankWriter::RankWriter(Context& context, std::shared_ptr<RankSession> session)
+    : context_(context),
+      session_(std::move(session)),
+      buffer_(std::make_shared<RankBuffer>(context.write_buffer, session_)),
+      group_count_(context.monitor.get_group_count()) {}
+
+RankWriter::~RankWriter() { abandon(); }
+
+void RankWriter::abandon() {
+  if (is_finished_) return;
+  session_->is_outcome_observed = true;
+  abort_unfinished("the epoch handle was destroyed before commit()");
+}
+
+EpochNumber RankWriter::get_epoch() const { return session_->epoch->epoch; }
+
+bool RankWriter::is_writable() const { return !is_finished_ && !session_->epoch->is_closed; }
+
+Task<Status> RankWriter::get_closed_error() {
+  if (session_->epoch->is_closed) {
+    const Result<CommitResult> outcome = co_await observe_outcome();
+    if (!outcome.is_ok()) co_return outcome.status();
+    co_return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: it has committed",
+                         get_epoch());
+  }
+  co_return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: rank {} has called commit()",
+                       get_epoch(), session_->rank);
+}
+
+Status RankWriter::check_object(const WritableObject& object) const {
+  if (!object.is_deleted) return {};
+  return make_error(ErrorCode::kNotFound, "object {} was deleted in epoch {}",
+                    quote_text(object.name), get_epoch());
+}
+
+Task<Status> RankWriter::wait_for_space() {
+  CO_RETURN_IF_ERROR(
+      co_await context_.dispatcher.run(context_.write_buffer.wait_for_space(*session_->epoch)));
+  co_return is_writable() ? Status() : co_await get_closed_error();
+}
+
+void RankWriter::abort_unfinished(std::string reason) {
+  // Whoever closed the session has a decision, or has requested one.
+  if (session_->epoch->is_closed.exchange(true)) return;
+  context_.dispatcher.post([&context = context_, session = session_, reason = std::move(reason)] {
+    context.epochs.abort_epoch(*session, reason);
+  });
+}
+
+Task<Status> RankWriter::write(WritableObject& array, const Selection& selection,
+                               const MemoryView& source) {
+  return update_chunks(array, selection, &source);
+}
+
+Task<Status> RankWriter::punch(WritableObject& array, const Selection& selection) {
+  return update_chunks(array, selection, nullptr);
+}
+
+Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& selection,
+                                       const MemoryView* source) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(check_object(array));
+  const auto splitter =
+      split_selection(array.array.value(), selection,
+                      source != nullptr ? std::optional(MemoryLayout(*source)) : std::nullopt);
+  CO_RETURN_IF_ERROR(splitter);
+
+  PartialUpdateGuard guard(*this);
+  array.has_records = true;
+  for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
+    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    const GroupId group = get_group(array.id, piece.key, group_count_);
+    Record record{
+        .kind = RecordKind::kPunch, .object = array.id, .key = piece.key, .region = piece.region};
+    if (source == nullptr) {
+      buffer_->add_record(group, record);
+      continue;
+    }
+    record.kind = RecordKind::kWrite;
+    buffer_->add_record(group, record, piece.byte_count,
+                        [&](char* payload) { gather_piece(piece, source->data, payload); });
+  }
+  guard.dismiss();
+  co_return Status();
+}
+
+void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::string_view key,
+                                std::string_view value) {
+  object.has_records = true;
+  buffer_->add_record(get_group(object.id, key, group_count_),
+                      {.kind = kind, .object = object.id, .key = key, .payload = value});
+}
+
+Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::string_view value) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(check_object(object));
+  CO_RETURN_IF_ERROR(validate_pair(key, value));
+  PartialUpdateGuard guard(*this);
+  if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+  add_key_record(object, RecordKind::kPut, key, value);
+  guard.dismiss();
+  co_return Status();
+}
+
+Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyValuePair> pairs) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(check_object(object));
+  for (const KeyValuePair& pair : pairs) CO_RETURN_IF_ERROR(validate_pair(pair.key, pair.value));
+  PartialUpdateGuard guard(*this);
+  for (const KeyValuePair& pair : pairs) {
+    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    add_key_record(object, RecordKind::kPut, pair.key, pair.value);
+  }
+  guard.dismiss();
+  co_return Status();
+}
+
+Task<Status> RankWriter::delete_keys(WritableObject& object, std::span<const std::string> keys) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(check_object(object));
+  for (const std::string& key : keys) CO_RETURN_IF_ERROR(validate_key(key));
+  PartialUpdateGuard guard(*this);
+  for (const std::string& key : keys) {
+    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    add_key_record(object, RecordKind::kDeleteKey, key, {});
+  }
+  guard.dismiss();
+  co_return Status();
+}
+
+void RankWriter::finish() {
+  if (std::exchange(is_finished_, true) || session_->epoch->is_closed) return;
+  add_declarations();
+  context_.dispatcher.post([&context = context_, session = session_, digest = buffer_->flush()] {
+    context.epochs.finish_rank(*session, digest);
+  });
+}
+
+Task<Result<CommitResult>> RankWriter::observe_outcome() {
+  Result<CommitResult> outcome =
+      co_await context_.dispatcher.call(EpochTracker::wait_for_decision(session_));
+  session_->observe_outcome(outcome);
+  co_return outcome;
+}
+
+Task<Result<CommitResult>> RankWriter::commit() {
+  finish();
+  co_return co_await observe_outcome();
+}
+
+Task<Status> RankWriter::abort(std::string_view reason) {
+  if (is_finished_) {
+    context_.dispatcher.post([&context = context_, session = session_, text = std::string(reason)] {
+      context.epochs.abort_epoch(*session, text);
+    });
+  } else {
+    abort_unfinished(std::string(reason));
+  }
+  const Result<CommitResult> outcome = co_await observe_outcome();
+  if (outcome.is_ok()) co_return co_await get_closed_error();
+  co_return outcome.status().code() == ErrorCode::kEpochAborted ? Status() : outcome.status();
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,265 @@
+// How a rank finds, declares, resizes and deletes objects.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "client/context.h"
+#include "client/object_metadata.h"
+#include "client/rank_writer.h"
+#include "protocol/catalog.h"
+#include "protocol/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+// Returns the groups that can hold data of `object`, ascending.
+std::vector<GroupId> list_data_groups(const WritableObject& object, uint32_t group_count) {
+  // With this many chunks per group, few groups are empty.
+  constexpr double kMaxChunksPerGroup = 4;
+  Shape grid_shape;
+  double chunk_count = 1;
+  for (size_t dimension = 0; object.array && dimension < object.array->shape.size(); ++dimension) {
+    const uint64_t chunk_length = object.array->chunk_shape[dimension];
+    grid_shape.push_back((object.array->shape[dimension] + chunk_length - 1) / chunk_length);
+    if (grid_shape.back() == 0) return {};
+    chunk_count *= static_cast<double>(grid_shape.back());
+  }
+  std::vector<GroupId> groups;
+  if (!object.array || chunk_count > kMaxChunksPerGroup * group_count) {
+    for (uint32_t group = 0; group < group_count; ++group) groups.emplace_back(group);
+    return groups;
+  }
+  Shape coordinates(grid_shape.size());
+  for (auto remaining = static_cast<uint64_t>(chunk_count); remaining != 0; --remaining) {
+    groups.push_back(get_group(object.id, encode_chunk_key(coordinates), group_count));
+    for (size_t dimension = 0; dimension < coordinates.size(); ++dimension) {
+      if (++coordinates[dimension] < grid_shape[dimension]) break;
+      coordinates[dimension] = 0;
+    }
+  }
+  std::ranges::sort(groups);
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  return groups;
+}
+
+std::string make_record_identity(RecordKind kind, std::initializer_list<std::string_view> fields) {
+  std::string identity(1, static_cast<char>(kind));
+  for (const std::string_view field : fields) append_length_prefixed(identity, field);
+  return identity;
+}
+
+// Returns the object's state before this epoch, assuming that the rank's dependencies commit.
+Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
+                                         std::string_view name) {
+  EpochSession& session = *rank.epoch;
+  const EpochNumber min_epoch = session.container->observed_epoch;
+  for (const auto& dependency : std::views::reverse(rank.dependencies)) {
+    if (dependency->epoch <= min_epoch) break;
+    if (auto declared = dependency->catalog.find_declared(name)) co_return *std::move(declared);
+  }
+  if (min_epoch == 0) co_return ObjectState();
+  if (auto cached = session.catalog.find_committed(name, min_epoch)) co_return *std::move(cached);
+
+  ++session.lookup_count;
+  const absl::Cleanup end_lookup = [&] { --session.lookup_count; };
+  const auto value = co_await context.reads.get_value(
+      context.dispatcher,
+      {session.container->id, min_epoch, /*is_lower_bound=*/true, kCatalogObject},
+      std::string(name));
+  CO_RETURN_IF_ERROR(value);
+  ObjectState state;
+  if (*value) {
+    auto spec = decode_catalog_entry(name, **value);
+    CO_RETURN_IF_ERROR(spec);
+    state = {true, *std::move(spec)};
+  }
+  session.catalog.cache_committed(name, min_epoch, state);
+  co_return state;
+}
+
+RankWriter::Object make_object(std::string_view name, std::optional<ArraySpec> array) {
+  return std::make_shared<WritableObject>(std::string(name), get_object_id(name), std::move(array));
+}
+
+Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
+  return make_error(ErrorCode::kNotFound, "object {} does not exist in epoch {}", quote_text(name),
+                    epoch);
+}
+
+}  // namespace
+
+Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(validate_name("object name", name));
+  if (const auto entry = catalog_.find(name); entry != catalog_.end()) {
+    co_return entry->second.object;
+  }
+  Result<ObjectState> state = co_await look_up_object(context_, *session_, name);
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(state);
+  co_return state->exists ? make_object(name, std::move(state->array)) : nullptr;
+}
+
+RankWriter::CatalogEntry& RankWriter::declare_object(const Object& object) {
+  const auto [position, is_new] = catalog_.try_emplace(object->name);
+  CatalogEntry& entry = position->second;
+  if (is_new) entry.base = object->array;
+  if (!entry.object) {
+    entry.object = object;
+    session_->epoch->catalog.add_user(object->name, object->array);
+  }
+  session_->epoch->has_progress.store(true, std::memory_order_relaxed);
+  return entry;
+}
+
+Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view name,
+                                                            std::optional<ArraySpec> requested) {
+  std::optional<ArraySpec> completed;
+  if (requested) {
+    Result<ArraySpec> spec = complete_array_spec(*requested, group_count_);
+    CO_RETURN_IF_ERROR(spec);
+    completed = *std::move(spec);
+  }
+  Result<Object> object = co_await find_object(name);
+  CO_RETURN_IF_ERROR(object);
+  if (*object) {
+    CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
+  } else {
+    *object = make_object(name, std::move(completed));
+  }
+  declare_object(*object);
+  co_return object;
+}
+
+Task<Result<RankWriter::Object>> RankWriter::require_array(std::string_view name,
+                                                           const ArraySpec& spec) {
+  return require_object(name, spec);
+}
+
+Task<Result<RankWriter::Object>> RankWriter::require_key_value(std::string_view name) {
+  return require_object(name, std::nullopt);
+}
+
+Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
+  Result<Object> object = co_await find_object(name);
+  CO_RETURN_IF_ERROR(object);
+  if (!*object) co_return make_missing_object_error(name, get_epoch());
+  if (!(*object)->array) {
+    co_return make_error(ErrorCode::kConflict, "object {} is a key-value object, not an array",
+                         quote_text(name));
+  }
+  declare_object(*object);
+  co_return object;
+}
+
+Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tombstone) {
+  // Apart from its own rank's records, a tombstone erases the same whichever rank sends it.
+  const std::string spec = encode_object_spec(object.array).SerializeAsString();
+  const bool is_first = session_->epoch->catalog.claim_record(
+      make_record_identity(tombstone.kind, {object.name, spec, tombstone.region}));
+  if (!is_first && !object.has_records) co_return Status();
+  for (const GroupId group : list_data_groups(object, group_count_)) {
+    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    buffer_->add_record(group, tombstone);
+  }
+  co_return Status();
+}
+
+Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(check_object(array));
+  ArraySpec& spec = array.array.value();
+  if (shape.size() != spec.shape.size()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "shape {} must have as many dimensions as the current shape {}", shape,
+                         spec.shape);
+  }
+  ArraySpec resized = spec;
+  resized.shape = shape;
+  CO_RETURN_IF_ERROR(validate_array_spec(resized));
+
+  if (!std::ranges::equal(shape, spec.shape, std::greater_equal())) {
+    const std::string truncation = encode_truncation(shape, spec.chunk_shape, spec.element_bytes);
+    PartialUpdateGuard guard(*this);
+    CO_RETURN_IF_ERROR(co_await add_tombstones(
+        array, {.kind = RecordKind::kTruncate, .object = array.id, .region = truncation}));
+    guard.dismiss();
+  }
+  spec.shape = std::move(resized.shape);
+  session_->epoch->catalog.update_spec(array.name, array.array);
+  co_return Status();
+}
+
+Task<Status> RankWriter::delete_object(std::string_view name) {
+  const Result<Object> object = co_await find_object(name);
+  CO_RETURN_IF_ERROR(object);
+  if (!*object) co_return make_missing_object_error(name, get_epoch());
+
+  PartialUpdateGuard guard(*this);
+  CO_RETURN_IF_ERROR(
+      co_await add_tombstones(**object, {.kind = RecordKind::kEraseObject, .object = (*object)->id}));
+  buffer_->add_record(get_catalog_group(name, group_count_),
+                      {.kind = RecordKind::kEraseObject, .object = get_attribute_object_id(name)});
+  CatalogEntry& entry = declare_object(*object);
+  entry.object = nullptr;
+  entry.was_deleted = true;
+  (*object)->is_deleted = true;
+  session_->epoch->catalog.remove_user(name);
+  guard.dismiss();
+  co_return Status();
+}
+
+// The check at seal and the visible entry depend only on the set of the ranks' last declarations.
+// A rank therefore declares when it finishes, and not at all if another rank has sent the same.
+void RankWriter::add_declarations() {
+  for (const auto& [name, entry] : catalog_) {
+    const auto add_declaration = [&](RecordKind kind, const wire::CatalogValue& value) {
+      const std::string payload = value.SerializeAsString();
+      if (!session_->epoch->catalog.claim_record(make_record_identity(kind, {name, payload}))) {
+        return;
+      }
+      buffer_->add_record(get_catalog_group(name, group_count_),
+                          {.kind = kind, .object = kCatalogObject, .key = name, .payload = payload});
+    };
+    wire::CatalogValue value;
+    *value.mutable_base() = encode_object_spec(entry.base);
+    if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);
+    if (!entry.object) continue;
+    *value.mutable_spec() = encode_object_spec(entry.object->array);
+    if (entry.object->array == entry.base) value.clear_base();
+    add_declaration(RecordKind::kPut, value);
+  }
+}
+
+Task<Status> RankWriter::update_attribute(std::string_view object_name, Record record) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(validate_name("attribute name", record.key));
+  if (!object_name.empty()) {
+    const Result<Object> object = co_await find_object(object_name);
+    CO_RETURN_IF_ERROR(object);
+    if (!*object) co_return make_missing_object_error(object_name, get_epoch());
+    declare_object(*object);
+  }
+  PartialUpdateGuard guard(*this);
+  if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+  record.object = get_attribute_object_id(object_name);
+  buffer_->add_record(get_catalog_group(object_name, group_count_), record);
+  guard.dismiss();
+  co_return Status();
+}
+
+Task<Status> RankWriter::set_attribute(std::string_view object_name, std::string_view name,
+                                       const Attribute& value) {
+  const Result<std::string> payload = encode_attribute(value);
+  CO_RETURN_IF_ERROR(payload);
+  co_return co_await update_attribute(object_name,
+                                      {.kind = RecordKind::kPut, .key = name, .payload = *payload});
+}
+
+Task<Status> RankWriter::delete_attribute(std::string_view object_name, std::string_view name) {
+  return update_attribute(object_name, {.kind = RecordKind::kDeleteKey, .key = name});
+}
+
+}  // namespace epochstore::client

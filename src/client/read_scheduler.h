@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/cluster_monitor.h"
+#include "client/dispatcher.h"
+#include "client/read_target.h"
+#include "client/server_link.h"
+
+namespace epochstore::client {
+
+struct ReadItem {
+  GroupId group;
+  std::string key;
+  std::string region;       // Empty to get the value of `key`.
+  uint32_t byte_count = 0;  // Of the region's data.
+};
+
+// Reads items from replicas, with per-server requests, bounded bytes in flight, hedging and
+// failover.
+class ReadScheduler {
+ public:
+  // Returns false after the last item. Items are numbered from 0.
+  using ItemSource = absl::FunctionRef<bool(ReadItem&)>;
+  // Receives an item's number and verified bytes, or no bytes for an absent key, in any order.
+  using ItemSink = absl::FunctionRef<void(uint64_t, std::optional<std::string_view>)>;
+
+  ReadScheduler(Runtime& runtime, const Settings& settings, const CoreOptions& options,
+                ClusterMonitor& monitor, ServerPool& links)
+      : runtime_(runtime), settings_(settings), options_(options), monitor_(monitor), links_(links) {}
+
+  // Runs on the caller's side, as do `source` and `sink`.
+  Task<Status> read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
+                          ItemSink sink);
+  // Returns the value of one key, or nothing if it is absent.
+  Task<Result<std::optional<std::string>>> get_value(Dispatcher& dispatcher, ReadTarget target,
+                                                     std::string key);
+
+ private:
+  struct Operation;
+  struct Item;
+  struct Request;
+  using ItemPointer = std::shared_ptr<Item>;
+  using Items = std::vector<ItemPointer>;
+
+  // Adds `items` to `operation`, then replaces them with items that are done.
+  Task<Status> exchange_items(std::shared_ptr<Operation> operation, Items& items);
+  void admit_items();
+  // Sends each item, all of one operation, to a replica that it has not tried.
+  void dispatch_items(const Items& items);
+  std::optional<ServerId> choose_replica(const Item& item);
+  void send_request(ServerId server, Items items);
+  void start_hedge_timer(Request& request, Duration delay);
+  void handle_response(Request& request, const Response& response);
+  // Returns the items that need another attempt.
+  Items accept_results(Request& request, const Envelope& response);
+  void handle_exhausted_item(const ItemPointer& item);
+  void retry_items();
+  void complete_item(const ItemPointer& item);
+  static void fail_operation(Operation& operation, Status error);
+  void wake_caller(const std::shared_ptr<Operation>& operation);
+
+  Runtime& runtime_;
+  const Settings& settings_;
+  const CoreOptions& options_;
+  ClusterMonitor& monitor_;
+  ServerPool& links_;
+
+  std::deque<ItemPointer> waiting_items_;
+  size_t admitted_bytes_ = 0;
+  std::vector<size_t> outstanding_bytes_;  // Indexed by server id.
+  Duration average_latency_{};
+  double hedge_budget_ = 1;
+  Items retry_items_;
+  std::unique_ptr<Timer> retry_timer_;
+};
+
+}  // namespace epochstore::client

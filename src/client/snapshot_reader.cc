@@ -1,0 +1,187 @@
+#include "client/snapshot_reader.h"
+
+#include <unordered_map>
+
+#include "client/context.h"
+#include "client/key_lister.h"
+#include "client/object_metadata.h"
+#include "client/selection.h"
+#include "client/validation.h"
+#include "protocol/catalog.h"
+#include "protocol/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+Task<Status> release_pin(Context& context, ContainerId container, uint64_t pin,
+                         std::optional<Duration> unreachable_timeout) {
+  wire::Message request;
+  request.mutable_release_pin()->set_container(container.value);
+  request.mutable_release_pin()->set_pin(pin);
+  request.mutable_release_pin()->set_client_id(context.options.process.client_id());
+  const Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kEmpty, unreachable_timeout);
+  // A deleted container has no pins.
+  co_return response.status().code() == ErrorCode::kNotFound ? Status() : response.status();
+}
+
+Task<> release_abandoned_pin(Context& context, ContainerId container, uint64_t pin) {
+  const Status status = co_await release_pin(context, container, pin, std::nullopt);
+  if (status.is_ok()) co_return;
+  context.runtime.log(LogLevel::kInfo, "pin {:016x} was not released: {}", pin, status.to_string());
+}
+
+}  // namespace
+
+SnapshotReader::~SnapshotReader() {
+  if (pin_ == 0 || is_release_confirmed_) return;
+  context_.dispatcher.post([&context = context_, container = container_, pin = pin_] {
+    context.cleanup.spawn(release_abandoned_pin(context, container, pin));
+  });
+}
+
+Task<Status> SnapshotReader::release() {
+  is_released_ = true;
+  if (pin_ == 0 || is_release_confirmed_) co_return Status();
+  CO_RETURN_IF_ERROR(co_await context_.dispatcher.call(
+      release_pin(context_, container_, pin_, context_.options.unreachable_timeout)));
+  is_release_confirmed_ = true;
+  co_return Status();
+}
+
+Status SnapshotReader::check_held() const {
+  if (!is_released_) return {};
+  return make_error(ErrorCode::kSnapshotReleased, "the snapshot of epoch {} was released", epoch_);
+}
+
+ReadTarget SnapshotReader::make_target(const ObjectId& object) const {
+  return {.container = container_, .epoch = epoch_, .object = object};
+}
+
+Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) const {
+  CO_RETURN_IF_ERROR(check_held());
+  CO_RETURN_IF_ERROR(validate_name("object name", name));
+  if (epoch_ != 0) {
+    const auto value = co_await context_.reads.get_value(
+        context_.dispatcher, make_target(kCatalogObject), std::string(name));
+    CO_RETURN_IF_ERROR(value);
+    if (*value) {
+      auto spec = decode_catalog_entry(name, **value);
+      CO_RETURN_IF_ERROR(spec);
+      co_return ReadableObject{get_object_id(name), *std::move(spec)};
+    }
+  }
+  co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
+                       quote_text(name), epoch_);
+}
+
+Task<Result<ReadableObject>> SnapshotReader::open_array(std::string_view name) const {
+  Result<ReadableObject> object = co_await open_object(name);
+  if (!object.is_ok() || object->array) co_return object;
+  co_return make_error(ErrorCode::kConflict, "object {} is a key-value object, not an array",
+                       quote_text(name));
+}
+
+Task<Result<ReadableObject>> SnapshotReader::open_key_value(std::string_view name) const {
+  Result<ReadableObject> object = co_await open_object(name);
+  if (!object.is_ok() || !object->array) co_return object;
+  co_return make_error(ErrorCode::kConflict, "object {} is an array, not a key-value object",
+                       quote_text(name));
+}
+
+Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ObjectId object,
+                                                           std::optional<GroupId> group,
+                                                           ListOptions options) const {
+  CO_RETURN_IF_ERROR(check_held());
+  CO_RETURN_IF_ERROR(validate_size("prefix", options.prefix, kMaxKeyBytes));
+  CO_RETURN_IF_ERROR(validate_size("start_key", options.start_key, kMaxKeyBytes));
+  if (options.limit == 0) co_return make_error(ErrorCode::kInvalidArgument, "limit is 0");
+  if (epoch_ == 0) co_return Page<KeyValuePair>();
+  co_return co_await context_.dispatcher.call(
+      list_key_page(context_, make_target(object), group, std::move(options)));
+}
+
+Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options) const {
+  options.include_values = true;
+  auto entries = co_await list_page(kCatalogObject, std::nullopt, std::move(options));
+  CO_RETURN_IF_ERROR(entries);
+  Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
+  for (KeyValuePair& entry : entries->entries) {
+    auto spec = decode_catalog_entry(entry.key, entry.value);
+    CO_RETURN_IF_ERROR(spec);
+    page.entries.push_back({std::move(entry.key), *std::move(spec)});
+  }
+  co_return page;
+}
+
+Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name) const {
+  if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
+  const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
+  Attributes attributes;
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    auto page = co_await list_page(get_attribute_object_id(object_name), group,
+                                   {.start_key = *start_key, .include_values = true});
+    CO_RETURN_IF_ERROR(page);
+    for (KeyValuePair& entry : page->entries) {
+      Result<Attribute> attribute = decode_attribute(entry.key, entry.value);
+      CO_RETURN_IF_ERROR(attribute);
+      attributes.emplace(std::move(entry.key), *std::move(attribute));
+    }
+    start_key = std::move(page->next_start_key);
+  }
+  co_return attributes;
+}
+
+Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,
+                                  const MutableMemoryView& destination) const {
+  CO_RETURN_IF_ERROR(check_held());
+  const ArraySpec& spec = array.array.value();
+  const auto splitter = split_selection(spec, selection, MemoryLayout(destination));
+  CO_RETURN_IF_ERROR(splitter);
+
+  std::unordered_map<uint64_t, ChunkPiece> pieces;
+  uint64_t piece_count = 0;
+  const auto source = [&](ReadItem& item) {
+    ChunkPiece piece;
+    if (!(*splitter)->get_next_piece(piece)) return false;
+    item.group = get_group(array.id, piece.key, context_.monitor.get_group_count());
+    item.key = std::exchange(piece.key, {});
+    item.region = std::exchange(piece.region, {});
+    item.byte_count = piece.byte_count;
+    pieces.emplace(piece_count++, std::move(piece));
+    return true;
+  };
+  const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
+    scatter_piece(pieces.extract(number).mapped(), bytes.value().data(), destination.data);
+  };
+  ReadTarget target = make_target(array.id);
+  target.fill_value = spec.fill_value;
+  co_return co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink);
+}
+
+Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
+    const ReadableObject& object, std::span<const std::string> keys) const {
+  CO_RETURN_IF_ERROR(check_held());
+  for (const std::string& key : keys) CO_RETURN_IF_ERROR(validate_key(key));
+  size_t key_index = 0;
+  const auto source = [&](ReadItem& item) {
+    if (key_index == keys.size()) return false;
+    item.key = keys[key_index++];
+    item.group = get_group(object.id, item.key, context_.monitor.get_group_count());
+    return true;
+  };
+  Values values(keys.size());
+  const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
+    values[number] = bytes;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await context_.reads.read_items(context_.dispatcher, make_target(object.id), source, sink));
+  co_return values;
+}
+
+Task<Result<Page<KeyValuePair>>> SnapshotReader::list_keys(const ReadableObject& object,
+                                                           ListOptions options) const {
+  return list_page(object.id, std::nullopt, std::move(options));
+}
+
+}  // namespace epochstore::client
