@@ -59,9 +59,9 @@ class BatchSender {
   };
 
   struct ServerQueue {
-    std::deque<PendingPointer> batches;  // Entries that are not kQueued are skipped.
+    std::deque<PendingPointer> batches;   // Entries that are not kQueued are skipped.
     std::vector<PendingPointer> retries;  // Join `batches` at the next tick.
-    size_t sent_bytes = 0;               // Unacknowledged.
+    size_t sent_bytes = 0;                // Unacknowledged.
     size_t uncredited_bytes = 0;
     bool is_awaiting_credit = false;
     Time lagging_until;

@@ -88,8 +88,10 @@ Task<Response> call_with_token(Context& context, wire::Message request,
                                wire::Message::BodyCase expected) {
   const uint64_t token = context.runtime.generate_random();
   if (request.has_delete_container()) request.mutable_delete_container()->set_token(token);
-  if (request.has_create_named_snapshot()) request.mutable_create_named_snapshot()->set_token(token);
-  if (request.has_delete_named_snapshot()) request.mutable_delete_named_snapshot()->set_token(token);
+  if (request.has_create_named_snapshot())
+    request.mutable_create_named_snapshot()->set_token(token);
+  if (request.has_delete_named_snapshot())
+    request.mutable_delete_named_snapshot()->set_token(token);
   co_return co_await context.monitor.call(std::move(request), expected);
 }
 

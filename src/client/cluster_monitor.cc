@@ -46,10 +46,9 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
   Response response = co_await completion;
   std::move(cancel_call).Cancel();
   if (response.is_ok() && response->message.body_case() != expected) {
-    co_return make_error(ErrorCode::kVersionMismatch,
-                         "the coordinator answered with message type {}; expected {}",
-                         static_cast<int>(response->message.body_case()),
-                         static_cast<int>(expected));
+    co_return make_error(
+        ErrorCode::kVersionMismatch, "the coordinator answered with message type {}; expected {}",
+        static_cast<int>(response->message.body_case()), static_cast<int>(expected));
   }
   co_return response;
 }

@@ -19,10 +19,11 @@ Context::Context(Runtime& event_loop, ClusterDefinition cluster_definition,
       options(assign_client_id(runtime, std::move(core_options))),
       direct_dispatcher(runtime),
       dispatcher(custom_dispatcher != nullptr ? *custom_dispatcher : direct_dispatcher),
-      monitor(runtime, cluster, options,
-              {.on_map_change = [this] { sender.apply_map_change(); },
-               .fill_heartbeat = [this](auto& heartbeat) { epochs.fill_heartbeat(heartbeat); },
-               .on_unreachable = [this](const Status& error) { epochs.handle_unreachable(error); }}),
+      monitor(
+          runtime, cluster, options,
+          {.on_map_change = [this] { sender.apply_map_change(); },
+           .fill_heartbeat = [this](auto& heartbeat) { epochs.fill_heartbeat(heartbeat); },
+           .on_unreachable = [this](const Status& error) { epochs.handle_unreachable(error); }}),
       write_buffer(runtime, dispatcher, options.write_buffer_bytes,
                    [this](std::vector<OutgoingBatch> batches) {
                      for (const auto& batch : batches) EpochTracker::handle_batch_submitted(batch);

@@ -69,8 +69,8 @@ Task<Result<EpochTracker::Ranks>> EpochTracker::join_epoch(
     std::shared_ptr<ContainerState> container, EpochNumber epoch,
     std::span<const EpochOptions> options) {
   Completion<Status> completion;
-  const auto join = std::make_shared<Join>(
-      Join{.container = std::move(container), .epoch = epoch, .on_result = completion.make_callback()});
+  const auto join = std::make_shared<Join>(Join{
+      .container = std::move(container), .epoch = epoch, .on_result = completion.make_callback()});
   const absl::Cleanup stop_waiting = [&] { join->is_abandoned = true; };
   cleanup_.spawn(run_join(join, prepare_join(*join, options)));
   CO_RETURN_IF_ERROR(co_await completion);
@@ -232,8 +232,9 @@ void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
     buffer_.wake_waiters();
   }
   if (session->outcome || std::exchange(session->is_abort_requested, true)) return;
-  cleanup_.spawn(request_decision(session, make_abort_request(session->container->id, session->epoch,
-                                                              rank.rank, rank.id, std::move(reason))));
+  cleanup_.spawn(
+      request_decision(session, make_abort_request(session->container->id, session->epoch,
+                                                   rank.rank, rank.id, std::move(reason))));
 }
 
 Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
@@ -276,7 +277,8 @@ void EpochTracker::fill_heartbeat(wire::HeartbeatRequest& heartbeat) {
     wire::HeartbeatRequest::Epoch& entry = *heartbeat.add_epochs();
     entry.set_container(key.first.value);
     entry.set_epoch(key.second);
-    entry.set_has_progress(session.has_progress.exchange(false) || session.pending_batch_count != 0 || session.lookup_count != 0);
+    entry.set_has_progress(session.has_progress.exchange(false) ||
+                           session.pending_batch_count != 0 || session.lookup_count != 0);
   }
 }
 

@@ -22,7 +22,11 @@ class EpochTracker {
 
   EpochTracker(Runtime& runtime, const CoreOptions& options, ClusterMonitor& monitor,
                WriteBuffer& buffer, CleanupTasks& cleanup)
-      : runtime_(runtime), options_(options), monitor_(monitor), buffer_(buffer), cleanup_(cleanup) {}
+      : runtime_(runtime),
+        options_(options),
+        monitor_(monitor),
+        buffer_(buffer),
+        cleanup_(cleanup) {}
 
   // `options` are valid and agree on everything but `rank` and `independent`. If the task is
   // cancelled, the ranks may have joined, so the epoch is aborted.

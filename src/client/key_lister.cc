@@ -109,8 +109,8 @@ class KeyLister {
         const ServerId server(member.server());
         if (std::ranges::count(source.failed_servers, server) != 0) continue;
         // A failed request does not say which group caused it, so retries divide the groups.
-        const bool is_extra_request = source.failed_servers.empty() && last_error_.is_ok() &&
-                                      !assignments.contains(server);
+        const bool is_extra_request =
+            source.failed_servers.empty() && last_error_.is_ok() && !assignments.contains(server);
         const std::tuple rank(context_.read_links.get_link(server).is_bypassed(),
                               member.is_learner(), is_extra_request,
                               context_.runtime.generate_random(), server);

@@ -8,7 +8,7 @@
 #include <sstream>
 #include <string>
 
-#include "config/file.h"
+#include "common/file.h"
 
 namespace epochstore::client {
 namespace {

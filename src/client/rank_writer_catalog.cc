@@ -198,8 +198,8 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   if (!*object) co_return make_missing_object_error(name, get_epoch());
 
   PartialUpdateGuard guard(*this);
-  CO_RETURN_IF_ERROR(
-      co_await add_tombstones(**object, {.kind = RecordKind::kEraseObject, .object = (*object)->id}));
+  CO_RETURN_IF_ERROR(co_await add_tombstones(
+      **object, {.kind = RecordKind::kEraseObject, .object = (*object)->id}));
   buffer_->add_record(get_catalog_group(name, group_count_),
                       {.kind = RecordKind::kEraseObject, .object = get_attribute_object_id(name)});
   CatalogEntry& entry = declare_object(*object);
@@ -220,8 +220,9 @@ void RankWriter::add_declarations() {
       if (!session_->epoch->catalog.claim_record(make_record_identity(kind, {name, payload}))) {
         return;
       }
-      buffer_->add_record(get_catalog_group(name, group_count_),
-                          {.kind = kind, .object = kCatalogObject, .key = name, .payload = payload});
+      buffer_->add_record(
+          get_catalog_group(name, group_count_),
+          {.kind = kind, .object = kCatalogObject, .key = name, .payload = payload});
     };
     wire::CatalogValue value;
     *value.mutable_base() = encode_object_spec(entry.base);

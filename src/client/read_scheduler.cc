@@ -290,9 +290,9 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
       continue;
     } else {
       runtime_.get_metrics().increment("client_read_checksum_failures_total");
-      item->last_error = make_error(ErrorCode::kCorruption,
-                                    "{} bytes from server {} fail their checksum", size,
-                                    request.server);
+      item->last_error =
+          make_error(ErrorCode::kCorruption, "{} bytes from server {} fail their checksum", size,
+                     request.server);
     }
     runtime_.get_metrics().increment("client_read_failovers_total");
     unfinished_items.push_back(item);
@@ -303,9 +303,9 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Status& error = item->last_error;
   const bool has_failed_everywhere = item->outstanding_servers.empty();
-  const bool is_unreachable = std::ranges::all_of(item->outstanding_servers, [this](ServerId server) {
-    return links_.get_link(server).is_bypassed();
-  });
+  const bool is_unreachable = std::ranges::all_of(
+      item->outstanding_servers,
+      [this](ServerId server) { return links_.get_link(server).is_bypassed(); });
   if (has_failed_everywhere && is_refusal(error.code())) {
     fail_operation(*item->operation, error);
     complete_item(item);

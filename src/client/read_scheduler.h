@@ -34,7 +34,11 @@ class ReadScheduler {
 
   ReadScheduler(Runtime& runtime, const Settings& settings, const CoreOptions& options,
                 ClusterMonitor& monitor, ServerPool& links)
-      : runtime_(runtime), settings_(settings), options_(options), monitor_(monitor), links_(links) {}
+      : runtime_(runtime),
+        settings_(settings),
+        options_(options),
+        monitor_(monitor),
+        links_(links) {}
 
   // Runs on the caller's side, as do `source` and `sink`.
   Task<Status> read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,

@@ -32,9 +32,10 @@ uint64_t get_step(const Hyperslab& slab, size_t dimension) {
 Status validate_hyperslab(const Shape& shape, const Hyperslab& slab) {
   if (slab.start.size() != shape.size() || slab.count.size() != shape.size() ||
       (!slab.step.empty() && slab.step.size() != shape.size())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "start {}, count {} and step {} must have one value per dimension of shape {}",
-                      slab.start, slab.count, slab.step, shape);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "start {}, count {} and step {} must have one value per dimension of shape {}", slab.start,
+        slab.count, slab.step, shape);
   }
   for (size_t dimension = 0; dimension < shape.size(); ++dimension) {
     const uint64_t start = slab.start[dimension];

@@ -29,10 +29,9 @@ void ServerLink::call(wire::Message request, BufferList payload, wire::Message::
   channel_->call(std::move(request), std::move(payload), [this, id, expected](Response response) {
     failure_count_ = 0;
     if (response.is_ok() && response->message.body_case() != expected) {
-      response = make_error(ErrorCode::kUnavailable,
-                            "server {} answered with message type {}; expected {}", server_,
-                            static_cast<int>(response->message.body_case()),
-                            static_cast<int>(expected));
+      response = make_error(
+          ErrorCode::kUnavailable, "server {} answered with message type {}; expected {}", server_,
+          static_cast<int>(response->message.body_case()), static_cast<int>(expected));
     }
     calls_.extract(id).mapped()(std::move(response));
   });
@@ -49,7 +48,8 @@ void ServerLink::handle_close(Status reason) {
   runtime_.get_metrics().increment("client_connection_failures_total");
   const Status error = make_error(reason.code(), "server {}: {}", server_, reason.message());
   last_error_ = error;
-  const Duration delay = settings_.heartbeat_interval * std::min(failure_count_, kMaxProbeIntervals);
+  const Duration delay =
+      settings_.heartbeat_interval * std::min(failure_count_, kMaxProbeIntervals);
   ++failure_count_;
   probe_timer_ = runtime_.start_timer(delay, [this] { send_probe(); });
   for (auto& [id, on_response] : std::exchange(calls_, {})) on_response(error);

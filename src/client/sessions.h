@@ -39,7 +39,7 @@ struct EpochSession {
   // The epoch is decided, or cannot commit because a rank of this client will never finish.
   std::atomic<bool> is_closed = false;
   std::atomic<bool> has_progress = false;  // Since the last heartbeat.
-  std::atomic<size_t> lookup_count = 0;  // Catalog lookups that wait for servers.
+  std::atomic<size_t> lookup_count = 0;    // Catalog lookups that wait for servers.
 
   // The remaining fields belong to the loop.
   Duration writer_timeout{};
@@ -64,7 +64,7 @@ struct RankSession {
   // The remaining fields belong to the loop.
   size_t pending_batch_count = 0;
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
-  bool is_finished = false;  // Its finish has been, or will be, sent.
+  bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;
 
   // `result` is about to be returned to the application.

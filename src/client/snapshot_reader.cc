@@ -156,7 +156,8 @@ Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& 
   };
   ReadTarget target = make_target(array.id);
   target.fill_value = spec.fill_value;
-  co_return co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink);
+  co_return co_await context_.reads.read_items(context_.dispatcher, std::move(target), source,
+                                               sink);
 }
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
@@ -174,8 +175,8 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
   const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
     values[number] = bytes;
   };
-  CO_RETURN_IF_ERROR(
-      co_await context_.reads.read_items(context_.dispatcher, make_target(object.id), source, sink));
+  CO_RETURN_IF_ERROR(co_await context_.reads.read_items(context_.dispatcher, make_target(object.id),
+                                                        source, sink));
   co_return values;
 }
 

@@ -144,7 +144,8 @@ Digest RankBuffer::flush() {
 void RankBuffer::finish_batch(GroupId group, BatchBuilder& builder) {
   const size_t charged_bytes = get_charged_bytes(builder);
   const BatchKey key{session_->rank, session_->id, static_cast<uint32_t>(digest_.batch_count)};
-  Batch batch = builder.finish({session_->epoch->container->id, session_->epoch->epoch, group, key});
+  Batch batch =
+      builder.finish({session_->epoch->container->id, session_->epoch->epoch, group, key});
   digest_.add_hash(batch.hash);
   buffer_.submit_batch({session_, group, std::move(batch.bytes), charged_bytes});
 }
