@@ -1,0 +1,14 @@
+epochstore_add_module(simulator DEPENDS epochstore_simulated_runtime epochstore_client
+                      epochstore_server epochstore_coordinator)
+epochstore_add_executable(epochstore-simulator epochstore_simulator)
+
+include(ProcessorCount)
+ProcessorCount(processor_count)
+if(EPOCHSTORE_SANITIZERS)
+  set(simulator_arguments --seed-count 200)
+else()
+  set(simulator_arguments --seed-count 2000
+      --required-counters ${CMAKE_CURRENT_SOURCE_DIR}/required_counters.txt)
+endif()
+add_test(NAME simulator COMMAND epochstore-simulator ${simulator_arguments})
+set_tests_properties(simulator PROPERTIES PROCESSORS ${processor_count} TIMEOUT 1800)

@@ -1,0 +1,442 @@
+#include "simulator/fault_injector.h"
+
+#include <algorithm>
+
+namespace epochstore::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kMaxServerCount = 10;
+
+// Marks the interval in which a fault may abort epochs.
+class AbortingFault {
+ public:
+  explicit AbortingFault(History& history, bool is_aborting = true)
+      : history_(is_aborting ? &history : nullptr) {
+    if (history_) history_->begin_aborting_fault();
+  }
+  AbortingFault(const AbortingFault&) = delete;
+  AbortingFault& operator=(const AbortingFault&) = delete;
+  ~AbortingFault() {
+    if (history_) history_->end_aborting_fault();
+  }
+
+ private:
+  History* history_;
+};
+
+}  // namespace
+
+void FaultInjector::start() {
+  is_enabled_ = true;
+  environment_.simulation.get_network().get_options() = environment_.scenario.network;
+  tasks_.spawn(inject_faults_periodically());
+  tasks_.spawn(capture_disk_images());
+}
+
+Task<> FaultInjector::stop() {
+  is_enabled_ = false;
+  environment_.simulation.get_network().get_options() = {
+      .max_latency = environment_.scenario.network.max_latency};
+  while (active_fault_count_ != 0) co_await environment_.controller.sleep_for(50ms);
+}
+
+void FaultInjector::handle_last_finish() {
+  if (!random_.generate_bool(options_.probability_at_commit)) return;
+  const Scenario& scenario = environment_.scenario;
+  const Duration commit_latency = 6 * scenario.network.max_latency + 4 * scenario.disk.max_latency;
+  tasks_.spawn(inject_random_fault(random_.generate_duration({}, commit_latency)));
+}
+
+void FaultInjector::handle_commit() {
+  if (!random_.generate_bool(options_.replica_loss_probability_after_commit)) return;
+  tasks_.spawn(destroy_replica_after_commit());
+}
+
+Task<> FaultInjector::inject_faults_periodically() {
+  while (is_enabled_) {
+    co_await environment_.controller.sleep_for(
+        random_.generate_duration({}, options_.max_interval));
+    tasks_.spawn(inject_random_fault({}));
+  }
+}
+
+Task<> FaultInjector::capture_disk_images() {
+  while (is_enabled_) {
+    SimulatedNode& node = pick_cluster_node().get_node();
+    old_images_[node.get_name()] = node.get_disk().capture_image();
+    co_await environment_.controller.sleep_for(
+        random_.generate_duration({}, options_.max_interval / 2));
+  }
+}
+
+Task<> FaultInjector::inject_random_fault(Duration delay) {
+  co_await environment_.controller.sleep_for(delay);
+  if (!is_enabled_ || options_.kinds.empty()) co_return;
+  if (active_fault_count_ >= options_.max_concurrent_count) co_return;
+  const FaultKind kind = random_.pick_element(options_.kinds);
+  environment_.controller.log(LogLevel::kInfo, "fault: {}", get_fault_name(kind));
+  environment_.count_event(fmt::format("fault_{}", get_fault_name(kind)));
+  ++active_fault_count_;
+  co_await inject_fault(kind);
+  --active_fault_count_;
+}
+
+Task<> FaultInjector::inject_fault(FaultKind kind) {
+  switch (kind) {
+    case FaultKind::kCrashServer:
+      co_return co_await crash_node(pick_server());
+    case FaultKind::kRestartServerGracefully:
+      co_return co_await restart_server_gracefully(pick_server());
+    case FaultKind::kPauseServer:
+      co_return co_await pause_node(pick_server().get_node());
+    case FaultKind::kIsolateServer:
+      co_return co_await isolate_node(pick_server().get_node());
+    case FaultKind::kSlowDisk:
+      co_return co_await slow_disk(pick_cluster_node());
+    case FaultKind::kFailDiskWrites:
+      co_return co_await fail_disk_writes(pick_cluster_node());
+    case FaultKind::kFillDisks:
+      co_return co_await fill_disks();
+    case FaultKind::kEmptyServerDisk:
+    case FaultKind::kRollBackServerDisk:
+    case FaultKind::kFlipBits:
+    case FaultKind::kFailDiskReads:
+    case FaultKind::kRemoveServer:
+      co_return co_await lose_server_data(kind);
+    case FaultKind::kCrashCoordinator:
+      co_return co_await crash_node(*co_await pick_coordinator());
+    case FaultKind::kPauseCoordinator:
+      co_return co_await pause_node((co_await pick_coordinator())->get_node());
+    case FaultKind::kIsolateCoordinator:
+      co_return co_await isolate_node((co_await pick_coordinator())->get_node());
+    case FaultKind::kRollBackCoordinatorDisk:
+      co_return co_await roll_back_coordinator_disk();
+    case FaultKind::kLoseClusterPower:
+      co_return co_await lose_cluster_power();
+    case FaultKind::kBlockLinks:
+      co_return co_await block_random_links();
+    case FaultKind::kResetConnections: {
+      const std::vector<SimulatedNode*> nodes = list_all_nodes();
+      const SimulatedNode& node = *random_.pick_element(nodes);
+      log_fault("connections reset", node);
+      co_return environment_.simulation.get_network().reset_connections(node.get_host());
+    }
+    case FaultKind::kJumpClock:
+      co_return co_await jump_clock();
+    case FaultKind::kAddServer:
+      co_return co_await add_server();
+    case FaultKind::kDrainServer:
+      co_return co_await drain_server(pick_server());
+    case FaultKind::kKillClient:
+    case FaultKind::kPauseClient:
+    case FaultKind::kIsolateClient:
+      co_return co_await disturb_client(kind);
+  }
+}
+
+// The first promise at its limit: one replica is gone, and the others keep only what they synced.
+Task<> FaultInjector::destroy_replica_after_commit() {
+  co_await environment_.controller.sleep_for({});
+  if (!is_enabled_ || is_server_data_lost_) co_return;
+  environment_.count_event("replica_losses_after_commit");
+  ++active_fault_count_;
+  const SimulatedCluster::NodeList servers = cluster_.list_servers();
+  for (ClusterNode* server : servers) server->crash(CrashKind::kPowerLoss);
+  co_await lose_server_data(FaultKind::kEmptyServerDisk);
+  for (ClusterNode* server : servers) server->start();
+  --active_fault_count_;
+}
+
+Task<> FaultInjector::crash_node(ClusterNode& node) {
+  node.crash(random_.pick_value({CrashKind::kProcess, CrashKind::kPowerLoss}));
+  co_await wait_for_fault_duration();
+  node.start();
+}
+
+Task<> FaultInjector::restart_server_gracefully(ClusterNode& server) {
+  log_fault("shuts down", server.get_node());
+  server.shut_down();
+  co_await wait_for_fault_duration();
+  server.start();
+}
+
+Task<> FaultInjector::pause_node(SimulatedNode& node) {
+  log_fault("paused", node);
+  node.pause();
+  co_await wait_for_fault_duration();
+  log_fault("resumed", node);
+  node.resume();
+}
+
+Task<> FaultInjector::isolate_node(SimulatedNode& node) {
+  log_fault("isolated", node);
+  // A sole coordinator remains the leader, and cannot tell its isolation from the writers' death.
+  const SimulatedCluster::NodeList coordinators = cluster_.list_coordinators();
+  const AbortingFault fault(environment_.history,
+                            coordinators.size() == 1 && &coordinators.front()->get_node() == &node);
+  environment_.simulation.isolate_node(node);
+  co_await wait_for_fault_duration();
+  log_fault("reconnected", node);
+  environment_.simulation.reconnect_node(node);
+}
+
+Task<> FaultInjector::block_random_links() {
+  const AbortingFault fault(environment_.history);
+  SimulatedNetwork& network = environment_.simulation.get_network();
+  const double block_probability = random_.pick_value({0.05, 0.15, 0.4});
+  std::vector<std::pair<const Host*, const Host*>> links;
+  const std::vector<SimulatedNode*> nodes = list_all_nodes();
+  for (const SimulatedNode* source : nodes) {
+    for (const SimulatedNode* target : nodes) {
+      if (source == target || !random_.generate_bool(block_probability)) continue;
+      log_fault("cannot send to " + target->get_name(), *source);
+      network.block_link(source->get_host(), target->get_host());
+      links.emplace_back(&source->get_host(), &target->get_host());
+    }
+  }
+  co_await wait_for_fault_duration();
+  environment_.controller.log(LogLevel::kInfo, "fault: {} links unblocked", links.size());
+  for (const auto& [source, target] : links) network.unblock_link(*source, *target);
+}
+
+Task<> FaultInjector::lose_cluster_power() {
+  const SimulatedCluster::NodeList nodes = cluster_.list_nodes();
+  for (ClusterNode* node : nodes) node->crash(CrashKind::kPowerLoss);
+  co_await wait_for_fault_duration();
+  for (ClusterNode* node : nodes) {
+    node->start();
+    co_await environment_.controller.sleep_for(random_.generate_duration({}, 100ms));
+  }
+}
+
+Task<> FaultInjector::jump_clock() {
+  const std::vector<SimulatedNode*> nodes = list_all_nodes();
+  SimulatedNode& node = *random_.pick_element(nodes);
+  log_fault("clock jumps", node);
+  node.shift_wall_clock(random_.generate_duration({}, 48h) - 24h);
+  if (random_.generate_bool()) co_return;
+  // Timeouts expire early, at the node's next periodic check.
+  const AbortingFault fault(environment_.history);
+  node.advance_monotonic_clock(random_.pick_value<Duration>({1s, 20s, 1h}));
+  co_await environment_.controller.sleep_for(1s);
+}
+
+Task<> FaultInjector::disturb_client(FaultKind kind) {
+  const bool is_writer = random_.generate_bool(0.6);
+  ClientProcess& client =
+      *random_.pick_element(is_writer ? environment_.writers : environment_.readers);
+  const AbortingFault fault(environment_.history, is_writer);
+  if (kind == FaultKind::kKillClient) {
+    log_fault("killed", client.get_node());
+    client.restart(random_.pick_value({CrashKind::kProcess, CrashKind::kPowerLoss}));
+  } else if (kind == FaultKind::kPauseClient) {
+    co_await pause_node(client.get_node());
+  } else {
+    co_await isolate_node(client.get_node());
+  }
+  // The lease may still expire until the next heartbeat arrives.
+  if (is_writer) co_await environment_.controller.sleep_for(1s);
+}
+
+Task<> FaultInjector::slow_disk(ClusterNode& node) {
+  log_fault("disk is slow", node.get_node());
+  DiskOptions& disk = node.get_node().get_disk().get_options();
+  disk.max_latency = random_.pick_value<Duration>({50ms, 1s});
+  co_await wait_for_fault_duration();
+  disk.max_latency = environment_.scenario.disk.max_latency;
+}
+
+Task<> FaultInjector::fail_disk_writes(ClusterNode& node) {
+  log_fault("disk writes fail", node.get_node());
+  const AbortingFault fault(environment_.history);
+  node.expect_disk_errors();
+  DiskOptions& disk = node.get_node().get_disk().get_options();
+  disk.write_failure_probability = random_.pick_value({0.0, 0.1, 1.0});
+  disk.sync_failure_probability = random_.pick_value({0.1, 1.0});
+  co_await wait_for_fault_duration();
+  log_fault("disk writes succeed", node.get_node());
+  disk.write_failure_probability = 0;
+  disk.sync_failure_probability = 0;
+}
+
+Task<> FaultInjector::fill_disks() {
+  const AbortingFault fault(environment_.history);
+  const SimulatedCluster::NodeList servers = cluster_.list_servers();
+  for (ClusterNode* server : servers) {
+    if (random_.generate_bool()) continue;
+    log_fault("disk is nearly full", server->get_node());
+    server->expect_disk_errors();
+    SimulatedDisk& disk = server->get_node().get_disk();
+    disk.get_options().capacity_bytes =
+        disk.get_used_bytes() + random_.generate_below(8) * kDiskBlockBytes;
+  }
+  co_await wait_for_fault_duration();
+  for (ClusterNode* server : servers) {
+    server->get_node().get_disk().get_options().capacity_bytes =
+        environment_.scenario.disk.capacity_bytes;
+  }
+  environment_.controller.log(LogLevel::kInfo, "fault: disks have space");
+  // A server measures its free space periodically.
+  co_await environment_.controller.sleep_for(2s);
+}
+
+Task<> FaultInjector::lose_server_data(FaultKind kind) {
+  if (is_server_data_lost_) co_return;
+  is_server_data_lost_ = true;
+  ClusterNode& server = corrupted_server_ ? *corrupted_server_ : pick_server();
+  if (kind == FaultKind::kFlipBits) {
+    flip_bits(server);
+  } else if (kind == FaultKind::kFailDiskReads) {
+    co_await fail_disk_reads(server);
+  } else if (kind == FaultKind::kRemoveServer) {
+    co_await remove_server(server);
+  } else {
+    co_await replace_disk(server, kind == FaultKind::kEmptyServerDisk);
+  }
+  tasks_.spawn(await_server_repair());
+}
+
+Task<> FaultInjector::replace_disk(ClusterNode& node, bool is_empty) {
+  node.crash(CrashKind::kPowerLoss);
+  log_fault(is_empty ? "gets an empty disk" : "gets an old disk", node.get_node());
+  node.get_node().get_disk().restore_image(is_empty ? DiskImage()
+                                                    : old_images_[node.get_node().get_name()]);
+  co_await wait_for_fault_duration();
+  node.start();
+}
+
+Task<> FaultInjector::fail_disk_reads(ClusterNode& server) {
+  log_fault("disk reads fail", server.get_node());
+  server.expect_disk_errors();
+  environment_.history.record_unflushed_data_loss();
+  DiskOptions& disk = server.get_node().get_disk().get_options();
+  disk.read_failure_probability = random_.pick_value({0.1, 1.0});
+  co_await wait_for_fault_duration();
+  log_fault("disk reads succeed", server.get_node());
+  disk.read_failure_probability = 0;
+}
+
+void FaultInjector::flip_bits(ClusterNode& server) {
+  SimulatedDisk& disk = server.get_node().get_disk();
+  const DiskImage image = disk.capture_image();
+  if (image.empty()) return;
+  corrupted_server_ = &server;
+  server.expect_disk_errors();
+  environment_.history.record_unflushed_data_loss();
+  for (uint64_t count = random_.generate_between(1, 8); count > 0; --count) {
+    const auto& [name, contents] = random_.pick_element(image);
+    if (contents.empty()) continue;
+    // Most bytes of small files are zero padding.
+    uint64_t offset = random_.generate_below(contents.size());
+    for (int attempt = 0; attempt < 100 && contents[offset] == 0; ++attempt) {
+      offset = random_.generate_below(contents.size());
+    }
+    log_fault(fmt::format("has a flipped bit in {} at offset {}", name, offset), server.get_node());
+    disk.flip_bit(name, offset, random_.generate_below(8));
+  }
+}
+
+Task<> FaultInjector::roll_back_coordinator_disk() {
+  if (is_coordinator_data_lost_ || cluster_.list_coordinators().size() == 1) co_return;
+  is_coordinator_data_lost_ = true;
+  ClusterNode& coordinator = *co_await pick_coordinator();
+  co_await replace_disk(coordinator, random_.generate_bool());
+  tasks_.spawn(await_coordinator_recovery(coordinator));
+}
+
+Task<> FaultInjector::await_server_repair() {
+  // Lets the leader receive the server's reports of its loss before the health is judged.
+  co_await administrator_.wait_until_healthy();
+  co_await environment_.controller.sleep_for(500ms);
+  co_await administrator_.wait_until_healthy();
+  environment_.controller.log(LogLevel::kInfo, "the lost replicas are rebuilt");
+  is_server_data_lost_ = false;
+}
+
+Task<> FaultInjector::await_coordinator_recovery(ClusterNode& coordinator) {
+  co_await administrator_.wait_until_ready(coordinator);
+  is_coordinator_data_lost_ = false;
+}
+
+Task<> FaultInjector::add_server() {
+  const uint32_t index = cluster_.get_next_server_index();
+  if (index >= kMaxServerCount || std::exchange(is_changing_membership_, true)) co_return;
+  ClusterNode& server = cluster_.add_server();
+  wire::Message request;
+  request.mutable_add_server()->set_address(server.get_address());
+  request.mutable_add_server()->set_failure_domain(
+      fmt::format("domain-{}", random_.generate_below(index + 1)));
+  const Response response = co_await administrator_.call_leader(std::move(request));
+  if (!response.is_ok() || response->message.add_server_response().server() != index) {
+    environment_.history.report_violation("add_server did not return id {}: {}", index,
+                                          response.status().to_string());
+  }
+  server.start();
+  is_changing_membership_ = false;
+}
+
+Task<> FaultInjector::drain_server(ClusterNode& server) {
+  if (std::exchange(is_changing_membership_, true)) co_return;
+  const Status status =
+      co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::DRAINING);
+  log_fault("drains: " + status.to_string(), server.get_node());
+  co_await wait_for_fault_duration();
+  if (status.is_ok() && random_.generate_bool()) {
+    const Status reactivation =
+        co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::ACTIVE);
+    log_fault("is active again: " + reactivation.to_string(), server.get_node());
+  }
+  is_changing_membership_ = false;
+}
+
+Task<> FaultInjector::remove_server(ClusterNode& server) {
+  if (std::exchange(is_changing_membership_, true)) co_return;
+  const Status status =
+      co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::REMOVED);
+  log_fault("is removed: " + status.to_string(), server.get_node());
+  if (status.is_ok()) {
+    co_await wait_for_fault_duration();
+    server.retire();
+    if (corrupted_server_ == &server) corrupted_server_ = nullptr;
+  }
+  is_changing_membership_ = false;
+}
+
+ClusterNode& FaultInjector::pick_server() {
+  const SimulatedCluster::NodeList servers = cluster_.list_servers();
+  return *random_.pick_element(servers);
+}
+
+Task<ClusterNode*> FaultInjector::pick_coordinator() {
+  if (random_.generate_bool(0.4)) {
+    if (ClusterNode* leader = co_await administrator_.find_leader()) co_return leader;
+  }
+  const SimulatedCluster::NodeList coordinators = cluster_.list_coordinators();
+  co_return random_.pick_element(coordinators);
+}
+
+ClusterNode& FaultInjector::pick_cluster_node() {
+  const SimulatedCluster::NodeList nodes = cluster_.list_nodes();
+  return *random_.pick_element(nodes);
+}
+
+std::vector<SimulatedNode*> FaultInjector::list_all_nodes() const {
+  std::vector<SimulatedNode*> nodes;
+  for (const auto& node : environment_.simulation.get_nodes()) {
+    if (node.get() != &environment_.controller) nodes.push_back(node.get());
+  }
+  return nodes;
+}
+
+Task<> FaultInjector::wait_for_fault_duration() {
+  const Duration max_duration = random_.generate_bool(0.25) ? 20ms : options_.max_duration;
+  co_await environment_.controller.sleep_for(random_.generate_duration({}, max_duration));
+}
+
+void FaultInjector::log_fault(std::string_view description, const SimulatedNode& node) const {
+  environment_.controller.log(LogLevel::kInfo, "fault: {} {}", node.get_name(), description);
+}
+
+}  // namespace epochstore::simulation

@@ -1,0 +1,119 @@
+#include "simulator/final_checks.h"
+
+#include <algorithm>
+
+#include "simulator/snapshot_checker.h"
+
+namespace epochstore::simulation {
+namespace {
+
+Task<Result<wire::VerifyResponse>> verify_replica(TestEnvironment& environment, EpochId id,
+                                                  uint32_t group, uint32_t server) {
+  wire::Message request;
+  request.mutable_verify()->mutable_view()->set_container(id.container.value);
+  request.mutable_verify()->mutable_view()->set_epoch(id.epoch);
+  request.mutable_verify()->set_group(group);
+  const Response response = co_await environment.administrator.call_node(
+      environment.cluster.get_server(server), std::move(request));
+  CO_RETURN_IF_ERROR(response);
+  co_return response->message.verify_response();
+}
+
+// Fails if a replica does not answer, as while it repairs damage that this check has revealed.
+Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
+  wire::Message request;
+  request.mutable_get_cluster_map();
+  const Response response = co_await environment.administrator.call_leader(std::move(request));
+  CO_RETURN_IF_ERROR(response);
+  const wire::ClusterMap& map = response->message.cluster_map();
+  for (int group = 0; group < map.groups_size(); ++group) {
+    const auto& members = map.groups(group).members();
+    std::vector<Task<Result<wire::VerifyResponse>>> calls;
+    std::set<std::string> failure_domains;
+    for (const wire::Member& member : members) {
+      calls.push_back(verify_replica(environment, id, group, member.server()));
+      failure_domains.insert(map.servers(static_cast<int>(member.server())).failure_domain());
+    }
+    if (failure_domains.size() < 3) {
+      co_return make_error(ErrorCode::kUnavailable, "group {} is in {} failure domains", group,
+                           failure_domains.size());
+    }
+    const auto views = co_await wait_for_all(std::move(calls));
+    for (int index = 0; index < members.size(); ++index) {
+      CO_RETURN_IF_ERROR(views[index]);
+      if (views[index]->SerializeAsString() == views[0]->SerializeAsString()) continue;
+      environment.history.report_violation("servers {} and {} differ in group {} at {}",
+                                           members[0].server(), members[index].server(), group, id);
+    }
+  }
+  environment.count_event("replica_comparisons");
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> check_retained_epochs(TestEnvironment& environment, const ContainerHandle& container) {
+  const auto client = co_await environment.writers.front()->open_container(container);
+  CO_RETURN_IF_ERROR(client);
+  wire::Message request;
+  request.mutable_get_container()->set_container(container.id.value);
+  const Response response = co_await environment.administrator.call_leader(std::move(request));
+  CO_RETURN_IF_ERROR(response);
+  const auto& retained_epochs = response->message.container_info().retained_epochs();
+
+  const auto& states = environment.history.get_committed_states(container.id);
+  uint32_t newer_count = 0;
+  for (auto state = states.rbegin(); state->first != 0; ++state, ++newer_count) {
+    const EpochId id{container.id, state->first};
+    const bool is_recent = newer_count < environment.scenario.workload.container.retain_count;
+    if (!is_recent && std::ranges::count(retained_epochs, id.epoch) == 0) continue;
+    const auto snapshot = co_await client->acquire_snapshot({.epoch = id.epoch});
+    // A reader may have released its pin meanwhile.
+    if (!is_recent && snapshot.status().code() == ErrorCode::kSnapshotReleased) continue;
+    CO_RETURN_IF_ERROR(snapshot);
+    CO_RETURN_IF_ERROR(
+        co_await SnapshotChecker(environment, id.container, **snapshot).read_all_objects());
+    while (true) {
+      const Status status = co_await compare_replicas(environment, id);
+      if (status.is_ok()) break;
+      environment.controller.log(LogLevel::kInfo, "comparing {}: {}", id, status.to_string());
+      co_await environment.controller.sleep_for(Administrator::kPollInterval);
+    }
+    CO_RETURN_IF_ERROR(co_await (*snapshot)->release());
+  }
+  co_return Status();
+}
+
+Task<Status> release_leaked_pins(TestEnvironment& environment, const ContainerHandle& container) {
+  wire::Message request;
+  request.mutable_list_pins()->set_container(container.id.value);
+  const Response response = co_await environment.administrator.call_leader(request);
+  CO_RETURN_IF_ERROR(response);
+  for (const wire::PinInfo& pin : response->message.pin_list().pins()) {
+    if (pin.pin() == 0) {
+      request.mutable_delete_named_snapshot()->set_container(container.id.value);
+      request.mutable_delete_named_snapshot()->set_name(pin.name());
+      request.mutable_delete_named_snapshot()->set_token(environment.random.generate());
+    } else {
+      request.mutable_release_pin()->set_container(container.id.value);
+      request.mutable_release_pin()->set_pin(pin.pin());
+    }
+    CO_RETURN_IF_ERROR(co_await environment.administrator.call_leader(request));
+    environment.count_event("leaked_pins");
+  }
+  co_return Status();
+}
+
+Task<> wait_for_freed_space(TestEnvironment& environment, uint64_t max_bytes_per_server) {
+  for (const ClusterNode* server : environment.cluster.list_servers()) {
+    SimulatedNode& node = server->get_node();
+    while (node.get_disk().get_used_bytes() > max_bytes_per_server) {
+      environment.controller.log(LogLevel::kDebug, "{} uses {} bytes; expected at most {}",
+                                 node.get_name(), node.get_disk().get_used_bytes(),
+                                 max_bytes_per_server);
+      co_await environment.controller.sleep_for(Administrator::kPollInterval);
+    }
+  }
+}
+
+}  // namespace epochstore::simulation

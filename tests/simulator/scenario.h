@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "epochstore/types.h"
+#include "protocol/settings.h"
+#include "simulated_runtime/simulation.h"
+
+namespace epochstore::simulation {
+
+enum class FaultKind : uint8_t {
+  kCrashServer,
+  kRestartServerGracefully,
+  kPauseServer,
+  kIsolateServer,
+  kSlowDisk,
+  kFailDiskWrites,
+  kFillDisks,
+  kEmptyServerDisk,
+  kRollBackServerDisk,
+  kFlipBits,
+  kFailDiskReads,
+  kCrashCoordinator,
+  kPauseCoordinator,
+  kIsolateCoordinator,
+  kRollBackCoordinatorDisk,
+  kLoseClusterPower,
+  kBlockLinks,
+  kResetConnections,
+  kJumpClock,
+  kAddServer,
+  kDrainServer,
+  kRemoveServer,
+  kKillClient,
+  kPauseClient,
+  kIsolateClient,
+};
+inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kIsolateClient) + 1;
+
+struct WorkloadOptions {
+  uint32_t container_count = 1;
+  uint32_t epoch_count = 1;  // Per container.
+  uint32_t object_name_count = 1;
+  uint32_t key_count = 1;
+  uint32_t max_writer_count = 1;
+  uint32_t max_operation_count = 1;  // Per rank and object.
+  uint32_t max_value_bytes = 1;
+  uint32_t writer_process_count = 1;
+  uint32_t reader_process_count = 1;
+  size_t write_buffer_bytes = 0;
+  Duration max_epoch_interval{};
+  double pipeline_probability = 0;
+  double schema_change_probability = 0;
+  double rank_failure_probability = 0;  // Per epoch.
+  ContainerOptions container;
+};
+
+struct FaultOptions {
+  std::vector<FaultKind> kinds;  // A random subset, so that some runs concentrate on a few kinds.
+  uint32_t max_concurrent_count = 1;
+  Duration max_interval{};
+  Duration max_duration{};
+  // Commits take milliseconds, so faults at uniformly random times would rarely interrupt one.
+  double probability_at_commit = 0;
+  double replica_loss_probability_after_commit = 0;
+};
+
+// Everything that a seed decides before its run starts.
+struct Scenario {
+  ClusterDefinition cluster;
+  NetworkOptions network;
+  DiskOptions disk;
+  WorkloadOptions workload;
+  FaultOptions faults;
+};
+
+Scenario generate_scenario(Random& random);
+std::string describe_scenario(const Scenario& scenario);
+std::string_view get_fault_name(FaultKind kind);
+
+}  // namespace epochstore::simulation

@@ -1,0 +1,216 @@
+#include "simulator/seed_runner.h"
+
+#include "simulator/final_checks.h"
+#include "simulator/reader_workload.h"
+#include "simulator/writer_workload.h"
+
+namespace epochstore::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxFaultPhaseDuration = 30s;
+// Below epoch_timeout and the default rebuild_delay, so that neither hides a stall.
+constexpr Duration kPhaseTimeout = 200s;
+constexpr uint64_t kMaxMetadataBytes = uint64_t{128} << 10;  // Of a server that holds no data.
+
+class SeedRun {
+ public:
+  explicit SeedRun(Simulation& simulation)
+      : environment_(simulation), faults_(environment_), readers_(environment_) {}
+  ~SeedRun() {
+    // The clients' tasks refer to the workloads, and the phases to the clients' handles.
+    phase_tasks_.reset();
+    writing_tasks_.reset();
+    environment_.writers.clear();
+    environment_.readers.clear();
+  }
+
+  std::optional<std::string> run() {
+    environment_.controller.log(LogLevel::kInfo, "{}", describe_scenario(environment_.scenario));
+    run_phase("creating containers", create_containers());
+    run_phase("injecting faults", run_workload_under_faults());
+    run_phase("finishing the epochs", finish_writing());
+    run_phase("waiting for health", wait_for_health());
+    run_phase("checking retained epochs", check_all_retained_epochs());
+    if (environment_.random.generate_bool(0.3)) {
+      run_phase("writing with nodes down", write_with_nodes_down());
+      run_phase("waiting for health", wait_for_health());
+    }
+    run_phase("stopping readers", stop_readers());
+    run_phase("freeing deleted objects", delete_objects());
+    run_phase("freeing deleted containers", delete_containers());
+    if (const size_t read_count = environment_.history.count_unchecked_reads()) {
+      environment_.history.report_violation("{} reads are at epochs without an outcome",
+                                            read_count);
+    }
+    return environment_.history.get_violation();
+  }
+
+ private:
+  void run_phase(std::string_view name, Task<Status> task) {
+    History& history = environment_.history;
+    if (history.get_violation()) return;
+    environment_.controller.log(LogLevel::kInfo, "phase: {}", name);
+    phase_status_.reset();
+    phase_tasks_->spawn(std::move(task),
+                        [this](Status status) { phase_status_ = std::move(status); });
+    if (!environment_.simulation.run_until([&] { return phase_status_ || history.get_violation(); },
+                                           kPhaseTimeout)) {
+      history.report_violation("no progress while {} {}", name,
+                               environment_.administrator.get_health_problem());
+    } else if (phase_status_ && !phase_status_->is_ok()) {
+      history.report_violation("error while {}: {}", name, phase_status_->to_string());
+    }
+  }
+
+  void add_clients(TestEnvironment::ClientList& clients, std::string_view role, uint32_t count) {
+    for (uint32_t index = 0; index < count; ++index) {
+      SimulatedNode& node = environment_.simulation.add_node(fmt::format("{}-{}", role, index));
+      clients.push_back(std::make_unique<ClientProcess>(node, environment_.scenario));
+    }
+  }
+
+  Task<Status> create_containers() {
+    const WorkloadOptions& options = environment_.scenario.workload;
+    add_clients(environment_.writers, "writer", options.writer_process_count);
+    add_clients(environment_.readers, "reader", options.reader_process_count);
+    for (uint32_t index = 0; index < options.container_count; ++index) {
+      const std::string name = fmt::format("container-{}", index);
+      const auto container = co_await environment_.writers.front()->get_core().create_container(
+          name, options.container);
+      CO_RETURN_IF_ERROR(container);
+      environment_.containers.push_back({container->get_id(), name});
+      jobs_.emplace_back(environment_, faults_, environment_.containers.back());
+    }
+    co_return Status();
+  }
+
+  Task<Status> run_workload_under_faults() {
+    const WorkloadOptions& options = environment_.scenario.workload;
+    // A voter's first recovery counts as the one rolled-back disk.
+    for (const ClusterNode* coordinator : environment_.cluster.list_coordinators()) {
+      co_await environment_.administrator.wait_until_ready(*coordinator);
+    }
+    faults_.start();
+    readers_.start();
+    for (WriterWorkload& job : jobs_) {
+      writing_tasks_->spawn(job.write_epochs(options.epoch_count, options));
+    }
+    const Duration deadline = environment_.simulation.get_elapsed() + kMaxFaultPhaseDuration;
+    while (writing_tasks_->get_task_count() != 0 &&
+           environment_.simulation.get_elapsed() < deadline) {
+      co_await environment_.controller.sleep_for(100ms);
+    }
+    // Faults continue while aggregation and catch-up work on the last epochs.
+    co_await environment_.controller.sleep_for(environment_.random.generate_duration({}, 2s));
+    co_await faults_.stop();
+    co_return Status();
+  }
+
+  Task<Status> finish_writing() {
+    while (writing_tasks_->get_task_count() != 0) co_await environment_.controller.sleep_for(100ms);
+    co_return Status();
+  }
+
+  Task<Status> wait_for_health() {
+    co_await environment_.administrator.wait_until_healthy();
+    co_return Status();
+  }
+
+  Task<Status> check_all_retained_epochs() {
+    for (const ContainerHandle& container : environment_.containers) {
+      CO_RETURN_IF_ERROR(co_await check_retained_epochs(environment_, container));
+    }
+    co_return Status();
+  }
+
+  // One server and one coordinator that stay down must neither abort nor stall an epoch.
+  Task<Status> write_with_nodes_down() {
+    Random& random = environment_.random;
+    const SimulatedCluster::NodeList servers = environment_.cluster.list_servers();
+    const SimulatedCluster::NodeList coordinators = environment_.cluster.list_coordinators();
+    SimulatedCluster::NodeList nodes = {faults_.get_corrupted_server()};
+    if (!nodes.front()) nodes.front() = random.pick_element(servers);
+    if (coordinators.size() > 1) nodes.push_back(random.pick_element(coordinators));
+    for (ClusterNode* node : nodes) {
+      if (random.generate_bool()) {
+        node->crash(random.pick_value({CrashKind::kProcess, CrashKind::kPowerLoss}));
+      } else {
+        node->get_node().log(LogLevel::kInfo, "paused");
+        node->get_node().pause();
+      }
+    }
+    WorkloadOptions options = environment_.scenario.workload;
+    options.rank_failure_probability = options.pipeline_probability = 0;
+    co_await jobs_.front().write_epochs(2, options);
+    for (ClusterNode* node : nodes) {
+      node->get_node().resume();
+      node->start();
+    }
+    co_return Status();
+  }
+
+  Task<Status> stop_readers() {
+    co_await readers_.stop();
+    for (const ContainerHandle& container : environment_.containers) {
+      CO_RETURN_IF_ERROR(co_await release_leaked_pins(environment_, container));
+    }
+    co_return Status();
+  }
+
+  Task<Status> delete_objects() {
+    for (size_t index = 0; index < jobs_.size(); ++index) {
+      const auto& states =
+          environment_.history.get_committed_states(environment_.containers[index].id);
+      OperationList deletions;
+      for (const auto& [name, spec] : extract_schema(states.rbegin()->second)) {
+        deletions.push_back({.kind = Operation::Kind::kDeleteObject, .object = name});
+      }
+      co_await jobs_[index].write_epoch(std::move(deletions));
+      for (uint32_t count = 1; count < environment_.scenario.workload.container.retain_count;
+           ++count) {
+        co_await jobs_[index].write_epoch({});
+      }
+    }
+    co_await wait_for_freed_space(environment_, kMaxMetadataBytes * (1 + jobs_.size()));
+    co_return Status();
+  }
+
+  Task<Status> delete_containers() {
+    for (const ContainerHandle& container : environment_.containers) {
+      CO_RETURN_IF_ERROR(
+          co_await environment_.writers.front()->get_core().delete_container(container.name));
+    }
+    co_await wait_for_freed_space(environment_, kMaxMetadataBytes);
+    co_return Status();
+  }
+
+  TestEnvironment environment_;
+  FaultInjector faults_;
+  ReaderWorkload readers_;
+  std::deque<WriterWorkload> jobs_;  // One per container.
+  std::optional<Status> phase_status_;
+  std::unique_ptr<TaskScope> writing_tasks_ = std::make_unique<TaskScope>();
+  std::unique_ptr<TaskScope> phase_tasks_ = std::make_unique<TaskScope>();
+};
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, std::optional<LogLevel> log_level) {
+  Simulation simulation(seed);
+  if (log_level) simulation.enable_logging(*log_level);
+  SeedRun run(simulation);
+  SeedResult result{.violation = run.run()};
+  result.trace_hash = simulation.get_trace_hash();
+  result.counters = simulation.sum_metrics();
+  std::erase_if(result.counters, [](const auto& series) {
+    return !series.first.ends_with("_total") || series.second == 0;
+  });
+  result.counters["simulator_events_total"] = static_cast<double>(simulation.get_event_count());
+  result.counters["simulator_seconds_total"] =
+      std::chrono::duration<double>(simulation.get_elapsed()).count();
+  return result;
+}
+
+}  // namespace epochstore::simulation

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/metrics.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::simulation {
+
+struct SeedResult {
+  std::optional<std::string> violation;
+  uint64_t trace_hash = 0;
+  Metrics::Values counters;  // Summed over all nodes.
+};
+
+// Runs the workload under faults, heals the cluster and applies the final checks.
+SeedResult run_seed(uint64_t seed, std::optional<LogLevel> log_level);
+
+}  // namespace epochstore::simulation

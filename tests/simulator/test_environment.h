@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulator/administrator.h"
+#include "simulator/client_process.h"
+#include "simulator/history.h"
+#include "simulator/scenario.h"
+#include "simulator/simulated_cluster.h"
+
+namespace epochstore::simulation {
+
+// The nodes and the history of one run, shared by its workloads, faults and checks.
+struct TestEnvironment {
+  using ClientList = std::vector<std::unique_ptr<ClientProcess>>;
+
+  explicit TestEnvironment(Simulation& owner)
+      : simulation(owner),
+        random(owner.get_random()),
+        scenario(generate_scenario(random)),
+        controller(owner.add_node("controller")),
+        history(controller),
+        cluster(owner, scenario, history, controller),
+        administrator(controller, scenario.cluster, cluster) {}
+
+  void count_event(std::string_view name) const {
+    controller.get_metrics().increment(fmt::format("simulator_{}_total", name));
+  }
+
+  Simulation& simulation;
+  Random& random;
+  const Scenario scenario;
+  SimulatedNode& controller;  // Runs the test's own tasks. No fault targets it.
+  History history;
+  SimulatedCluster cluster;
+  Administrator administrator;
+  std::vector<ContainerHandle> containers;
+  ClientList writers;
+  ClientList readers;
+};
+
+}  // namespace epochstore::simulation
