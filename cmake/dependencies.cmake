@@ -15,7 +15,9 @@ function(epochstore_import_static_library name header)
     INTERFACE_INCLUDE_DIRECTORIES ${${name}_INCLUDE_DIRECTORY})
 endfunction()
 
-epochstore_import_static_library(raft raft.h)
+if(NOT EPOCHSTORE_CLIENT_ONLY)
+  epochstore_import_static_library(raft raft.h)
+endif()
 epochstore_import_static_library(sodium sodium.h)
 epochstore_import_static_library(uring liburing.h)
 

@@ -31,7 +31,7 @@ Status write_output(const std::string& path, const std::function<Status(std::ost
   if (path != "-") file.open(path, std::ios::binary);
   std::ostream& output = path == "-" ? std::cout : file;
   if (!output) return make_system_error(errno, "open " + path);
-  const Status status = write(output);
+  Status status = write(output);
   if (output.flush() && file.is_open()) file.close();
   if (output) return status;
   return make_system_error(errno, path == "-" ? "write standard output" : "write " + path);

@@ -39,7 +39,8 @@ void add_hex_fields(Json& value) {
 }
 
 std::string format_value(std::string_view key, const Json& value) {
-  if (value.is_null() || value.empty() || value == "") return "-";
+  if (value.is_null() || value.empty() || (value.is_string() && value.get<std::string>().empty()))
+    return "-";
   if (value.is_string()) return escape_text(value.get_ref<const std::string&>());
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_array()) {
