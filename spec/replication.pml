@@ -6,9 +6,6 @@
  * which the search must find a violation. docs/replication.md lists the limits of the model.
  */
 #define SERVER_COUNT 3
-#ifndef REMOVABLE_COUNT
-#define REMOVABLE_COUNT 1
-#endif
 
 /* Sets of batches are bit masks. Epoch 1 puts key A; epoch 2 deletes A and puts B. */
 #define PUT_A 1
@@ -16,7 +13,8 @@
 #define PUT_B 4
 #define MERGEABLE (PUT_A | DELETE_A)
 #define BATCHES_OF(epoch) ((epoch) == 1 -> PUT_A : (DELETE_A | PUT_B))
-#define BATCHES_THROUGH(epoch) ((epoch) == 0 -> 0 : ((epoch) == 1 -> PUT_A : (PUT_A | DELETE_A | PUT_B)))
+#define BATCHES_THROUGH(epoch) \
+  ((epoch) == 0 -> 0 : ((epoch) == 1 -> PUT_A : (PUT_A | DELETE_A | PUT_B)))
 #define EPOCH_COUNT 2
 
 /* Sets of servers are bit masks too. */
@@ -307,9 +305,8 @@ end:
          invalidate_reports(_pid);
          apply_directive(_pid, decided_count))
 
-  /* Membership entries. Servers are symmetric, so only the first ones are ever removed. */
-  ACTION(_pid < REMOVABLE_COUNT && HAS(members, _pid) && proposed_removal == 0 &&
-             CAN_REMOVE(BIT(_pid)),
+  /* Membership entries for this server. */
+  ACTION(HAS(members, _pid) && proposed_removal == 0 && CAN_REMOVE(BIT(_pid)),
          proposed_removal = BIT(_pid))
   ACTION(!HAS(members, _pid), members = members | BIT(_pid); invalidate_reports(_pid))
   od

@@ -151,6 +151,26 @@ TEST_F(CatchUpTest, DamagedReplicaKeepsItsDataUntilAFullCopyReplacesIt) {
   expect_large_epoch(2, 1);
 }
 
+TEST_F(CatchUpTest, CommitsDuringAFullCopyDoNotRestartIt) {
+  commit_large_epoch(1, kMembers);
+  corrupt_value(2, make_value(25));
+  EXPECT_EQ(read_value(2, 1, "25"), "<corruption>");
+  ASSERT_TRUE(wait_for_metric(2, "transferred_bytes_total"));
+  write_to_servers(kMembers, make_put(2, "key", "second"));
+  commit_epoch(2);
+  ASSERT_TRUE(wait_for_install(2, 2));
+  EXPECT_EQ(get_metric(2, "failed_transfers_total"), 0);
+  expect_large_epoch(2, 2);
+}
+
+TEST_F(CatchUpTest, DuplicatedRequestsSkipNoPart) {
+  commit_large_epoch(1, kMembers);
+  simulation.get_network().get_options().duplication_probability = 0.5;
+  set_members({0, 1, 3});
+  ASSERT_TRUE(wait_for_install(3, 1));
+  expect_large_epoch(3, 1);
+}
+
 TEST_F(CatchUpTest, DropsDataOnlyWhenRemovedOrDeleted) {
   commit_large_epoch(1, kMembers);
   const auto has_data = [&](uint32_t server) {

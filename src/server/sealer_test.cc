@@ -112,18 +112,23 @@ TEST_F(SealerTest, FullReplicaReportsNoSpace) {
 }
 
 TEST_F(SealerTest, LaggingReplicaCertifiesOnlyAfterCatchUp) {
-  simulation.get_network().block_link(get_node(2).get_host(), get_node(0).get_host());
-  simulation.get_network().block_link(get_node(2).get_host(), get_node(1).get_host());
+  crash_server(2);
   commit_put(1, "key", "first", {0, 1});
-  write_to_servers(kMembers, make_put(2, "key", "second"));
+  set_members({2});
+  start_server(2);
+  write_to_servers({2}, make_put(2, "key", "second"));
   seal_epoch(2);
   simulation.run_for(1s);
   EXPECT_EQ(decode_digest(get_report(2, 2).digest()), get_digest(2));
   EXPECT_FALSE(get_report(2, 2).is_complete());
-  simulation.get_network().unblock_all_links();
-  ASSERT_TRUE(wait_for_certificate(2, 2));
+}
 
-  // The certificate promises that the transfer is durable too.
+TEST_F(SealerTest, CertificateWaitsUntilTheTransferIsDurable) {
+  auto& disk_options = get_node(2).get_disk().get_options();
+  disk_options.min_latency = disk_options.max_latency = 20ms;
+  commit_put(1, "key", "first", {0, 1});
+  seal_epoch(2);
+  ASSERT_TRUE(wait_for_certificate(2, 2));
   for (const uint32_t server : kMembers) crash_server(server);
   start_server(2);
   EXPECT_EQ(read_value(2, 1, "key"), "first");
