@@ -1,0 +1,149 @@
+#include "coordinator/test_cluster.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::Each;
+using ::testing::ElementsAre;
+
+class MembershipTest : public ClusterTest {
+ protected:
+  std::vector<uint32_t> list_loads() {
+    std::vector<uint32_t> loads;
+    const wire::ClusterStatus status = get_cluster_status();
+    for (const auto& server : status.servers()) loads.push_back(server.group_count());
+    return loads;
+  }
+
+  void set_server_state(uint32_t server, std::string_view state) {
+    expect_success(parse_text("set_server_state <server: {} state: {}>", server, state));
+  }
+
+  void allow_transfers(bool can_transfer) {
+    for (const auto& server : servers_) server->can_transfer = can_transfer;
+  }
+
+  void expect_three_domains_with_epoch(EpochNumber epoch) {
+    wait_until_settled();
+    const wire::ClusterMap map = get_map();
+    for (int group = 0; group < map.groups_size(); ++group) {
+      std::multiset<std::string> domains;
+      for (const wire::Member& member : map.groups(group).members()) {
+        const std::string& domain = map.servers(member.server()).failure_domain();
+        EXPECT_FALSE(domains.contains(domain) || member.is_learner());
+        domains.insert(domain);
+        EXPECT_EQ(servers_[member.server()]->installed[group], epoch);
+      }
+      EXPECT_EQ(domains.size(), 3);
+    }
+  }
+};
+
+TEST_F(MembershipTest, ReplacesALostServerAfterTheDelayAndUsesItWhenItReturns) {
+  start_cluster(6, 40);
+  EXPECT_EQ(commit_epoch(1), 3);
+  servers_[0]->stop_process();
+  simulation_.run_for(cluster_.settings.rebuild_delay - 2s);
+  EXPECT_EQ(get_map().version(), 1);
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), ElementsAre(0, 24, 24, 24, 24, 24));
+  servers_[0]->start_process();
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), Each(20));
+  EXPECT_LE(get_map().version(), 16);
+}
+
+TEST_F(MembershipTest, GroupWithOneLiveMemberGetsALearnerAtOnce) {
+  start_cluster(6, 40, 3);
+  EXPECT_EQ(commit_epoch(1), 3);
+  servers_[0]->stop_process();
+  servers_[1]->stop_process();
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_map().version(), 1);  // No epoch is open.
+  const Time start_time = get_time();
+  EXPECT_EQ(commit_epoch(2), 2);
+  EXPECT_LT(get_time() - start_time, 1s);
+  servers_[0]->start_process();
+  servers_[1]->start_process();
+  expect_three_domains_with_epoch(2);
+  EXPECT_THAT(list_loads(), Each(20));
+}
+
+TEST_F(MembershipTest, LeaderChangeAndSlowStartMoveNothing) {
+  start_cluster(8, 40);
+  const Batches batches = write_epoch(1);
+  for (const auto& server : servers_) server->stop_process();
+  stop_coordinator(find_leader());
+  for (const auto& server : servers_) {
+    simulation_.run_for(2s);
+    server->start_process();
+  }
+  EXPECT_EQ(finish_and_wait(1, batches).min_copy_count(), 3);
+  EXPECT_EQ(get_map().version(), 1);
+}
+
+TEST_F(MembershipTest, AddedServerTakesItsShareWithNoNeedlessMove) {
+  start_cluster(5, 40);
+  EXPECT_EQ(commit_epoch(1), 3);
+  expect_success(parse_text("add_server <address: 'server-5' failure_domain: 'domain-5'>"));
+  start_server();
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), Each(20));
+  EXPECT_EQ(sum_metric("rebalance_learners_total"), 20);
+}
+
+TEST_F(MembershipTest, DrainKeepsTheServerUntilItsReplacementsAreComplete) {
+  start_cluster(5, 20);
+  EXPECT_EQ(commit_epoch(1), 3);
+  allow_transfers(false);
+  set_server_state(0, "DRAINING");
+  simulation_.run_for(20s);
+  EXPECT_EQ(commit_epoch(2), 3);
+  EXPECT_EQ(list_loads()[0], 12);
+  EXPECT_EQ(get_cluster_status().moving_group_count(), 12);
+  stop_coordinator(find_leader());
+  allow_transfers(true);
+  expect_three_domains_with_epoch(2);
+  EXPECT_THAT(list_loads(), ElementsAre(0, 15, 15, 15, 15));
+}
+
+TEST_F(MembershipTest, ReplacesALearnerThatIsLostDuringTheRebuild) {
+  start_cluster(6, 40);
+  EXPECT_EQ(commit_epoch(1), 3);
+  allow_transfers(false);
+  servers_[0]->stop_process();
+  set_server_state(0, "REMOVED");
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_cluster_status().moving_group_count(), 20);
+  servers_[1]->stop_process();
+  allow_transfers(true);
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), ElementsAre(0, 0, 30, 30, 30, 30));
+}
+
+TEST_F(MembershipTest, RemovalWaitsForEpochsOpenedBeforeTheLearner) {
+  start_cluster(4, 8);
+  const Batches batches = write_epoch(1);
+  set_server_state(0, "DRAINING");
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_loads()[0], 6);
+  EXPECT_EQ(finish_and_wait(1, batches).min_copy_count(), 3);
+  expect_three_domains_with_epoch(1);
+  EXPECT_EQ(list_loads()[0], 0);
+}
+
+TEST_F(MembershipTest, DrainEndsUnderBackToBackCommits) {
+  start_cluster(4, 8);
+  for (const auto& server : servers_) server->installs_late = true;
+  EXPECT_EQ(commit_epoch(1), 3);
+  set_server_state(0, "DRAINING");
+  const Time deadline = get_time() + 2 * cluster_.settings.lag_timeout;
+  for (EpochNumber epoch = 2; list_loads()[0] != 0; ++epoch) {
+    ASSERT_EQ(commit_epoch(epoch), 3);
+    ASSERT_LT(get_time(), deadline);
+  }
+}
+
+}  // namespace
+}  // namespace epochstore::coordinator

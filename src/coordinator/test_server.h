@@ -1,0 +1,176 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "coordinator/container.h"
+#include "coordinator/test_messages.h"
+#include "protocol/leader_channel.h"
+#include "simulated_runtime/simulation.h"
+
+namespace epochstore::coordinator {
+
+// The control protocol of a storage server, over sets of batch numbers in container 1.
+class TestServer {
+ public:
+  using Servers = std::vector<std::unique_ptr<TestServer>>;
+
+  std::map<std::pair<EpochNumber, uint32_t /*group*/>, Batches> batches;
+  std::map<uint32_t /*group*/, EpochNumber> installed;
+  bool reports_seals = true;
+  bool reports_progress = false;
+  bool can_transfer = true;
+  bool is_full = false;
+  bool installs_late = false;  // Reports durable_through one heartbeat late.
+  std::string catalog_conflict;
+  wire::ClusterMap map;
+  wire::ContainerDirective container;
+
+  TestServer(simulation::SimulatedNode& node, const ClusterDefinition& cluster, uint32_t id,
+             const Servers& peers)
+      : node_(node), cluster_(cluster), id_(id), peers_(peers) {
+    start_process();
+  }
+
+  simulation::SimulatedNode& get_node() { return node_; }
+
+  void stop_process() {
+    node_.crash(simulation::CrashKind::kProcess);
+    channel_.reset();
+    timer_.reset();
+  }
+
+  void start_process() {
+    if (!node_.is_alive()) node_.restart();
+    nonce_ = node_.generate_random();
+    is_registered_ = false;
+    channel_ = std::make_unique<LeaderChannel>(
+        node_, cluster_,
+        LeaderChannel::Handlers{
+            .on_message = [this](const Envelope& envelope) { apply_directive(envelope); },
+            .on_disconnect =
+                [this] {
+                  if (std::exchange(is_registered_, false)) register_server();
+                }});
+    register_server();
+    send_heartbeat();
+  }
+
+ private:
+  void register_server() {
+    channel_->call(parse_text("register_server <server: {} start_nonce: {}>", id_, nonce_), {},
+                   [this](const Response& response) {
+                     is_registered_ = response.is_ok();
+                     if (is_registered_) apply_directive(*response);
+                   });
+  }
+
+  void apply_directive(const Envelope& envelope) {
+    const wire::Directive& directive = envelope.message.directive();
+    silent_count_ = 0;
+    if (directive.has_map()) map = directive.map();
+    if (!directive.containers().empty()) container = directive.containers(0);
+    if (directive.has_map() || !directive.containers().empty()) send_report(false);
+  }
+
+  void send_heartbeat() {
+    const Settings& settings = cluster_.settings;
+    if (is_registered_ &&
+        ++silent_count_ * settings.heartbeat_interval > settings.suspect_timeout) {
+      channel_->reconnect();
+    } else if (is_registered_) {
+      send_report(true);
+    }
+    timer_ = node_.start_timer(settings.heartbeat_interval, [this] { send_heartbeat(); });
+  }
+
+  bool is_reachable() const { return node_.is_alive() && !node_.is_paused(); }
+
+  // Returns whether the replica is complete through the highest committed epoch.
+  bool install_commits(uint32_t group) {
+    const auto history = std::ranges::find(container.groups(), group, &wire::GroupHistory::group);
+    if (history == container.groups().end()) return true;
+    for (const auto& commit : history->digests()) {
+      if (installed[group] < history->digest_floor()) break;
+      if (commit.epoch() <= installed[group]) continue;
+      if (compute_digest(batches[{commit.epoch(), group}]) != decode_digest(commit.digest())) break;
+      installed[group] = commit.epoch();
+    }
+    const EpochNumber last_written = get_last_written(*history);
+    for (const wire::Member& member : map.groups(group).members()) {
+      if (!can_transfer || member.server() >= peers_.size()) continue;
+      TestServer& peer = *peers_[member.server()];
+      if (peer.is_reachable() && peer.installed[group] >= last_written) {
+        installed[group] = std::max(installed[group], last_written);
+      }
+    }
+    return installed[group] >= last_written;
+  }
+
+  void fill_seal_report(const wire::SealOrder& order, wire::SealReport::Group& report) {
+    Batches& held = batches[{order.epoch(), report.group()}];
+    for (const wire::RepairOrder& repair : order.repairs()) {
+      if (repair.group() != report.group() || is_full) continue;
+      bool is_finished = true;
+      for (const uint32_t source : repair.sources()) {
+        TestServer& peer = *peers_[source];
+        is_finished &= peer.is_reachable();
+        if (peer.is_reachable()) held.merge(Batches(peer.batches[{order.epoch(), repair.group()}]));
+      }
+      if (is_finished) report.set_finished_repair_attempt(repair.attempt());
+    }
+    *report.mutable_digest() = encode_digest(compute_digest(held));
+    report.set_catalog_conflict(catalog_conflict);
+    if (is_full) *report.mutable_error() = encode_error({ErrorCode::kNoSpace, "full"});
+  }
+
+  void send_report(bool is_heartbeat) {
+    wire::Message message;
+    wire::ServerReport& report = *message.mutable_server_report();
+    report.set_is_heartbeat(is_heartbeat);
+    report.set_progress_counter(progress_counter_ += reports_progress);
+    wire::ContainerReport& progress = *report.add_containers();
+    progress.set_container(1);
+    for (int index = 0; reports_seals && index < container.seals_size(); ++index) {
+      *report.add_seals() = parse_text<wire::SealReport>("container: 1 epoch: {} base_epoch: {}",
+                                                         container.seals(index).epoch(),
+                                                         container.highest_committed_epoch());
+    }
+    for (int group = 0; group < map.groups_size(); ++group) {
+      const wire::Member* member = find_member(map.groups(group), id_);
+      if (!member) {
+        installed.erase(group);
+        continue;
+      }
+      const bool is_complete = install_commits(group);
+      auto& entry = *progress.add_groups();
+      entry.set_group(group);
+      entry.set_assignment(member->assignment());
+      entry.set_durable_through(installs_late ? previously_installed_[group] : installed[group]);
+      for (int index = 0; index < report.seals_size(); ++index) {
+        auto& seal = *report.mutable_seals(index)->add_groups();
+        seal.set_group(group);
+        seal.set_assignment(member->assignment());
+        seal.set_is_complete(is_complete);
+        fill_seal_report(container.seals(index), seal);
+      }
+    }
+    if (is_heartbeat) previously_installed_ = installed;
+    channel_->send(message);
+  }
+
+  simulation::SimulatedNode& node_;
+  const ClusterDefinition& cluster_;
+  const uint32_t id_;
+  const Servers& peers_;
+  uint64_t nonce_ = 0;
+  bool is_registered_ = false;
+  int silent_count_ = 0;
+  uint64_t progress_counter_ = 0;
+  std::map<uint32_t, EpochNumber> previously_installed_;
+  std::unique_ptr<LeaderChannel> channel_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace epochstore::coordinator
