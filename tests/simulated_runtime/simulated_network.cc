@@ -193,10 +193,7 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
   }
   const EndpointPointer receiver = sender->peer.lock();
   if (!receiver || !receiver->is_open) {
-    // A host that has restarted answers a segment of an unknown connection with a reset.
-    if (sender->peer_host->has_power && !is_blocked(*sender->host, *sender->peer_host)) {
-      transmit_frame(sender, {.is_end_of_stream = true});
-    }
+    reset_if_peer_is_gone(sender);
     return;
   }
   if (random.generate_bool(options_.reset_probability)) {
@@ -241,6 +238,7 @@ void SimulatedNetwork::deliver_frame(const EndpointPointer& receiver) {
   if (const auto sender = receiver->peer.lock()) sender->queued_bytes -= frame.get_size();
   receiver->received_bytes += frame.get_size() + 1;
   schedule_delivery(receiver);
+  if (frame_observer_) frame_observer_(*receiver->peer_host, *receiver->host, frame.header);
   const auto handlers = receiver->handlers;  // The callback may destroy the connection.
   EPOCHSTORE_CHECK(handlers != nullptr);
   handlers->on_frame(frame.header, std::move(frame.payload));
@@ -276,7 +274,19 @@ void SimulatedNetwork::fail_endpoint(const EndpointPointer& endpoint, Duration d
 }
 
 void SimulatedNetwork::resume_deliveries() {
-  for (const EndpointPointer& endpoint : list_open_endpoints()) schedule_delivery(endpoint);
+  for (const EndpointPointer& endpoint : list_open_endpoints()) {
+    reset_if_peer_is_gone(endpoint);
+    schedule_delivery(endpoint);
+  }
+}
+
+// TCP retransmits unacknowledged bytes, and a host that does not know the connection resets it.
+void SimulatedNetwork::reset_if_peer_is_gone(const EndpointPointer& endpoint) {
+  const EndpointPointer peer = endpoint->peer.lock();
+  if (!endpoint->peer_host || endpoint->queued_bytes == 0 || (peer && peer->is_open)) return;
+  if (endpoint->peer_host->has_power && !is_blocked(*endpoint->host, *endpoint->peer_host)) {
+    transmit_frame(endpoint, {.is_end_of_stream = true});
+  }
 }
 
 bool SimulatedNetwork::is_blocked(const Host& source, const Host& target) const {

@@ -38,11 +38,16 @@ struct Host {
 // Ordered frame streams between hosts. Any string is an address.
 class SimulatedNetwork {
  public:
+  using FrameObserver =
+      Callback<const Host& /*source*/, const Host& /*target*/, std::string_view /*header*/>;
+
   explicit SimulatedNetwork(EventQueue& queue) : queue_(queue) {}
 
   // May be changed at any time.
   NetworkOptions& get_options() { return options_; }
   uint64_t get_frame_count() const { return frame_count_; }
+  // `observer` sees each frame when it is delivered.
+  void set_frame_observer(FrameObserver observer) { frame_observer_ = std::move(observer); }
 
   // Frames from `source` to `target` wait until the link is unblocked; new connections between the
   // two time out.
@@ -57,6 +62,7 @@ class SimulatedNetwork {
   Result<std::unique_ptr<Listener>> listen(const Host& host, const std::string& address,
                                            Callback<std::unique_ptr<Connection>> on_accept);
   void close_endpoints(const Host& host);
+  void resume_deliveries();
 
  private:
   struct Frame;
@@ -81,7 +87,7 @@ class SimulatedNetwork {
   void deliver_frame(const EndpointPointer& receiver);
   void close_endpoint(Endpoint& endpoint);
   void fail_endpoint(const EndpointPointer& endpoint, Duration delay, std::string reason);
-  void resume_deliveries();
+  void reset_if_peer_is_gone(const EndpointPointer& endpoint);
   bool is_blocked(const Host& source, const Host& target) const;
   Duration generate_latency();
 
@@ -91,6 +97,7 @@ class SimulatedNetwork {
   std::set<std::pair<size_t, size_t>> blocked_links_;
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t frame_count_ = 0;
+  FrameObserver frame_observer_;
 };
 
 }  // namespace epochstore::simulation

@@ -77,6 +77,7 @@ void SimulatedNode::restart() {
   EPOCHSTORE_CHECK(!is_alive());
   host_.process = std::make_shared<Process>();
   host_.has_power = true;
+  network_.resume_deliveries();
   stop_error_ = {};
 }
 

@@ -66,6 +66,14 @@ Task<> Administrator::wait_until_ready(const ClusterNode& node) {
   }
 }
 
+Task<> Administrator::wait_until_replicated() {
+  while (true) {
+    const auto status = co_await get_cluster_status();
+    if (status.is_ok() && status->degraded_group_count() == 0) break;
+    co_await runtime_.sleep_for(kPollInterval);
+  }
+}
+
 Task<> Administrator::wait_until_healthy() {
   while (true) {
     health_problem_ = co_await find_health_problem();

@@ -29,6 +29,8 @@ class Administrator {
   // Returns null if no coordinator claims to lead.
   Task<ClusterNode*> find_leader();
   Task<> wait_until_ready(const ClusterNode& node);
+  // Until every group has three complete replicas on servers that are up.
+  Task<> wait_until_replicated();
   // Until every node is ready and every group has three complete replicas and no learner.
   Task<> wait_until_healthy();
   // What wait_until_healthy() last waited for.

@@ -295,7 +295,7 @@ Task<> FaultInjector::lose_server_data(FaultKind kind) {
   } else {
     co_await replace_disk(server, kind == FaultKind::kEmptyServerDisk);
   }
-  tasks_.spawn(await_server_repair());
+  tasks_.spawn(await_server_repair(server));
 }
 
 Task<> FaultInjector::replace_disk(ClusterNode& node, bool is_empty) {
@@ -308,6 +308,7 @@ Task<> FaultInjector::replace_disk(ClusterNode& node, bool is_empty) {
 }
 
 Task<> FaultInjector::fail_disk_reads(ClusterNode& server) {
+  corrupted_server_ = &server;
   log_fault("disk reads fail", server.get_node());
   server.expect_disk_errors();
   environment_.history.record_unflushed_data_loss();
@@ -346,11 +347,15 @@ Task<> FaultInjector::roll_back_coordinator_disk() {
   tasks_.spawn(await_coordinator_recovery(coordinator));
 }
 
-Task<> FaultInjector::await_server_repair() {
-  // Lets the leader receive the server's reports of its loss before the health is judged.
-  co_await administrator_.wait_until_healthy();
-  co_await environment_.controller.sleep_for(500ms);
-  co_await administrator_.wait_until_healthy();
+Task<> FaultInjector::await_server_repair(ClusterNode& server) {
+  // Until a restarted server has registered, or a silent one is suspected, the leader counts the
+  // replicas that it reported before the loss.
+  co_await administrator_.wait_until_ready(server);
+  if (server.is_retired()) {
+    co_await administrator_.wait_until_healthy();
+  } else {
+    co_await administrator_.wait_until_replicated();
+  }
   environment_.controller.log(LogLevel::kInfo, "the lost replicas are rebuilt");
   is_server_data_lost_ = false;
 }

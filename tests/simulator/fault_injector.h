@@ -53,7 +53,7 @@ class FaultInjector {
   Task<> fail_disk_reads(ClusterNode& server);
   void flip_bits(ClusterNode& server);
   Task<> roll_back_coordinator_disk();
-  Task<> await_server_repair();
+  Task<> await_server_repair(ClusterNode& server);
   Task<> await_coordinator_recovery(ClusterNode& coordinator);
 
   Task<> add_server();
@@ -75,7 +75,7 @@ class FaultInjector {
   bool is_enabled_ = false;
   uint32_t active_fault_count_ = 0;
   bool is_server_data_lost_ = false;
-  // Flipped bits may stay undetected, so later losses are confined to the same server.
+  // Damage may stay undetected or unreported, so later losses are confined to the same server.
   ClusterNode* corrupted_server_ = nullptr;
   bool is_coordinator_data_lost_ = false;
   bool is_changing_membership_ = false;

@@ -11,7 +11,7 @@ namespace {
 
 struct Options {
   std::optional<uint64_t> replayed_seed;
-  LogLevel log_level = LogLevel::kDebug;
+  LogOptions log;
   SeedRange seeds{1, 2000};
   unsigned worker_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 20;
@@ -75,8 +75,8 @@ bool run_seed_range(const Options& options) {
                                 check_required_counters(options.required_counters_path, totals));
 }
 
-bool replay_seed(uint64_t seed, LogLevel log_level) {
-  const SeedResult result = run_seed(seed, log_level);
+bool replay_seed(uint64_t seed, LogOptions log_options) {
+  const SeedResult result = run_seed(seed, log_options);
   fmt::print("seed {}: {} (trace hash {:016x})\n", seed, result.violation.value_or("ok"),
              result.trace_hash);
   return !result.violation;
@@ -89,7 +89,8 @@ void define_options(CLI::App& application, Options& options) {
                                                       {"info", LogLevel::kInfo},
                                                       {"warning", LogLevel::kWarning},
                                                       {"error", LogLevel::kError}};
-  application.add_option("--log-level", options.log_level, "With --seed")
+  application.add_flag("--log-messages", options.log.should_log_messages, "With --seed");
+  application.add_option("--log-level", options.log.level, "With --seed")
       ->transform(CLI::CheckedTransformer(log_levels));
   application.add_option("--first-seed", options.seeds.first_seed);
   application.add_option("--seed-count", options.seeds.seed_count);
@@ -116,7 +117,7 @@ int main(int argc, char** argv) {
   simulation::define_options(application, options);
   CLI11_PARSE(application, argc, argv);
   const bool has_passed = options.replayed_seed
-                              ? simulation::replay_seed(*options.replayed_seed, options.log_level)
+                              ? simulation::replay_seed(*options.replayed_seed, options.log)
                               : simulation::run_seed_range(options);
   return has_passed ? 0 : 1;
 }

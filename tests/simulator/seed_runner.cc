@@ -195,11 +195,23 @@ class SeedRun {
   std::unique_ptr<TaskScope> phase_tasks_ = std::make_unique<TaskScope>();
 };
 
+void log_messages(Simulation& simulation) {
+  simulation.get_network().set_frame_observer(
+      [&nodes = simulation.get_nodes()](const Host& source, const Host& target,
+                                        std::string_view header) {
+        wire::Message message;
+        message.ParseFromString(std::string(header));
+        nodes[target.index]->log(LogLevel::kDebug, "from {}: {}", nodes[source.index]->get_name(),
+                                 message.ShortDebugString());
+      });
+}
+
 }  // namespace
 
-SeedResult run_seed(uint64_t seed, std::optional<LogLevel> log_level) {
+SeedResult run_seed(uint64_t seed, std::optional<LogOptions> log_options) {
   Simulation simulation(seed);
-  if (log_level) simulation.enable_logging(*log_level);
+  if (log_options) simulation.enable_logging(log_options->level);
+  if (log_options && log_options->should_log_messages) log_messages(simulation);
   SeedRun run(simulation);
   SeedResult result{.violation = run.run()};
   result.trace_hash = simulation.get_trace_hash();

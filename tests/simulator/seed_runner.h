@@ -15,7 +15,12 @@ struct SeedResult {
   Metrics::Values counters;  // Summed over all nodes.
 };
 
+struct LogOptions {
+  LogLevel level = LogLevel::kDebug;
+  bool should_log_messages = false;
+};
+
 // Runs the workload under faults, heals the cluster and applies the final checks.
-SeedResult run_seed(uint64_t seed, std::optional<LogLevel> log_level);
+SeedResult run_seed(uint64_t seed, std::optional<LogOptions> log_options);
 
 }  // namespace epochstore::simulation

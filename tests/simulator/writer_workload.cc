@@ -84,12 +84,16 @@ Task<> WriterWorkload::write_epochs(uint32_t epoch_count, WorkloadOptions option
         writer_count = random_.generate_between(1, options.max_writer_count);
       }
     }
-    if (std::ranges::none_of(running_epochs_,
-                             [](const auto& epoch) { return epoch->plan->changes_schema; })) {
+    const bool is_schema_known = std::ranges::none_of(
+        running_epochs_, [](const auto& epoch) { return epoch->plan->changes_schema; });
+    if (is_schema_known) {
       schema = extract_schema(history_.get_committed_states(container_.id).rbegin()->second);
     }
     last_epoch_ += random_.pick_value({1, 1, 1, 2, 7});
-    start_epoch(generate_epoch_plan(random_, options, last_epoch_, writer_count, schema));
+    EpochPlan plan = generate_epoch_plan(random_, options, last_epoch_, writer_count, schema);
+    // A declaration creates the object if the epoch that was expected to create it aborts.
+    plan.changes_schema |= !is_schema_known;
+    start_epoch(std::move(plan));
   }
   co_await wait_for_settled_epochs(0);
 }
