@@ -147,6 +147,20 @@ bool Certifier::is_third_copy_awaited() {
   return false;
 }
 
+// Counts those of removed servers that are down. The planner keeps such a member while an epoch is
+// open, so waiting for its report would be a deadlock.
+size_t Certifier::count_lost_replicas() const {
+  const Membership& membership = context_.get_membership();
+  size_t replica_count = 0;
+  for (const uint32_t server : monitor_.get_suspected_servers()) {
+    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED &&
+        incarnations_[server] == 0) {
+      replica_count += membership.get_groups_of(server).size();
+    }
+  }
+  return replica_count;
+}
+
 std::optional<std::string> Certifier::find_abort_reason() {
   const Duration now = context_.get_time();
   const Digest& sum = tally_->get_sum();
@@ -164,11 +178,11 @@ std::optional<std::string> Certifier::find_abort_reason() {
     return fmt::format("no_space: fewer than {} replicas of group {} have space", kMinCopyCount,
                        *tally_->get_full_groups().begin());
   }
-  // Every member has reported and all agree, so no repair can change the sum. A report can predate
-  // the end of a flush that is being retried, hence the delay.
-  const bool is_final =
-      tally_->get_unreported_replica_count() == 0 && tally_->get_differing_groups().empty();
-  if (is_whole || !is_final) {
+  // Every member that can return has reported and all agree, so no repair can change the sum. A
+  // report can predate the end of a flush that is being retried, hence the delay.
+  const bool is_final = !is_whole && tally_->get_differing_groups().empty() &&
+                        tally_->get_unreported_replica_count() == count_lost_replicas();
+  if (!is_final) {
     loss_time_.reset();
   } else if (!loss_time_) {
     loss_time_ = now;

@@ -107,6 +107,11 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
     certification->is_decision_proposed = true;
     propose_decision({container, certifier.get_epoch()}, certifier.get_start_time(),
                      *std::move(command));
+  } else if (context_.get_time() - certifier.get_start_time() >
+             context_.settings.lag_timeout * (int64_t{1} << certification->warning_count)) {
+    ++certification->warning_count;
+    context_.runtime.log(LogLevel::kWarning, "epoch {} of container {} {}", certifier.get_epoch(),
+                         container, certifier.describe_wait());
   }
 }
 

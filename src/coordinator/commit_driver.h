@@ -37,6 +37,7 @@ class CommitDriver {
   struct Certification {
     std::unique_ptr<Certifier> certifier;
     bool is_decision_proposed = false;
+    int warning_count = 0;
   };
 
   void select_epoch(uint64_t container);

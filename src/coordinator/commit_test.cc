@@ -204,6 +204,14 @@ TEST_F(WriterTimeoutTest, HungRankAbortsOnlyOnceAnotherRankWaits) {
   EXPECT_EQ(get_epoch(2).state(), EpochInfo::COMMITTED);
 }
 
+TEST_F(WriterTimeoutTest, ProgressInALowerEpochIsNoStall) {
+  expect_success(make_join(1, 1, 2));
+  expect_success(make_join(2, 0, 2));
+  expect_success(make_finish(2, 0));
+  EXPECT_EQ(send_heartbeats(20, true).state(), EpochInfo::OPEN);
+  EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
+}
+
 TEST_F(WriterTimeoutTest, ProgressDoesNotExtendTheEpochTimeout) {
   expect_success(make_join(1, 1, 2));
   EXPECT_THAT(send_heartbeats(61, true).detail(), HasSubstr("epoch_timeout"));

@@ -90,6 +90,14 @@ void LeaseMonitor::handle_tick() {
 void LeaseMonitor::check_epochs(const Container& container) {
   bool is_any_rank_waiting = false;  // In this epoch or a later one.
   const auto& epochs = container.get_open_epochs();
+  // A rank that has not reached an epoch may be writing, or awaiting the decision of, a lower one.
+  Duration progress_time{};
+  for (const auto& [number, epoch] : epochs) {
+    Watch& watch = get_watch({container.get_id(), number});
+    progress_time =
+        epoch.is_sealed() ? context_.get_time() : std::max(progress_time, watch.progress_time);
+    watch.progress_time = progress_time;
+  }
   for (auto entry = epochs.rbegin(); entry != epochs.rend(); ++entry) {
     const auto& [number, epoch] = *entry;
     is_any_rank_waiting |= epoch.get_finished_count() > 0;

@@ -133,6 +133,20 @@ TEST_F(MembershipTest, RemovalWaitsForEpochsOpenedBeforeTheLearner) {
   EXPECT_EQ(list_loads()[0], 0);
 }
 
+TEST_F(MembershipTest, RemovingADeadServerEndsTheWaitForItsBatches) {
+  start_cluster(4, 8);
+  Batches batches = write_epoch(1);
+  batches.insert(77);  // No running server has it.
+  servers_[0]->stop_process();
+  expect_success(make_finish(1, 0, batches));
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::SEALING);
+  set_server_state(0, "REMOVED");
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::ABORTED);
+  EXPECT_EQ(list_loads()[0], 0);
+}
+
 TEST_F(MembershipTest, DrainEndsUnderBackToBackCommits) {
   start_cluster(4, 8);
   for (const auto& server : servers_) server->installs_late = true;

@@ -184,7 +184,9 @@ stored::Witness ServerMonitor::make_witness(uint32_t group, const wire::Member& 
   witness.set_incarnation(session->incarnation);
   for (const auto& [container, progress] : session->containers) {
     const EpochNumber durable_through = get_durable_through(container, group, member);
-    if (durable_through != 0) (*witness.mutable_durable_through())[container] = durable_through;
+    if (durable_through == 0) continue;
+    witness.add_containers(container);
+    witness.add_durable_through(durable_through);
   }
   return witness;
 }

@@ -311,8 +311,11 @@ Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
 bool StateMachine::is_complete(uint32_t group, const stored::Witness& witness) const {
   return std::ranges::all_of(containers_, [&](const auto& entry) {
     const wire::GroupHistory* history = find_or_null(entry.second.get_histories(), group);
-    const uint64_t* durable_through = find_or_null(witness.durable_through(), entry.first);
-    return !history || (durable_through && *durable_through >= get_last_written(*history));
+    if (!history) return true;
+    const auto [first, last] = std::ranges::equal_range(witness.containers(), entry.first);
+    const auto index = static_cast<int>(first - witness.containers().begin());
+    return first != last && index < witness.durable_through_size() &&
+           witness.durable_through(index) >= get_last_written(*history);
   });
 }
 

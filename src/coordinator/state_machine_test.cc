@@ -93,7 +93,7 @@ class StateMachineTest : public ::testing::Test {
     std::string fields;
     for (const uint32_t witness : witnesses) {
       fields += fmt::format(
-          "witnesses <server: {} incarnation: 1 assignment: 1 durable_through <key: 1 value: {}>>",
+          "witnesses <server: {} incarnation: 1 assignment: 1 containers: 1 durable_through: {}>",
           witness, durable_through);
     }
     return make_change(fmt::format("removals <server: {} {}>", server, fields));
@@ -386,6 +386,12 @@ TEST_F(StateMachineTest, AbortsAboveTheCommittedEpochAreBoundedAndNeverForgotten
     ASSERT_EQ(outcomes.get_state(epoch), EpochInfo::ABORTED);
   }
   EXPECT_EQ(outcomes.get_state(15), EpochInfo::UNKNOWN);
+}
+
+// A map field serializes in a random order, so equal states would give different bytes.
+TEST(StoredFormatTest, HasNoMapField) {
+  const auto& file = *stored::Snapshot::descriptor()->file();
+  EXPECT_THAT(file.DebugString(), ::testing::Not(HasSubstr("map<")));
 }
 
 TEST_F(StateMachineTest, RefusesSnapshotsOfOtherVersions) {
