@@ -30,19 +30,16 @@ Status make_removed_error(ReplicaId replica) {
 }  // namespace
 
 void CatchUp::request_transfer(ReplicaId replica, EpochNumber min_through_epoch) {
-  Job& job = jobs_[replica];
-  if (job.is_running) return;
-  job.min_through_epoch = min_through_epoch;
+  if (is_transferring(replica)) return;
+  const auto [entry, is_new] = jobs_.try_emplace(replica);
+  entry->second.min_through_epoch = min_through_epoch;
+  if (!is_new && entry->second.is_blocking == is_blocking_commit(replica)) return;
+  needs_ranking_ = true;
   schedule_start();
 }
 
 void CatchUp::cancel_transfer(ReplicaId replica) {
   if (!is_transferring(replica)) jobs_.erase(replica);
-}
-
-bool CatchUp::is_transferring(ReplicaId replica) const {
-  const auto job = jobs_.find(replica);
-  return job != jobs_.end() && job->second.is_running;
 }
 
 void CatchUp::handle_tick() {
@@ -53,13 +50,15 @@ void CatchUp::handle_tick() {
     throttle_end_time_ = context_.runtime.get_time() + 3 * context_.settings.heartbeat_interval;
   }
   if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
+  observe_seals();
+  needs_ranking_ = true;
   start_transfers();
 }
 
 uint64_t CatchUp::estimate_remaining_bytes() const {
   const uint64_t mean_bytes = opened_bytes_ / std::max<uint64_t>(opened_count_, 1);
-  uint64_t total_bytes = 0;
-  for (const auto& [replica, job] : jobs_) total_bytes += job.remaining_bytes.value_or(mean_bytes);
+  uint64_t total_bytes = (jobs_.size() - running_jobs_.size()) * mean_bytes;
+  for (const auto& [replica, bytes] : running_jobs_) total_bytes += bytes.value_or(mean_bytes);
   return total_bytes;
 }
 
@@ -71,29 +70,56 @@ void CatchUp::schedule_start() {
   });
 }
 
-void CatchUp::start_transfers() {
+void CatchUp::rank_jobs() {
   std::erase_if(jobs_, [&](const auto& entry) {
-    return !entry.second.is_running && !context_.cluster.is_assigned(entry.first);
+    return !is_transferring(entry.first) && !context_.cluster.is_assigned(entry.first);
   });
-  if (running_count_ == kMaxTransferCount) return;
-
   const Time now = context_.runtime.get_time();
-  std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> candidates;
-  for (const auto& [replica, job] : jobs_) {
-    if (job.is_running || job.retry_time > now) continue;
-    candidates.emplace_back(!is_blocking_commit(replica), count_healthy_peers(replica.group),
-                            job.failure_count, replica);
+  std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> ranks;
+  for (auto& [replica, job] : jobs_) {
+    job.is_blocking = is_blocking_commit(replica);
+    if (is_transferring(replica) || job.retry_time > now) continue;
+    ranks.emplace_back(!job.is_blocking, count_healthy_peers(replica.group), job.failure_count,
+                       replica);
   }
-  std::ranges::sort(candidates);
-  for (const auto& [is_background, peer_count, failure_count, replica] : candidates) {
-    if (running_count_ >= (is_background ? kMaxBackgroundTransferCount : kMaxTransferCount)) break;
+  std::ranges::sort(ranks, std::greater());
+  ranked_jobs_.clear();
+  for (const auto& rank : ranks) ranked_jobs_.push_back(std::get<ReplicaId>(rank));
+}
+
+void CatchUp::start_transfers() {
+  if (std::exchange(needs_ranking_, false)) rank_jobs();
+  for (; !ranked_jobs_.empty(); ranked_jobs_.pop_back()) {
+    const ReplicaId replica = ranked_jobs_.back();
+    const auto job = jobs_.find(replica);
+    if (job == jobs_.end() || !context_.cluster.is_assigned(replica)) continue;
+    const size_t limit = job->second.is_blocking ? kMaxTransferCount : kMaxBackgroundTransferCount;
+    if (running_jobs_.size() >= limit) return;
     tasks_.spawn(run_job(replica));
   }
 }
 
+void CatchUp::observe_seals() {
+  const auto previous_seals = std::exchange(lowest_seals_, {});
+  if (jobs_.empty()) return;
+  for (const auto& [id, container] : context_.cluster.get_containers()) {
+    if (container.seals.empty()) continue;
+    const ObservedSeal seal{container.seals.begin()->first, context_.runtime.get_time()};
+    const auto previous = previous_seals.find(id);
+    const bool is_known = previous != previous_seals.end() && previous->second.epoch == seal.epoch;
+    lowest_seals_[id] = is_known ? previous->second : seal;
+  }
+}
+
+// Two healthy peers normally certify without this replica, and then a transfer at full speed only
+// slows their flush. If they do not, for a reason that this server cannot see, the seal gets old.
 bool CatchUp::is_blocking_commit(ReplicaId replica) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);
-  return container != nullptr && !container->seals.empty();
+  if (container == nullptr || container->seals.empty()) return false;
+  if (count_healthy_peers(replica.group) < 2) return true;
+  const auto seal = lowest_seals_.find(replica.container);
+  return seal != lowest_seals_.end() &&
+         context_.runtime.get_time() - seal->second.time >= context_.settings.suspect_timeout;
 }
 
 size_t CatchUp::count_healthy_peers(GroupId group) const {
@@ -123,12 +149,11 @@ std::vector<ServerId> CatchUp::list_sources(GroupId group) {
 
 Task<> CatchUp::run_job(ReplicaId replica) {
   Job& job = jobs_.at(replica);
-  job.is_running = true;
-  ++running_count_;
+  running_jobs_[replica];
   bool has_succeeded = false;
   for (const ServerId source : list_sources(replica.group)) {
     const Status status = co_await copy_replica(replica, source);
-    job.remaining_bytes.reset();
+    running_jobs_.at(replica).reset();
     has_succeeded = status.is_ok();
     if (has_succeeded || !context_.cluster.is_assigned(replica)) break;
     context_.increment_metric("failed_transfers_total");
@@ -140,15 +165,14 @@ Task<> CatchUp::run_job(ReplicaId replica) {
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
-  job.is_running = false;
   if (has_succeeded) jobs_.erase(replica);
-  --running_count_;
+  running_jobs_.erase(replica);
   schedule_start();
   on_finish_(replica);
 }
 
 Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
-  Job& job = jobs_.at(replica);
+  const Job& job = jobs_.at(replica);
   const storage::ReplicaState state = context_.store.get_replica_state(replica);
   const EpochNumber after_epoch = state.is_damaged ? 0 : state.installed_through;
   const EpochNumber min_through_epoch = std::max(job.min_through_epoch, state.installed_through);
@@ -169,7 +193,7 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
                          transfer.after_epoch(), transfer.through_epoch(), after_epoch,
                          min_through_epoch);
   }
-  job.remaining_bytes = transfer.estimated_bytes();
+  running_jobs_.at(replica) = transfer.estimated_bytes();
   ++opened_count_;
   opened_bytes_ += transfer.estimated_bytes();
 
@@ -226,7 +250,7 @@ Task<Result<bool>> CatchUp::add_part(ReplicaId replica, Completion<Response> cal
   if (part_bytes == 0) co_return Status(ErrorCode::kCorruption, "a transfer part is empty");
   CO_RETURN_IF_ERROR(co_await target.add_part(std::move(response->payload)));
 
-  std::optional<uint64_t>& remaining_bytes = jobs_.at(replica).remaining_bytes;
+  std::optional<uint64_t>& remaining_bytes = running_jobs_.at(replica);
   remaining_bytes = std::max<uint64_t>(remaining_bytes.value_or(0), part_bytes) - part_bytes;
   transferred_bytes_ += part_bytes;
   ++context_.progress_counter;

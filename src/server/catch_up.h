@@ -24,7 +24,7 @@ class CatchUp {
   // Both have no effect on a running transfer.
   void request_transfer(ReplicaId replica, EpochNumber min_through_epoch);
   void cancel_transfer(ReplicaId replica);
-  bool is_transferring(ReplicaId replica) const;
+  bool is_transferring(ReplicaId replica) const { return running_jobs_.contains(replica); }
   // Called every heartbeat_interval.
   void handle_tick();
 
@@ -36,14 +36,19 @@ class CatchUp {
  private:
   struct Job {
     EpochNumber min_through_epoch = 0;
-    bool is_running = false;
+    bool is_blocking = false;  // When the job was last ranked.
     uint32_t failure_count = 0;
     Time retry_time;
-    std::optional<uint64_t> remaining_bytes;  // Known while a transfer is open.
+  };
+  struct ObservedSeal {
+    EpochNumber epoch = 0;
+    Time time;
   };
 
   void schedule_start();
+  void rank_jobs();
   void start_transfers();
+  void observe_seals();
   bool is_blocking_commit(ReplicaId replica) const;
   size_t count_healthy_peers(GroupId group) const;
   std::vector<ServerId> list_sources(GroupId group);
@@ -61,7 +66,11 @@ class CatchUp {
   PeerClient& peers_;
   Callback<ReplicaId> on_finish_;
   std::map<ReplicaId, Job> jobs_;
-  size_t running_count_ = 0;
+  // The remaining bytes of each running job; known while its transfer is open.
+  std::map<ReplicaId, std::optional<uint64_t>> running_jobs_;
+  std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.
+  bool needs_ranking_ = false;
+  std::map<ContainerId, ObservedSeal> lowest_seals_;
   uint64_t transferred_bytes_ = 0;
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;

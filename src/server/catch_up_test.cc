@@ -217,6 +217,7 @@ TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {
     return std::exchange(get_node(3).get_metrics().get_series("throttled_transfer_parts_total"), 0);
   };
   EXPECT_GT(rebuild_during_writes(), 0);
+  for (const uint32_t server : {1, 2}) coordinator.state.add_suspected_servers(server);
   seal_epoch(2);
   EXPECT_EQ(rebuild_during_writes(), 0);
 }

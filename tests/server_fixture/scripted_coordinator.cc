@@ -60,6 +60,7 @@ void ScriptedCoordinator::handle_message(Session& session, const wire::Message& 
   ++record.heartbeat_count;
   response.mutable_directive()->set_log_index(session.log_index);
   response.mutable_directive()->set_incarnation(state.incarnation());
+  *response.mutable_directive()->mutable_suspected_servers() = state.suspected_servers();
   session.channel->send(response);
 }
 
