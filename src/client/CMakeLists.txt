@@ -1,3 +1,2 @@
 find_package(Threads REQUIRED)
-epochstore_add_module(client DEPENDS epochstore_config Threads::Threads
-                      TEST_DEPENDS epochstore_simulated_runtime)
+epochstore_add_module(client DEPENDS epochstore_config Threads::Threads)

@@ -1,5 +1,7 @@
 #include "client/client_core.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/context.h"
@@ -143,29 +145,40 @@ Task<Result<SnapshotPointer>> acquire_pin(Context& context,
   co_return co_await completion;
 }
 
-Task<Result<EpochNumber>> wait_for_commit(Context& context, ContainerState& container,
-                                          EpochNumber epoch,
-                                          std::optional<std::chrono::milliseconds> timeout) {
-  Completion<Response> completion;
-  std::unique_ptr<Timer> timer;
-  if (timeout) {
-    timer = context.runtime.start_timer(*timeout, [&] {
-      completion.make_callback()(make_error(ErrorCode::kTimeout, "timed out"));
-    });
-  }
+// The coordinator holds such a request until the epoch commits, even if nobody waits any more. All
+// callers therefore share one, which also bounds the cost of polling with short timeouts.
+Task<> request_commit_notification(Context& context, ContainerState& container, EpochNumber epoch) {
   wire::Message request;
   request.mutable_wait_for_epoch()->set_container(container.id.value);
   request.mutable_wait_for_epoch()->set_epoch(epoch);
-  TaskScope scope;
-  scope.spawn(context.monitor.call(std::move(request), wire::Message::kContainerInfo),
-              completion.make_callback());
-  const Response response = co_await completion;
-  // The task that resumed this one must end before its scope does.
-  co_await context.runtime.sleep_for({});
+  const Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   if (response.is_ok()) {
-    co_return container.observe_epoch(response->message.container_info().highest_committed_epoch());
+    container.observe_epoch(response->message.container_info().highest_committed_epoch());
   }
-  if (!timeout || response.status().code() != ErrorCode::kTimeout) co_return response.status();
+  const auto waiters = container.commit_waiters.extract(epoch);
+  for (const auto& [id, on_result] : waiters.mapped()) on_result(response.status());
+}
+
+Task<Result<EpochNumber>> wait_for_commit(Context& context, ContainerState& container,
+                                          EpochNumber epoch,
+                                          std::optional<std::chrono::milliseconds> timeout) {
+  Completion<Status> completion;
+  std::unique_ptr<Timer> timer;
+  if (timeout) {
+    timer = context.runtime.start_timer(
+        *timeout, [on_result = completion.make_callback()] { on_result(Status()); });
+  }
+  const uint64_t waiter_id = context.runtime.generate_random();
+  const bool is_requested = container.commit_waiters.contains(epoch);
+  container.commit_waiters[epoch][waiter_id] = completion.make_callback();
+  const absl::Cleanup remove_waiter = [&] {
+    const auto waiters = container.commit_waiters.find(epoch);
+    if (waiters != container.commit_waiters.end()) waiters->second.erase(waiter_id);
+  };
+  if (!is_requested) context.tasks.spawn(request_commit_notification(context, container, epoch));
+  CO_RETURN_IF_ERROR(co_await completion);
+  if (!timeout || container.observed_epoch >= epoch) co_return container.observed_epoch.load();
 
   // A timeout shorter than a round trip still finds an epoch that has committed.
   const auto info = co_await fetch_container_info(context, container);

@@ -31,6 +31,7 @@ struct Context {
   ReadScheduler reads;
   std::map<ContainerId, std::shared_ptr<ContainerState>> containers;
   CleanupTasks cleanup;
+  TaskScope tasks;  // Background tasks that shutdown cancels.
 };
 
 }  // namespace epochstore::client

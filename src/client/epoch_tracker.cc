@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/catalog.h"
 
 namespace epochstore::client {
 namespace {
@@ -23,7 +24,7 @@ std::string describe_ranks(const wire::EpochInfo& info) {
   for (const wire::EpochInfo::Rank& rank : info.ranks()) {
     ranks.push_back(rank.host().empty() ? fmt::format("rank {}", rank.rank())
                                         : fmt::format("rank {} on {}, pid {}", rank.rank(),
-                                                      rank.host(), rank.pid()));
+                                                      quote_text(rank.host()), rank.pid()));
   }
   if (info.rank_count() > ranks.size()) {
     ranks.push_back(fmt::format("{} more ranks", info.rank_count() - ranks.size()));
@@ -210,6 +211,7 @@ void EpochTracker::queue_finish(RankSession& rank) {
 }
 
 Task<> EpochTracker::send_finishes(std::shared_ptr<EpochSession> session) {
+  runtime_.get_metrics().increment("client_finish_requests_total");
   const auto finishes = std::exchange(session->unsent_finishes, {});
   wire::Message request;
   wire::FinishEpochRequest& body = *request.mutable_finish_epoch();

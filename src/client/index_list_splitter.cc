@@ -6,6 +6,12 @@
 #include "protocol/record.h"
 
 namespace epochstore::client {
+namespace {
+
+// Keeps an encoded region far below the limit of a frame header.
+constexpr size_t kMaxPieceBlockCount = size_t{1} << 20;
+
+}  // namespace
 
 IndexListSplitter::IndexListSplitter(const ArraySpec& spec, std::span<const uint64_t> indexes,
                                      int64_t memory_stride)
@@ -78,6 +84,10 @@ bool IndexListSplitter::get_next_piece(ChunkPiece& piece) {
   for (; next_segment_ < segments_.size() && segments_[next_segment_].chunk_index == chunk_index;
        ++next_segment_) {
     const Segment& segment = segments_[next_segment_];
+    if (piece.blocks.size() >= kMaxPieceBlockCount &&
+        segment.run.offset >= runs_.back().get_end()) {
+      break;
+    }
     const uint32_t begin = std::max(segment.run.offset, runs_.empty() ? 0 : runs_.back().get_end());
     const uint32_t overlap_bytes = begin - segment.run.offset;
     has_overlap |= overlap_bytes != 0;

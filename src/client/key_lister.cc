@@ -146,6 +146,8 @@ class KeyLister {
 
     const Response response = co_await call_server(*source.server, std::move(request));
     const Status status = response.is_ok() ? accept_entries(source, *response) : response.status();
+    context_.runtime.get_metrics().increment("client_listed_entries_total",
+                                             static_cast<double>(source.entries.size()));
     if (!status.is_ok()) {
       context_.runtime.get_metrics().increment("client_list_failovers_total");
       source.failed_servers.push_back(*std::exchange(source.server, std::nullopt));

@@ -21,7 +21,7 @@ struct MemoryLayout {
   std::span<const int64_t> strides;
 };
 
-// Yields the pieces of a selection, one per chunk that it touches.
+// Yields the pieces of a selection, which do not overlap: normally one per chunk that it touches.
 class SelectionSplitter {
  public:
   virtual ~SelectionSplitter() = default;

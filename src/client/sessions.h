@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -22,6 +23,8 @@ struct ContainerState {
   const std::string name;
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
+  // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
+  std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
 
   EpochNumber observe_epoch(EpochNumber epoch) {
     if (epoch > observed_epoch) observed_epoch = epoch;

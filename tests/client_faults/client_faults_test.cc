@@ -1,0 +1,215 @@
+// Scripted faults between the client core and production nodes. All durations are simulated.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "client/client_core.h"
+#include "coordinator/coordinator.h"
+#include "server/server.h"
+#include "simulated_runtime/simulation.h"
+
+namespace epochstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+using testing::HasSubstr;
+
+constexpr size_t kWriteBufferBytes = size_t{256} << 10;
+constexpr size_t kArrayBytes = size_t{8} << 20;
+const ArraySpec kSpec{DataType::kUint8, {kArrayBytes}, {64 << 10}};
+const Selection kEverything = Hyperslab{{0}, {kArrayBytes}};
+
+class ClientFaultsTest : public testing::Test {
+ protected:
+  void start_cluster(uint32_t server_count, Duration unreachable_timeout = 5min) {
+    cluster_.coordinator_addresses = {"coordinator:1"};
+    cluster_.group_count = 16;
+    for (uint32_t index = 0; index < server_count; ++index) {
+      const SimulatedNode& node =
+          *server_nodes_.emplace_back(&simulation_.add_node(fmt::format("server-{}", index)));
+      cluster_.initial_servers.push_back({node.get_name() + ":1", node.get_name()});
+    }
+    coordinator_ = *run(coordinator::Coordinator::start(
+        coordinator_node_, coordinator_node_.get_disk(), {cluster_, 0, "coordinator:1"}));
+    for (uint32_t index = 0; index < server_count; ++index) {
+      SimulatedNode& node = *server_nodes_[index];
+      servers_.push_back(*run(server::Server::start(
+          node, node.get_disk(), {cluster_, ServerId(index), node.get_name() + ":1"})));
+    }
+    simulation_.run_for(3s);
+    core_.emplace(client_node_, cluster_, CoreOptions{kWriteBufferBytes, unreachable_timeout});
+    container_ = *run(core_->create_container("test"));
+  }
+
+  template <typename T>
+  T run(Task<T> task) {
+    return simulation_.run_task(std::move(task));
+  }
+
+  std::unique_ptr<RankWriter> open_epoch(EpochNumber epoch) {
+    return *run(container_->open_epoch(epoch, {"run"}));
+  }
+
+  Status write_array(RankWriter& writer) {
+    const std::string bytes(kArrayBytes, static_cast<char>(writer.get_epoch()));
+    const auto array = run(writer.require_array("array", kSpec));
+    RETURN_IF_ERROR(array);
+    return run(writer.write(**array, kEverything, {bytes.data(), bytes.size()}));
+  }
+
+  Result<CommitResult> commit_array(EpochNumber epoch) {
+    const auto writer = open_epoch(epoch);
+    RETURN_IF_ERROR(write_array(*writer));
+    return run(writer->commit());
+  }
+
+  Status verify_array() {
+    const auto snapshot = *run(container_->acquire_snapshot({}));
+    const auto array = run(snapshot->open_array("array"));
+    RETURN_IF_ERROR(array);
+    std::string bytes(kArrayBytes, '\0');
+    RETURN_IF_ERROR(run(snapshot->read(*array, kEverything, {bytes.data(), bytes.size()})));
+    EXPECT_TRUE(bytes == std::string(kArrayBytes, static_cast<char>(snapshot->get_epoch())));
+    return run(snapshot->list_objects({})).status();
+  }
+
+  // Unlike a pause, this leaves the server unsuspected by the coordinator.
+  void disconnect_from_client(const SimulatedNode& node) {
+    simulation_.get_network().block_link(node.get_host(), client_node_.get_host());
+  }
+
+  template <typename Function>
+  Duration measure_duration(Function function) {
+    const Time start_time = client_node_.get_time();
+    function();
+    return client_node_.get_time() - start_time;
+  }
+
+  double get_counter(std::string_view name) { return client_node_.get_metrics().get_series(name); }
+
+  simulation::Simulation simulation_{1};
+  ClusterDefinition cluster_;
+  SimulatedNode& coordinator_node_ = simulation_.add_node("coordinator");
+  SimulatedNode& client_node_ = simulation_.add_node("client");
+  std::vector<SimulatedNode*> server_nodes_;
+  std::unique_ptr<coordinator::Coordinator> coordinator_;
+  std::vector<std::unique_ptr<server::Server>> servers_;
+  std::optional<ClientCore> core_;
+  std::optional<ContainerClient> container_;
+};
+
+TEST_F(ClientFaultsTest, SilentServerCostsLessThanOneSecondOnce) {
+  start_cluster(4);
+  const auto write_epoch = [&](EpochNumber epoch) {
+    const auto writer = open_epoch(epoch);
+    const Duration duration = measure_duration([&] { EXPECT_TRUE(write_array(*writer).is_ok()); });
+    EXPECT_TRUE(run(writer->commit()).is_ok());
+    return duration;
+  };
+  const Duration healthy_duration = write_epoch(1);
+  disconnect_from_client(*server_nodes_[1]);
+  EXPECT_LT(write_epoch(2), healthy_duration + 1s);
+  EXPECT_LT(write_epoch(3), healthy_duration + 200ms);
+  simulation_.run_for(1min);
+  EXPECT_LT(write_epoch(4), healthy_duration + 200ms);
+  EXPECT_LT(measure_duration([&] { EXPECT_TRUE(verify_array().is_ok()); }), 2s);
+  EXPECT_GT(get_counter("client_read_hedges_total"), 0);
+}
+
+TEST_F(ClientFaultsTest, BusyServerIsNotSkipped) {
+  cluster_.settings.server_memory_bytes = 8 << 20;
+  start_cluster(3);
+  server_nodes_[0]->get_disk().get_options().min_latency = 1s;
+  server_nodes_[0]->get_disk().get_options().max_latency = 1s;
+  const auto writer = open_epoch(1);
+  EXPECT_GT(measure_duration([&] { EXPECT_TRUE(write_array(*writer).is_ok()); }), 1s);
+  EXPECT_TRUE(run(writer->commit()).is_ok());
+  EXPECT_EQ(get_counter("client_skipped_replicas_total"), 0);
+}
+
+TEST_F(ClientFaultsTest, LaggingServerIsSkippedAfterLagTimeout) {
+  cluster_.settings.server_memory_bytes = 8 << 20;
+  start_cluster(3);
+  server_nodes_[0]->get_disk().get_options().min_latency = 1min;
+  server_nodes_[0]->get_disk().get_options().max_latency = 1min;
+  const auto writer = open_epoch(1);
+  EXPECT_LT(measure_duration([&] { EXPECT_TRUE(write_array(*writer).is_ok()); }),
+            cluster_.settings.lag_timeout + 1s);
+  EXPECT_EQ(get_counter("client_lagging_servers_total"), 1);
+}
+
+TEST_F(ClientFaultsTest, FullReplicasAbortWithNoSpace) {
+  cluster_.settings.server_capacity_bytes = 4 << 20;
+  start_cluster(3);
+  const Status status = commit_array(1).status();
+  EXPECT_EQ(status.code(), ErrorCode::kEpochAborted);
+  EXPECT_THAT(status.message(), HasSubstr("no_space"));
+}
+
+TEST_F(ClientFaultsTest, UnreachableQuorumAbortsWritesAndFailsReads) {
+  start_cluster(3, /*unreachable_timeout=*/20s);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  disconnect_from_client(*server_nodes_[0]);
+  disconnect_from_client(*server_nodes_[1]);
+  const Status status = commit_array(2).status();
+  EXPECT_EQ(status.code(), ErrorCode::kEpochAborted);
+  EXPECT_THAT(status.message(), HasSubstr("only 1 of the 3 replicas"));
+  EXPECT_TRUE(verify_array().is_ok());
+  disconnect_from_client(*server_nodes_[2]);
+  EXPECT_EQ(verify_array().code(), ErrorCode::kTimeout);
+}
+
+TEST_F(ClientFaultsTest, CommitWhoseReplyWasLostReportsItsOutcomeLater) {
+  start_cluster(3, /*unreachable_timeout=*/5s);
+  const auto writer = open_epoch(1);
+  ASSERT_TRUE(write_array(*writer).is_ok());
+  disconnect_from_client(coordinator_node_);
+  EXPECT_EQ(run(writer->commit()).status().code(), ErrorCode::kTimeout);
+  simulation_.reconnect_node(client_node_);
+  EXPECT_TRUE(run(writer->commit()).is_ok());
+  EXPECT_TRUE(verify_array().is_ok());
+}
+
+TEST_F(ClientFaultsTest, ManyRanksShareTheBufferAndCoordinatorRequests) {
+  constexpr uint32_t kRankCount = 2000;
+  start_cluster(3);
+  std::vector<EpochOptions> options;
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) options.push_back({"run", rank, kRankCount});
+  const auto writers = *run(container_->open_epochs(1, options));
+  const std::string value(1000, 'v');
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) {
+    const auto object = *run(writers[rank]->require_key_value("values"));
+    ASSERT_TRUE(run(writers[rank]->put(*object, std::to_string(rank), value)).is_ok());
+    // No rank has finished, yet all but one buffer's worth has reached two servers.
+    ASSERT_GE(get_counter("client_sent_bytes_total") / 2 + kWriteBufferBytes, rank * value.size());
+  }
+  for (const auto& writer : writers) writer->finish();
+  EXPECT_TRUE(run(writers.back()->commit()).is_ok());
+  EXPECT_LE(get_counter("client_finish_requests_total"), 3);
+  EXPECT_LT(get_counter("client_write_frames_total"), kRankCount / 10);
+}
+
+TEST_F(ClientFaultsTest, ListingReceivesLittleMoreThanItReturns) {
+  constexpr int kKeyCount = 20'000;
+  start_cluster(16);
+  const auto writer = open_epoch(1);
+  std::vector<KeyValuePair> pairs;
+  for (int index = 0; index < kKeyCount; ++index) pairs.push_back({fmt::format("{:05}", index)});
+  ASSERT_TRUE(run(writer->put_many(**run(writer->require_key_value("values")), pairs)).is_ok());
+  ASSERT_TRUE(run(writer->commit()).is_ok());
+
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  const ReadableObject object = *run(snapshot->open_key_value("values"));
+  std::vector<KeyValuePair> listed;
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    const auto page = *run(snapshot->list_keys(object, {.start_key = *start_key}));
+    listed.insert(listed.end(), page.entries.begin(), page.entries.end());
+    start_key = page.next_start_key;
+  }
+  EXPECT_TRUE(listed == pairs);
+  EXPECT_GE(get_counter("client_listed_entries_total"), kKeyCount);
+  EXPECT_LT(get_counter("client_listed_entries_total"), 2 * kKeyCount);
+}
+
+}  // namespace
+}  // namespace epochstore::client

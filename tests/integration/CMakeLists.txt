@@ -1,0 +1,3 @@
+epochstore_add_module(integration DEPENDS epochstore_client epochstore_cluster GTest::gmock)
+target_include_directories(epochstore_integration PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+add_dependencies(integration_test epochstore)
