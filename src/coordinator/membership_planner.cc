@@ -200,11 +200,9 @@ class Planner {
   }
 
   void rebalance_groups(std::vector<uint32_t> groups, ServerLoads& loads) {
-    std::erase_if(groups, [this](uint32_t group) {
-      return !std::ranges::all_of(membership_.get_group(group).members(), [&](const auto& member) {
-        return monitor_.is_caught_up(group, member);
-      });
-    });
+    if (loads.is_balanced()) return;
+    const auto lagging_members = monitor_.find_lagging_members();
+    std::erase_if(groups, [&](uint32_t group) { return lagging_members[group].any(); });
     for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups))) {
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();

@@ -50,9 +50,14 @@ std::optional<uint32_t> ServerLoads::choose_server(const wire::GroupEntry& group
   return std::nullopt;
 }
 
+bool ServerLoads::is_balanced() const {
+  return candidates_.empty() ||
+         std::get<0>(*candidates_.rbegin()) - std::get<0>(*candidates_.begin()) <= 1;
+}
+
 std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<uint32_t> groups) {
   std::vector<Move> moves;
-  if (candidates_.empty()) return moves;
+  if (is_balanced()) return moves;
   // The most loaded servers give first, so that no replica moves twice.
   for (int load = std::get<0>(*candidates_.rbegin()); load >= std::get<0>(*candidates_.begin()) + 2;
        --load) {

@@ -34,6 +34,8 @@ class ServerLoads {
   // `peers`, if its load is at most `max_load`.
   std::optional<uint32_t> choose_server(const wire::GroupEntry& group,
                                         std::span<const uint32_t> peers, int max_load) const;
+  // Whether the candidates' loads differ by one at most.
+  bool is_balanced() const;
   // Plans at most one move in each of `groups`, each to a server whose load is lower by two or
   // more, and counts them.
   std::vector<Move> plan_moves(std::vector<uint32_t> groups);

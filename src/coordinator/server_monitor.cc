@@ -79,8 +79,9 @@ void ServerMonitor::record_container(
   const auto previous_replicas = std::exchange(progress.replicas, {});
   for (const auto& group : report.groups()) {
     if (group.group() >= context_.get_membership().get_group_count()) continue;
-    Replica& replica = progress.replicas[group.group()];
     const Replica* previous = find_or_null(previous_replicas, group.group());
+    if (!previous && group.durable_through() == 0) continue;
+    Replica& replica = progress.replicas[group.group()];
     // A lower durable_through means damage, which voids an earlier certificate.
     if (previous && previous->assignment == group.assignment() &&
         previous->durable_through <= group.durable_through()) {
@@ -175,6 +176,27 @@ bool ServerMonitor::is_caught_up(uint32_t group, const wire::Member& member) con
          });
 }
 
+std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() const {
+  const Membership& membership = context_.get_membership();
+  std::vector<MemberMask> masks(membership.get_group_count());
+  const auto mark_members = [&](uint32_t group, auto is_lagging) {
+    const auto& members = membership.get_group(group).members();
+    for (int index = 0; index < members.size(); ++index) {
+      if (is_lagging(members[index])) masks[group].set(index);
+    }
+  };
+  for (uint32_t group = 0; group < masks.size(); ++group) {
+    mark_members(group, [this](const wire::Member& member) { return !is_up(member.server()); });
+  }
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    for (const auto& [group, history] : container.get_histories()) {
+      mark_members(group,
+                   [&](const auto& member) { return !is_caught_up(container, group, member); });
+    }
+  }
+  return masks;
+}
+
 stored::Witness ServerMonitor::make_witness(uint32_t group, const wire::Member& member) const {
   stored::Witness witness;
   witness.set_server(member.server());
@@ -221,15 +243,17 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
                                          session->remaining_transfer_bytes);
     }
   }
+  const std::vector<MemberMask> lagging_members = find_lagging_members();
   for (uint32_t group = 0; group < membership.get_group_count(); ++group) {
     const auto& members = membership.get_group(group).members();
     int complete_count = 0;
     bool is_moving = members.size() > kReplicaCount;
-    for (const wire::Member& member : members) {
+    for (int index = 0; index < members.size(); ++index) {
+      const wire::Member& member = members[index];
       auto& server = *status.mutable_servers(member.server());
       is_moving |= server.entry().state() != wire::ServerEntry::ACTIVE ||
                    get_down_duration(member.server()) > context_.settings.rebuild_delay;
-      if (is_caught_up(group, member)) {
+      if (!lagging_members[group][index]) {
         ++complete_count;
       } else {
         server.set_incomplete_group_count(server.incomplete_group_count() + 1);

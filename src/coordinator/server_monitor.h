@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <unordered_map>
@@ -13,6 +14,8 @@ namespace epochstore::coordinator {
 // current session.
 class ServerMonitor {
  public:
+  using MemberMask = std::bitset<kMaxMemberCount>;
+
   explicit ServerMonitor(LeaderContext& context);
 
   void handle_map_change();
@@ -44,6 +47,9 @@ class ServerMonitor {
   bool is_caught_up(const Container& container, uint32_t group, const wire::Member& member) const;
   // In every container, and the server is up.
   bool is_caught_up(uint32_t group, const wire::Member& member) const;
+  // The same for all groups, in time proportional to the groups that containers have written. Bit i
+  // of a group's mask is set if its member i is not caught up.
+  std::vector<MemberMask> find_lagging_members() const;
   stored::Witness make_witness(uint32_t group, const wire::Member& member) const;
 
   // By retained epoch, summed over servers.
