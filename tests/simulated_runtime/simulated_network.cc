@@ -79,7 +79,12 @@ void SimulatedNetwork::unblock_link(const Host& source, const Host& target) {
   if (blocked_links_.erase({source.index, target.index}) != 0) resume_deliveries();
 }
 
+void SimulatedNetwork::reconnect_host(const Host& host) {
+  if (isolated_hosts_.erase(host.index) != 0) resume_deliveries();
+}
+
 void SimulatedNetwork::unblock_all_links() {
+  isolated_hosts_.clear();
   blocked_links_.clear();
   resume_deliveries();
 }
@@ -290,7 +295,8 @@ void SimulatedNetwork::reset_if_peer_is_gone(const EndpointPointer& endpoint) {
 }
 
 bool SimulatedNetwork::is_blocked(const Host& source, const Host& target) const {
-  return blocked_links_.contains({source.index, target.index});
+  return blocked_links_.contains({source.index, target.index}) ||
+         isolated_hosts_.contains(source.index) || isolated_hosts_.contains(target.index);
 }
 
 Duration SimulatedNetwork::generate_latency() {

@@ -53,6 +53,9 @@ class SimulatedNetwork {
   // two time out.
   void block_link(const Host& source, const Host& target);
   void unblock_link(const Host& source, const Host& target);
+  // Blocks every link from and to `host`, independently of block_link().
+  void isolate_host(const Host& host) { isolated_hosts_.insert(host.index); }
+  void reconnect_host(const Host& host);
   void unblock_all_links();
   // Both ends of each connection of `host` get `on_close`, and frames in transit are lost.
   void reset_connections(const Host& host);
@@ -95,6 +98,7 @@ class SimulatedNetwork {
   NetworkOptions options_;
   std::map<std::string, Binding> bindings_;
   std::set<std::pair<size_t, size_t>> blocked_links_;
+  std::set<size_t> isolated_hosts_;
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t frame_count_ = 0;
   FrameObserver frame_observer_;

@@ -8,21 +8,6 @@ SimulatedNode& Simulation::add_node(std::string name, Principal principal) {
                                                               std::move(name), std::move(host)));
 }
 
-void Simulation::isolate_node(const SimulatedNode& node) {
-  for (const auto& other : nodes_) {
-    if (other.get() == &node) continue;
-    network_.block_link(node.get_host(), other->get_host());
-    network_.block_link(other->get_host(), node.get_host());
-  }
-}
-
-void Simulation::reconnect_node(const SimulatedNode& node) {
-  for (const auto& other : nodes_) {
-    network_.unblock_link(node.get_host(), other->get_host());
-    network_.unblock_link(other->get_host(), node.get_host());
-  }
-}
-
 Metrics::Values Simulation::sum_metrics() const {
   Metrics::Values sums;
   for (const auto& node : nodes_) {

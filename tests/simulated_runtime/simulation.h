@@ -37,9 +37,8 @@ class Simulation : public EventQueue {
   // Prints the nodes' log lines at `level` and above to standard error.
   void enable_logging(LogLevel level) { log_level_ = level; }
 
-  // Blocks both directions between `node` and every other existing node.
-  void isolate_node(const SimulatedNode& node);
-  void reconnect_node(const SimulatedNode& node);
+  void isolate_node(const SimulatedNode& node) { network_.isolate_host(node.get_host()); }
+  void reconnect_node(const SimulatedNode& node) { network_.reconnect_host(node.get_host()); }
   // The sum of each series over all nodes.
   Metrics::Values sum_metrics() const;
 

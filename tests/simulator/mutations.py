@@ -1,0 +1,167 @@
+"""Source edits that each remove one safeguard. Whitespace in `original` matches any whitespace."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Edit:
+    path: str
+    original: str
+    replacement: str
+
+
+_ACCEPT_ANY_INCARNATION = Edit(
+    "src/coordinator/membership.cc", "processes_[server].incarnation() == incarnation;", "true;"
+)
+_SKIP_REMOVAL_WITNESSES = Edit(
+    "src/coordinator/membership.cc", "if (complete_servers.size() < kMinCopyCount) return false;", ""
+)
+
+MUTATIONS: dict[str, list[Edit]] = {
+    "flush_at_seal": [
+        Edit(
+            "src/storage/segment_writer.cc",
+            "record_result(co_await context_.disk.sync_file(segment_->get_name()));",
+            "record_result(Status());",
+        )
+    ],
+    "segment_directory_sync": [
+        Edit(
+            "src/storage/segment_writer.cc",
+            "record_result(co_await context_.disk.sync_directory());",
+            "",
+        )
+    ],
+    "manifest_sync": [
+        Edit(
+            "src/storage/replica_table.cc",
+            "CO_RETURN_IF_ERROR(co_await disk.sync_file(kTemporaryName));",
+            "",
+        )
+    ],
+    "digest_comparison_at_commit": [
+        Edit("src/coordinator/certifier.cc", "tally_->get_sum() != expected_ ||", ""),
+        Edit("src/coordinator/container.cc", "if (sum == expected) return", "if (true) return"),
+    ],
+    "digest_comparison_at_install": [
+        Edit(
+            "src/storage/pending_batches.cc",
+            "get_durable_digest(replica, epoch) != expected",
+            "get_durable_digest(replica, epoch).batch_count == 0",
+        )
+    ],
+    # The commit still reports two copies, so only their absence can reveal this.
+    "two_copy_rule": [
+        Edit("src/coordinator/seal_tally.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
+        Edit("src/coordinator/container.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
+        Edit(
+            "src/coordinator/container.cc",
+            "std::min(min_copy_count, copy_count)",
+            "std::min(min_copy_count, std::max(copy_count, 2U))",
+        ),
+    ],
+    "completeness_of_certifying_replicas": [
+        Edit("src/coordinator/seal_tally.cc", "= entry.is_complete(),", "= true,")
+    ],
+    "incarnation_check_at_apply": [_ACCEPT_ANY_INCARNATION],
+    "incarnation_check": [
+        _ACCEPT_ANY_INCARNATION,
+        Edit(
+            "src/coordinator/commit_driver.cc",
+            "void CommitDriver::handle_session_end(uint32_t server) {",
+            "void CommitDriver::handle_session_end(uint32_t server) { return;",
+        ),
+    ],
+    "abort_filter": [
+        Edit(
+            "src/server/reconciler.cc",
+            "context_.store.discard_epoch({id, group}, epoch);",
+            "context_.store.install_epoch({id, group}, epoch,"
+            " context_.store.get_durable_digest({id, group}, epoch));",
+        )
+    ],
+    "recovery_rule": [
+        Edit(
+            "src/consensus/recovery.h",
+            "if (voter != voter_) missing_voters_.push_back(voter);",
+            "",
+        )
+    ],
+    "recovery_asks_all_voters": [
+        Edit(
+            "src/consensus/recovery.h",
+            "if (!missing_voters_.empty()) return;",
+            "if (missing_voters_.size() > (voter_count_ > 3 ? 1U : 0U)) return;"
+            " missing_voters_.clear();",
+        )
+    ],
+    "removal_rule_at_apply": [_SKIP_REMOVAL_WITNESSES],
+    "removal_rule": [
+        _SKIP_REMOVAL_WITNESSES,
+        Edit(
+            "src/coordinator/membership_planner.cc",
+            "if (removal.witnesses_size() < required_count) {",
+            "if (false) {",
+        ),
+    ],
+    "dependency_check": [
+        Edit("src/coordinator/container.cc", "epoch.add_dependency(dependency);", "")
+    ],
+    "catalog_check": [
+        Edit("src/server/sealer.cc", "report.set_catalog_conflict(state.verdict->conflict);", "")
+    ],
+    "tombstone_horizon": [
+        Edit(
+            "src/storage/transfer.cc",
+            "after_epoch < replica.tombstone_horizon ? 0 : after_epoch",
+            "after_epoch",
+        )
+    ],
+    "retained_set_before_transfer": [
+        Edit(
+            "src/server/catch_up.cc",
+            "context_.cluster.get_log_index() >= transfer.log_index()",
+            "true",
+        )
+    ],
+    "retained_check_on_reads": [
+        Edit("src/server/read_service.cc", "!container->is_retained(epoch)", "false")
+    ],
+    "completeness_check_on_reads": [
+        Edit(
+            "src/server/read_service.cc",
+            "context_.is_replica_complete(*container, replica, epoch)",
+            "context_.cluster.is_member(replica.group)",
+        )
+    ],
+    "merge_across_a_pin": [
+        Edit(
+            "src/storage/aggregator.cc",
+            "views.push_back(last_view);",
+            "if (views.size() > 5) views.erase(views.begin()); views.push_back(last_view);",
+        )
+    ],
+    "key_tombstone_dropped_early": [
+        Edit("src/storage/liveness.cc", "hides_older_version(entry, runs), key", "false, key")
+    ],
+    "object_tombstone_dropped_early": [
+        Edit("src/storage/liveness.cc", "is_eraser_needed_[index], key", "false, key")
+    ],
+    "block_checksum": [
+        Edit("src/storage/segment_reader.cc", "!has_valid_checksums(range, pieces.view())", "false")
+    ],
+    "read_response_checksum": [
+        Edit(
+            "src/client/read_scheduler.cc",
+            "compute_hash64(bytes.view()) == result.checksum()",
+            "true",
+        )
+    ],
+    "closed_epoch_check": [
+        Edit(
+            "src/coordinator/container.cc",
+            "request.epoch(); if (epoch <= get_committed_epoch()) {",
+            "request.epoch(); if (false) {",
+        )
+    ],
+}
