@@ -1,0 +1,11 @@
+epochstore_add_module(fault_harness DEPENDS epochstore_client)
+target_include_directories(epochstore_fault_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+epochstore_add_executable(epochstore-workload epochstore_fault_harness)
+add_dependencies(epochstore-workload epochstore)
+
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+add_test(NAME history_checker
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_check_history.py)
+add_test(NAME fault_harness
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
+                 --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1)

@@ -1,0 +1,189 @@
+"""The processes of a cluster and of the job that loads it, driven through the command line."""
+
+import json
+import subprocess
+import time
+import tomllib
+from argparse import Namespace
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from network import Network
+
+CONTAINER = "faults"
+CLIENT_HOST_COUNT = 4
+NODE_ROLES = ("server", "coordinator")
+
+
+class HarnessError(Exception):
+    """The cluster hung, or a process exited by itself."""
+
+
+@dataclass(eq=False)
+class Process:
+    role: str
+    index: int
+    host: int
+    log_directory: Path
+    command: list[str]
+    data_directory: Path | None = None
+    child: subprocess.Popen[bytes] | None = None  # None while the process is meant to be down.
+
+    def get_name(self) -> str:
+        return f"{self.role}-{self.index}"
+
+    def start(self) -> None:
+        with (self.log_directory / f"{self.get_name()}.log").open("ab") as log:
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.child:
+            self.child.send_signal(signal_number)
+
+    def kill(self) -> None:
+        if self.child:
+            self.child.kill()
+            self.child.wait()
+        self.child = None
+
+    def check_running(self) -> None:
+        if self.child and self.child.poll() is not None:
+            raise HarnessError(self.describe_exit(self.child.returncode))
+
+    def wait_for_success(self, timeout_seconds: float) -> None:
+        assert self.child
+        try:
+            exit_code = self.child.wait(timeout_seconds)
+        except subprocess.TimeoutExpired:
+            raise HarnessError(f"{self.get_name()} runs after {timeout_seconds} s") from None
+        self.child = None
+        if exit_code != 0:
+            raise HarnessError(self.describe_exit(exit_code))
+
+    def describe_exit(self, exit_code: int) -> str:
+        log = (self.log_directory / f"{self.get_name()}.log").read_text(errors="replace")
+        return f"{self.get_name()} exited with {exit_code}; its log ends with:\n{log[-3000:]}"
+
+
+class Deployment:
+    """Hosts 0 to options.hosts - 1 run nodes and are failure domains. Client hosts follow, and the
+    last host runs the driver's own commands."""
+
+    def __init__(self, options: Namespace, directory: Path, uses_namespaces: bool) -> None:
+        self.options = options
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.log_directory = directory / "logs"
+        self.log_directory.mkdir()
+        self.driver_host: int = options.hosts + CLIENT_HOST_COUNT
+        self.network = Network(self.driver_host + 1, uses_namespaces)
+        self.processes: list[Process] = []
+
+    def make_command(self, host: int, executable: str, *arguments: object) -> list[str]:
+        path = self.options.bin_directory / executable
+        return self.network.get_command_prefix(host) + [str(item) for item in (path, *arguments)]
+
+    def run_cli(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        command = self.make_command(self.driver_host, "epochstore", *arguments)
+        return subprocess.run(command, capture_output=True, text=True, cwd=self.directory)
+
+    def query_cluster(self, *arguments: object) -> Any:
+        """Returns an empty dictionary if the command prints nothing, as without a leader."""
+        output = self.run_cli(*arguments, "--json", "--config", self.config_path).stdout
+        return json.loads(output) if output else {}
+
+    def start_cluster(self) -> None:
+        options = self.options
+        (self.directory / "hosts").write_text("\n".join(self.network.addresses[: options.hosts]))
+        arguments = ["--directory", ".", "--hosts", "hosts", "--data-directory", "data"]
+        arguments += ["--servers-per-host", options.servers_per_host]
+        arguments += ["--coordinators", options.coordinators]
+        arguments += [f"--set={setting}" for setting in options.settings]
+        if (result := self.run_cli("cluster", "init", *arguments)).returncode != 0:
+            raise HarnessError(f"cluster init: {result.stderr}")
+        config = tomllib.loads(self.config_path.read_text())
+        for role in NODE_ROLES:
+            for index, node in enumerate(config[f"{role}s"]):
+                host = self.network.addresses.index(node["address"].split(":")[0])
+                arguments = [role, "--config", self.config_path, "--id", index]
+                command = self.make_command(host, "epochstore", *arguments)
+                data_directory = self.directory / node["data_directory"]
+                self.start_process(
+                    Process(role, index, host, self.log_directory, command, data_directory)
+                )
+        self.wait_until_healthy()
+
+    def start_process(self, process: Process) -> Process:
+        self.processes.append(process)
+        process.start()
+        return process
+
+    def start_client(self, role: str, index: int = 0) -> Process:
+        options = self.options
+        host = options.hosts + index % CLIENT_HOST_COUNT
+        arguments = {
+            "config": self.config_path,
+            "history-directory": self.directory / "history",
+            "container": CONTAINER,
+            "index": index,
+            "seed": options.seed,
+            "ranks": options.ranks,
+            "writer-processes": options.writer_processes,
+            "max-value-bytes": options.max_value_bytes,
+            "writer-timeout-ms": options.writer_timeout_ms,
+            "pause-ms": options.pause_ms,
+        }
+        flags = [f"--{name}={value}" for name, value in arguments.items()]
+        command = self.make_command(host, "epochstore-workload", role, *flags)
+        return self.start_process(Process(role, index, host, self.log_directory, command))
+
+    def run_client(self, role: str) -> None:
+        self.start_client(role).wait_for_success(self.options.timeout_seconds)
+
+    def list_processes(self, *roles: str) -> list[Process]:
+        return [process for process in self.processes if process.role in roles]
+
+    def check_processes(self) -> None:
+        for process in self.processes:
+            process.check_running()
+
+    def wait_until(self, description: str, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + self.options.timeout_seconds
+        while not condition():
+            self.check_processes()
+            if time.monotonic() > deadline:
+                raise HarnessError(f"no {description} after {self.options.timeout_seconds} s")
+            time.sleep(0.05)
+
+    def wait_until_healthy(self) -> None:
+        self.wait_until(
+            "healthy cluster", lambda: self.query_cluster("cluster", "status").get("healthy")
+        )
+
+    def wait_for_progress(self) -> None:
+        """Waits until an epoch commits that had not been opened before this call."""
+        first_epoch = None
+
+        def has_committed() -> bool:
+            nonlocal first_epoch
+            container = self.query_cluster("container", "show", CONTAINER)
+            first_epoch = first_epoch or container.get("next_epoch")
+            return bool(container) and container["committed_epoch"] >= first_epoch
+
+        self.wait_until("commit", has_committed)
+
+    def find_leader(self) -> str | None:
+        leader: str | None = self.query_cluster("cluster", "status").get("leader")
+        return leader
+
+    def save_diagnostics(self) -> None:
+        for command in (["cluster", "status"], ["epoch", "list", CONTAINER], ["metrics"]):
+            result = self.run_cli(*command, "--config", self.config_path)
+            (self.log_directory / f"{command[0]}.txt").write_text(result.stdout + result.stderr)
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.kill()
+        self.network.close()

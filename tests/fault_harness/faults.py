@@ -1,0 +1,175 @@
+"""Injects faults in episodes, within the fault model of docs/guarantees.md."""
+
+import random
+import shutil
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from deployment import NODE_ROLES, Deployment, Process
+
+
+class Fault(NamedTuple):
+    action: str
+    target: str  # A role; or "host" or "cluster" for all nodes there; or "client_host".
+
+    def loses_disk(self) -> bool:
+        return self.action in ("old_disk", "empty_disk")
+
+    def permits_commits(self) -> bool:
+        """Whether commits must continue while this fault alone lasts."""
+        return self.target in (*NODE_ROLES, "host", "reader") and self.action != "cut_some_links"
+
+
+PROCESS_FAULTS = [
+    *(
+        Fault(action, target)
+        for action in ("kill", "pause")
+        for target in (*NODE_ROLES, "writer", "reader", "cluster")
+    ),
+    *(
+        Fault(action, target)
+        for action in ("old_disk", "empty_disk")
+        for target in (*NODE_ROLES, "host")
+    ),
+]
+NETWORK_FAULTS = [
+    Fault(action, target)
+    for action in ("isolate", "cut_one_way", "cut_some_links")
+    for target in ("host", "client_host")
+]
+
+
+def log_message(message: str) -> None:
+    print(f"{datetime.now(UTC):%H:%M:%S.%f}"[:-3], message, flush=True)
+
+
+class FaultInjector:
+    def __init__(self, deployment: Deployment) -> None:
+        self.deployment = deployment
+        self.random = random.Random(deployment.options.seed)
+        self.faults = PROCESS_FAULTS + NETWORK_FAULTS * deployment.network.uses_namespaces
+        self.counts: Counter[str] = Counter()
+        self.image_directory = deployment.directory / "images"
+        self.affected_processes: set[Process] = set()  # In the current episode.
+
+    def run_episodes(self, episode_count: int) -> None:
+        """Each fault leads an episode once before any does again; others may accompany it."""
+        self.save_initial_images()
+        leading_faults: list[Fault] = []
+        for episode in range(episode_count):
+            leading_faults = leading_faults or self.random.sample(self.faults, len(self.faults))
+            faults = [leading_faults.pop()]
+            for fault in self.random.choices(self.faults, k=self.random.choice([0, 0, 1, 2, 3])):
+                if not (fault.loses_disk() and any(map(Fault.loses_disk, faults))):
+                    faults.append(fault)
+            log_message(f"episode {episode}")
+            self.run_episode(sorted(faults, key=lambda fault: not fault.loses_disk()))
+
+    def run_episode(self, faults: list[Fault]) -> None:
+        deployment = self.deployment
+        must_commit = len(faults) == 1 and faults[0].permits_commits()
+        # Other episodes may begin during the catch-up or rebuild from the previous one.
+        if must_commit or faults[0].loses_disk():
+            deployment.wait_until_healthy()
+        self.affected_processes.clear()
+        repairs = []
+        for fault in faults:
+            repairs.append(self.inject_fault(fault))
+            time.sleep(self.random.uniform(0, 0.3))
+        duration = self.random.choice([0, 0.1, 0.4, 1]) * deployment.options.max_fault_seconds
+        if must_commit and duration > 0:
+            deployment.wait_for_progress()
+        time.sleep(duration)
+        self.random.shuffle(repairs)
+        for repair in repairs:
+            repair()
+            time.sleep(self.random.uniform(0, 0.2))
+        log_message("  repaired")
+        deployment.wait_for_progress()
+
+    def choose_processes(self, target: str) -> list[Process]:
+        if target in ("host", "cluster"):
+            processes = self.deployment.list_processes(*NODE_ROLES)
+            host = self.random.choice(processes).host
+            return [node for node in processes if target == "cluster" or node.host == host]
+        processes = self.deployment.list_processes(target)
+        chosen = self.random.choice(processes)
+        if target == "coordinator" and self.random.random() < 0.6:
+            leader = None if self.affected_processes else self.deployment.find_leader()
+            return [next((node for node in processes if node.get_name() == leader), chosen)]
+        is_whole_job = target == "writer" and self.random.random() < 0.2
+        return processes if is_whole_job else [chosen]
+
+    def inject_fault(self, fault: Fault) -> Callable[[], None]:
+        """Returns the function that ends the fault."""
+        self.deployment.check_processes()
+        if fault in NETWORK_FAULTS:
+            return self.cut_links(fault)
+        processes = self.choose_processes(fault.target)
+        processes = [process for process in processes if process not in self.affected_processes]
+        self.affected_processes.update(processes)
+        if processes:
+            self.record_fault(fault, " ".join(process.get_name() for process in processes[:8]))
+        for process in processes:
+            process.send_signal(signal.SIGSTOP if fault.action == "pause" else signal.SIGKILL)
+        if fault.action != "pause":
+            for process in processes:
+                process.kill()
+                self.change_disk(process, fault)
+
+        def repair_processes() -> None:
+            for process in processes:
+                if process.child:
+                    process.send_signal(signal.SIGCONT)
+                else:
+                    process.start()
+
+        return repair_processes
+
+    def record_fault(self, fault: Fault, detail: str) -> None:
+        self.counts[f"{fault.action}_{fault.target}"] += 1
+        log_message(f"  {fault.action} {fault.target}: {detail}")
+
+    def change_disk(self, process: Process, fault: Fault) -> None:
+        if not process.data_directory:
+            return
+        if fault.loses_disk():
+            shutil.rmtree(process.data_directory)
+        if fault.action == "old_disk":
+            shutil.copytree(self.image_directory / process.get_name(), process.data_directory)
+        if fault.action == "kill" and self.random.random() < 0.5:
+            self.save_image(process)
+
+    def save_image(self, node: Process) -> None:
+        assert node.data_directory and not node.child
+        image = self.image_directory / node.get_name()
+        shutil.rmtree(image, ignore_errors=True)
+        shutil.copytree(node.data_directory, image)
+
+    def save_initial_images(self) -> None:
+        nodes = self.deployment.list_processes(*NODE_ROLES)
+        self.record_fault(Fault("kill", "cluster"), "to copy the data directories")
+        for step in (Process.kill, self.save_image, Process.start):
+            for node in nodes:
+                step(node)
+        self.deployment.wait_for_progress()
+
+    def cut_links(self, fault: Fault) -> Callable[[], None]:
+        hosts = range(self.deployment.driver_host)
+        node_host_count = self.deployment.options.hosts
+        is_client = fault.target == "client_host"
+        host = self.random.choice(hosts[node_host_count:] if is_client else hosts[:node_host_count])
+        peers = [peer for peer in range(len(hosts) + 1) if peer != host]
+        if fault.action == "cut_some_links":
+            peers = self.random.sample(peers, self.random.randint(1, len(peers) // 2))
+        directions = [[(host, peer) for peer in peers], [(peer, host) for peer in peers]]
+        if fault.action == "cut_one_way":
+            directions = [self.random.choice(directions)]
+        links = [link for direction in directions for link in direction]
+        self.record_fault(fault, f"host {host}, {len(links)} links, first {links[0]}, {peers=}")
+        self.deployment.network.set_links_blocked(links, True)
+        return lambda: self.deployment.network.set_links_blocked(links, False)

@@ -1,0 +1,164 @@
+#include "common/error.h"
+#include "fault_harness/workload.h"
+
+namespace epochstore::fault_harness {
+namespace {
+
+// Returns the elements as runs: stamp, length, stamp, length, ...
+Result<Json> read_box(const Snapshot& snapshot, const Hyperslab& box) {
+  const Result<ArrayReader> array = snapshot.open_array(kArrayName);
+  RETURN_IF_ERROR(array);
+  // The initial value exposes elements that the read does not set.
+  std::vector<uint64_t> elements(box.count[0] * box.count[1], UINT64_MAX);
+  RETURN_IF_ERROR(array->read(box, {elements.data(), elements.size() * sizeof(uint64_t)}));
+  std::vector<uint64_t> runs;
+  for (uint64_t offset = 0; offset < elements.size(); ++offset) {
+    const uint64_t stamp = mix_with_index(elements[offset], get_element_index(box, offset));
+    if (runs.empty() || runs[runs.size() - 2] != stamp) runs.insert(runs.end(), {stamp, 0});
+    ++runs.back();
+  }
+  return Json(runs);
+}
+
+Result<Json> read_keys(const Snapshot& snapshot, const std::vector<std::string>& keys) {
+  const Result<KeyValueReader> table = snapshot.open_key_value(kTableName);
+  RETURN_IF_ERROR(table);
+  const Result<KeyValueReader::Values> values = table->get_many(keys);
+  RETURN_IF_ERROR(values);
+  Json digests = Json::array();
+  for (const auto& value : *values) {
+    digests.push_back(value ? Json(compute_value_digest(*value)) : Json());
+  }
+  return digests;
+}
+
+Result<Json> list_entries(const Snapshot& snapshot, std::string_view name, ListOptions options) {
+  const Result<KeyValueReader> object = snapshot.open_key_value(name);
+  RETURN_IF_ERROR(object);
+  options.include_values = true;
+  Json entries = Json::array();
+  while (true) {
+    const Result<Page<KeyValuePair>> page = object->list_keys(options);
+    RETURN_IF_ERROR(page);
+    for (const KeyValuePair& entry : page->entries) {
+      entries.push_back(Json::array({entry.key, compute_value_digest(entry.value)}));
+    }
+    if (!page->next_start_key) return entries;
+    options.start_key = *page->next_start_key;
+  }
+}
+
+class SnapshotReader {
+ public:
+  SnapshotReader(Workload& workload, const Snapshot& snapshot)
+      : workload_(workload), snapshot_(snapshot) {}
+
+  void read_sample() {
+    record_box(workload_.generate_box(24, kColumnCount));
+    std::vector<std::string> keys;
+    const uint32_t rank_count = workload_.options.rank_count;
+    for (size_t index = 0; index < 16; ++index) {
+      keys.push_back(make_key(index % 2 ? "rank" : "shared", workload_.generate_below(rank_count)));
+    }
+    record_read({{"kind", "get"}, {"object", kTableName}, {"keys", keys}},
+                read_keys(snapshot_, keys));
+    if (workload_.generate_below(4) != 0) return;
+    // Up to 100 keys.
+    const std::string& key = keys[workload_.generate_below(2)];
+    record_listing(kTableName, {.prefix = key.substr(0, key.size() - 2), .limit = 37});
+  }
+
+  void read_everything() {
+    record_box({.start = {0, 0}, .count = {workload_.options.get_row_count(), kColumnCount}});
+    record_listing(kTableName, {});
+    record_listing(kLogName, {});
+  }
+
+ private:
+  void record_box(const Hyperslab& box) {
+    record_read({{"kind", "box"}, {"start", box.start}, {"count", box.count}},
+                read_box(snapshot_, box));
+  }
+
+  void record_listing(std::string_view name, const ListOptions& options) {
+    record_read({{"kind", "list"}, {"object", name}, {"prefix", options.prefix}},
+                list_entries(snapshot_, name, options));
+  }
+
+  void record_read(Json fields, Result<Json> result) {
+    fields["epoch"] = snapshot_.get_epoch();
+    if (result.is_ok()) fields["result"] = std::move(*result);
+    workload_.history.record_outcome("read", result.status(), std::move(fields));
+  }
+
+  Workload& workload_;
+  const Snapshot& snapshot_;
+};
+
+Result<Snapshot> acquire_newest_snapshot(Workload& workload) {
+  const int64_t start_time = get_nanoseconds();
+  Result<Snapshot> snapshot = workload.container.acquire_snapshot();
+  workload.record_observation(
+      "acquire_snapshot", start_time,
+      snapshot.is_ok() ? Result<EpochNumber>(snapshot->get_epoch()) : snapshot.status());
+  return snapshot;
+}
+
+// A refusal is expected for an epoch that is not committed or no longer retained.
+Result<Snapshot> acquire_epoch(Workload& workload, EpochNumber epoch) {
+  Result<Snapshot> snapshot = workload.container.acquire_snapshot({.epoch = epoch});
+  workload.history.record_outcome("pin", snapshot.status(), {{"epoch", epoch}});
+  return snapshot;
+}
+
+// Returns whether the highest committed epoch has reached `epoch`.
+bool wait_for_epoch(Workload& workload, EpochNumber epoch) {
+  const int64_t start_time = get_nanoseconds();
+  const auto result = workload.container.wait_for_epoch(epoch, std::chrono::milliseconds(200));
+  if (result.status().code() == ErrorCode::kTimeout) return false;
+  workload.record_observation("wait_for_epoch", start_time, result);
+  return result.is_ok();
+}
+
+}  // namespace
+
+void run_reader(Workload& workload) {
+  while (!workload.is_stopping && !wait_for_epoch(workload, 1)) continue;
+  // Only some readers hold a pin for long, so that most epochs can be aggregated.
+  const bool holds_old_snapshot = workload.options.index % 8 < 2;
+  std::optional<Snapshot> old_snapshot;
+  while (!workload.is_stopping) {
+    const EpochNumber committed_epoch = workload.observe_committed_epoch();
+    // A request by number races with aggregation, and can name an aborted or undecided epoch.
+    const EpochNumber nearby_epoch =
+        std::max<EpochNumber>(committed_epoch, 6) + 2 - kEpochStep * workload.generate_below(4);
+    const Result<Snapshot> snapshot = workload.generate_below(4) == 0
+                                          ? acquire_epoch(workload, nearby_epoch)
+                                          : acquire_newest_snapshot(workload);
+    if (snapshot.is_ok()) {
+      SnapshotReader(workload, *snapshot).read_sample();
+      // Reader 0 keeps its first snapshot for as long as it lives.
+      const bool should_replace = workload.options.index != 0 && workload.generate_below(100) == 0;
+      if (holds_old_snapshot && (!old_snapshot || should_replace)) old_snapshot = *snapshot;
+    }
+    if (old_snapshot) SnapshotReader(workload, *old_snapshot).read_sample();
+    if (workload.generate_below(8) == 0) wait_for_epoch(workload, committed_epoch + 1);
+    workload.pause();
+  }
+  if (old_snapshot) SnapshotReader(workload, *old_snapshot).read_everything();
+}
+
+void run_audit(Workload& workload) {
+  const EpochNumber committed_epoch = workload.observe_committed_epoch();
+  std::vector<EpochNumber> retained_epochs;
+  for (EpochNumber epoch = committed_epoch; epoch >= kEpochStep; epoch -= kEpochStep) {
+    const Result<Snapshot> snapshot = acquire_epoch(workload, epoch);
+    if (!snapshot.is_ok()) continue;
+    SnapshotReader(workload, *snapshot).read_everything();
+    retained_epochs.push_back(epoch);
+  }
+  workload.history.record_event("audit",
+                                {{"epoch", committed_epoch}, {"retained_epochs", retained_epochs}});
+}
+
+}  // namespace epochstore::fault_harness

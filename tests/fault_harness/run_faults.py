@@ -1,0 +1,123 @@
+"""Runs a job on a real cluster while processes, disks and links fail, and checks its history."""
+
+import argparse
+import json
+import shutil
+import signal
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from check_history import report_violations
+from deployment import Deployment, HarnessError
+from faults import FaultInjector, log_message
+from network import can_create_namespaces
+
+# Small values make rebuild, log compaction, scrubbing and multi-segment epochs frequent.
+DEFAULT_SETTINGS = {
+    "rebuild_delay_ms": "3000",
+    "log_snapshot_entry_count": "256",
+    "scrub_interval_ms": "30000",
+    "segment_bytes": "1048576",
+}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    for name, default, description in [
+        ("seed", 1, "selects the faults and operations, but not their interleaving"),
+        ("episodes", 22, "each has one to four faults; 22 cover every kind"),
+        ("hosts", 5, "hosts with nodes; each is a failure domain"),
+        ("servers-per-host", 2, "storage servers on each host"),
+        ("coordinators", 3, "3 or 5"),
+        ("ranks", 64, "ranks of the job"),
+        ("writer-processes", 4, "processes that host the ranks"),
+        ("readers", 4, "reader processes"),
+        ("max-value-bytes", 20000, "of the value that each rank writes in each epoch"),
+        ("pause-ms", 50, "between a writer's epochs, and between a reader's rounds"),
+        ("writer-timeout-ms", 2000, "the container's writer_timeout"),
+        ("max-fault-seconds", 4, "the longest duration of an episode's faults"),
+        ("timeout-seconds", 180, "a longer wait for a commit or for health is a hang"),
+    ]:
+        parser.add_argument(f"--{name}", type=int, default=default, help=description)
+    default_directory = Path(__file__).resolve().parents[2] / "build/release/bin"
+    parser.add_argument("--bin-directory", type=Path, default=default_directory)
+    parser.add_argument("--set", action="append", default=[], help="a cluster setting, NAME=VALUE")
+    parser.add_argument("--no-partitions", action="store_true", help="use no network namespaces")
+    options = parser.parse_args()
+    options.bin_directory = options.bin_directory.resolve()
+    settings = DEFAULT_SETTINGS | dict(setting.split("=", 1) for setting in options.set)
+    options.settings = [f"{name}={value}" for name, value in settings.items()]
+    return options
+
+
+def sum_counters(deployment: Deployment) -> dict[str, int]:
+    """Sums the nodes' counters, which cover the time since each node's last start."""
+    sums: Counter[str] = Counter()
+    for line in deployment.run_cli("metrics", "--config", "cluster.toml").stdout.splitlines():
+        name = line.split("{")[0].split()[0].removeprefix("epochstore_")
+        if name.endswith("_total"):
+            sums[name] += round(float(line.split()[-1]))
+    return dict(+sums)
+
+
+def run_job(deployment: Deployment, injector: FaultInjector) -> None:
+    options = deployment.options
+    deployment.start_cluster()
+    deployment.run_client("setup")
+    writers = [
+        deployment.start_client("writer", index) for index in range(options.writer_processes)
+    ]
+    readers = [deployment.start_client("reader", index) for index in range(options.readers)]
+    deployment.wait_for_progress()
+    injector.run_episodes(options.episodes)
+    deployment.wait_until_healthy()
+    deployment.wait_for_progress()
+    print(json.dumps({"node_counters": sum_counters(deployment)}))
+
+    log_message("stopping the job")
+    for clients in (readers, writers):
+        for client in clients:
+            client.send_signal(signal.SIGTERM)
+        for client in clients:
+            client.wait_for_success(options.timeout_seconds)
+    log_message("auditing, with all hosts and then without one")
+    deployment.run_client("audit")
+    deployment.check_processes()
+    for node in injector.choose_processes("host"):
+        node.kill()
+    deployment.run_client("audit")
+    deployment.check_processes()
+
+
+def main() -> int:
+    options = parse_options()
+    uses_namespaces = not options.no_partitions and can_create_namespaces()
+    if not uses_namespaces:
+        print("Skipping partitions: they need network namespaces, which only root can create.")
+    directory = Path(tempfile.mkdtemp(prefix="epochstore-faults-"))
+    log_message(f"seed {options.seed} in {directory}")
+    deployment = Deployment(options, directory, uses_namespaces)
+    injector = FaultInjector(deployment)
+    has_failed = False
+    try:
+        run_job(deployment, injector)
+    except HarnessError as error:
+        log_message(f"FAILURE: {error}")
+        deployment.save_diagnostics()
+        has_failed = True
+    finally:
+        deployment.close()
+    print(json.dumps({"fault_count": injector.counts.total(), "faults": injector.counts}))
+    if report_violations([directory / "history"]) or has_failed:
+        print(f"FAILED with seed {options.seed}; histories, logs and data remain in {directory}")
+        return 1
+    shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,237 @@
+// A process that hosts a range of ranks. Processes agree on epochs only through the store: each
+// tries the numbers in ascending order, and skips those that it may not join.
+#include <map>
+
+#include "common/error.h"
+#include "fault_harness/workload.h"
+
+namespace epochstore::fault_harness {
+namespace {
+
+constexpr std::string_view kRunId = "fault-harness";
+
+// Issues one rank's random operations, and lists them.
+class RankWriter {
+ public:
+  RankWriter(Workload& workload, Epoch& epoch, uint32_t rank)
+      : workload_(workload), epoch_(epoch), rank_(rank) {}
+
+  Status write_all_objects() {
+    RETURN_IF_ERROR(write_array());
+    RETURN_IF_ERROR(write_table());
+    if (rank_ != 0) return {};
+    Result<KeyValueWriter> log = epoch_.require_key_value(kLogName);
+    RETURN_IF_ERROR(log);
+    return put_value(*log, kLogName, make_key("epoch", epoch_.get_number()), 0);
+  }
+
+  const Json& get_operations() const { return operations_; }
+
+ private:
+  // Is true for one rank in about one of `epoch_count` epochs.
+  bool is_chosen(uint64_t epoch_count) {
+    return workload_.generate_below(epoch_count * workload_.options.rank_count) == 0;
+  }
+
+  Status delete_object_rarely(std::string_view name) {
+    if (!is_chosen(30)) return {};
+    operations_.push_back(Json::array({"delete_object", name}));
+    return epoch_.delete_object(name);
+  }
+
+  uint64_t make_stamp() const {
+    return epoch_.get_number() << 32 | rank_ << 8 | operations_.size();
+  }
+
+  static Status write_elements(ArrayWriter& array, const Selection& selection,
+                               std::vector<uint64_t> indexes, uint64_t stamp) {
+    for (uint64_t& element : indexes) element = mix_with_index(stamp, element);
+    return array.write(selection, {indexes.data(), indexes.size() * sizeof(uint64_t)});
+  }
+
+  Status write_box(ArrayWriter& array, bool is_punch) {
+    const Hyperslab box = workload_.generate_box(6, 100);
+    const uint64_t stamp = is_punch ? 0 : make_stamp();
+    operations_.push_back({"box", box.start, box.count, stamp});
+    if (is_punch) return array.punch(box);
+    std::vector<uint64_t> indexes;
+    for (uint64_t offset = 0; offset < box.count[0] * box.count[1]; ++offset) {
+      indexes.push_back(get_element_index(box, offset));
+    }
+    return write_elements(array, box, std::move(indexes), stamp);
+  }
+
+  Status write_points(ArrayWriter& array) {
+    std::vector<uint64_t> indexes(8);
+    for (uint64_t& index : indexes) {
+      index = workload_.generate_below(workload_.options.get_row_count() * kColumnCount);
+    }
+    const uint64_t stamp = make_stamp();
+    operations_.push_back({"points", indexes, stamp});
+    return write_elements(array, IndexList{indexes}, indexes, stamp);
+  }
+
+  Status write_array() {
+    RETURN_IF_ERROR(delete_object_rarely(kArrayName));
+    Result<ArrayWriter> array = epoch_.require_array(
+        kArrayName, {.data_type = DataType::kUint64,
+                     .shape = {workload_.options.get_row_count(), kColumnCount},
+                     .chunk_shape = {8, 64}});
+    RETURN_IF_ERROR(array);
+    RETURN_IF_ERROR(write_box(*array, /*is_punch=*/false));
+    const uint64_t choice = workload_.generate_below(8);
+    if (choice < 2) return write_box(*array, /*is_punch=*/choice == 0);
+    return choice == 2 ? write_points(*array) : Status();
+  }
+
+  Status put_value(KeyValueWriter& object, std::string_view name, const std::string& key,
+                   size_t random_bytes) {
+    std::string value = fmt::format("{}/{}#", epoch_.get_number(), rank_);
+    while (value.size() < random_bytes) value += std::to_string(workload_.random());
+    operations_.push_back({"put", name, key, compute_value_digest(value)});
+    return object.put(key, value);
+  }
+
+  Status write_table() {
+    RETURN_IF_ERROR(delete_object_rarely(kTableName));
+    Result<KeyValueWriter> table = epoch_.require_key_value(kTableName);
+    RETURN_IF_ERROR(table);
+    // No other rank overwrites this key, so a missing rank is always visible.
+    RETURN_IF_ERROR(put_value(*table, kTableName, make_key("rank", rank_),
+                              workload_.generate_below(workload_.options.max_value_bytes + 1)));
+    const uint64_t choice = workload_.generate_below(8);
+    const std::string key =
+        make_key("shared", workload_.generate_below(workload_.options.rank_count));
+    if (choice < 2) return put_value(*table, kTableName, key, 40);
+    if (choice > 2) return {};
+    operations_.push_back({"delete", kTableName, key});
+    return table->delete_key(key);
+  }
+
+  Workload& workload_;
+  Epoch& epoch_;
+  const uint32_t rank_;
+  Json operations_ = Json::array();
+};
+
+class WriterProcess {
+ public:
+  explicit WriterProcess(Workload& workload) : workload_(workload), options_(workload.options) {}
+
+  void run_epochs() {
+    EpochNumber number = workload_.observe_committed_epoch();
+    while (!workload_.is_stopping) {
+      number += kEpochStep;
+      const bool has_finished = write_epoch(number);
+      // One epoch in four overlaps the next one. All processes make the same choice.
+      const bool overlaps_next = has_finished && number / kEpochStep % 4 == 1;
+      if (overlaps_next) continue;
+      wait_for_decisions();
+      const EpochNumber committed_epoch = workload_.observe_committed_epoch();
+      if (committed_epoch != 0 && workload_.generate_below(4) == 0) join_stale(committed_epoch);
+      number = std::max(number, committed_epoch);
+      if (has_finished) workload_.pause();
+    }
+    wait_for_decisions();
+  }
+
+ private:
+  struct FinishedEpoch {
+    std::vector<Epoch> ranks;
+    std::vector<Future<Result<CommitResult>>> decisions;
+  };
+
+  uint32_t get_first_rank(uint64_t process_index) const {
+    return process_index * options_.rank_count / options_.writer_process_count;
+  }
+
+  // Returns whether all ranks of this process have called commit.
+  bool write_epoch(EpochNumber number) {
+    const bool is_independent = number / kEpochStep % 8 == 2;
+    const uint32_t first_rank = get_first_rank(options_.index);
+    std::vector<EpochOptions> joins;
+    for (uint32_t rank = first_rank; rank < get_first_rank(options_.index + 1); ++rank) {
+      joins.push_back({std::string(kRunId), rank, options_.rank_count, is_independent});
+    }
+    Result<std::vector<Epoch>> ranks = workload_.container.open_epochs(number, joins);
+    workload_.history.record_outcome("join", ranks.status(), {{"epoch", number}});
+    if (!ranks.is_ok()) return false;
+
+    Json operations = Json::array();
+    Status status;
+    for (size_t offset = 0; offset < ranks->size() && status.is_ok(); ++offset) {
+      RankWriter writer(workload_, (*ranks)[offset], first_rank + offset);
+      status = writer.write_all_objects();
+      operations.push_back(writer.get_operations());
+    }
+    workload_.history.record_outcome(
+        "write", status,
+        {{"epoch", number}, {"first_rank", first_rank}, {"operations", std::move(operations)}});
+    if (!status.is_ok()) return false;
+    if (workload_.generate_below(uint64_t{12} * options_.writer_process_count) == 0) {
+      workload_.history.record_outcome("abort", ranks->back().abort(), {{"epoch", number}});
+      return false;
+    }
+
+    const EpochNumber dependency =
+        is_independent || finished_epochs_.empty() ? 0 : finished_epochs_.rbegin()->first;
+    workload_.history.record_event(
+        "finish", {{"epoch", number}, {"first_rank", first_rank}, {"dependency", dependency}});
+    FinishedEpoch& finished = finished_epochs_[number] = {*std::move(ranks)};
+    for (Epoch& rank : finished.ranks) finished.decisions.push_back(rank.commit_async());
+    return true;
+  }
+
+  void wait_for_decisions() {
+    for (auto& [number, finished] : std::exchange(finished_epochs_, {})) {
+      // Ranks with the outcome of their predecessor share its event.
+      std::optional<ErrorCode> code;
+      for (const auto& decision : finished.decisions) {
+        const Result<CommitResult>& result = decision.get();
+        if (std::exchange(code, result.status().code()) == result.status().code()) continue;
+        workload_.history.record_outcome(
+            "commit", result.status(),
+            {{"epoch", number}, {"copy_count", result.is_ok() ? result->min_copy_count : 0}});
+      }
+      if (code != ErrorCode::kOk) continue;
+      write_after_commit(finished.ranks.front());
+      if (options_.index == 0 && number % kNamedSnapshotInterval == 0) name_snapshot();
+    }
+  }
+
+  void write_after_commit(Epoch& epoch) {
+    Result<KeyValueWriter> table = epoch.require_key_value(kTableName);
+    const Status status = table.is_ok() ? table->put(make_key("rank", 0), "stale") : table.status();
+    workload_.history.record_outcome("stale_write", status, {{"epoch", epoch.get_number()}});
+  }
+
+  // Tries the committed epoch, unused odd numbers and earlier epochs, as a rank or as a new job.
+  void join_stale(EpochNumber committed_epoch) {
+    const EpochNumber number =
+        committed_epoch - workload_.generate_below(std::min<EpochNumber>(committed_epoch, 8));
+    const EpochOptions options =
+        workload_.generate_below(2) == 0
+            ? EpochOptions{"stale"}
+            : EpochOptions{std::string(kRunId), get_first_rank(options_.index),
+                           options_.rank_count};
+    const Status status = workload_.container.open_epoch(number, options).status();
+    workload_.history.record_outcome("stale_write", status, {{"epoch", number}});
+  }
+
+  void name_snapshot() {
+    const std::string name = fmt::format("snapshot-{}", get_nanoseconds());
+    const Result<EpochNumber> epoch = workload_.container.create_named_snapshot(name);
+    workload_.history.record_outcome("name", epoch.status(),
+                                     {{"epoch", epoch.is_ok() ? *epoch : 0}});
+  }
+
+  Workload& workload_;
+  const WorkloadOptions& options_;
+  std::map<EpochNumber, FinishedEpoch> finished_epochs_;  // Their outcomes are not yet observed.
+};
+
+}  // namespace
+
+void run_writer(Workload& workload) { WriterProcess(workload).run_epochs(); }
+
+}  // namespace epochstore::fault_harness
