@@ -1,5 +1,6 @@
 !> Reads at a committed epoch. The module epochstore re-exports the types.
 module epochstore_readers
+  use, intrinsic :: iso_fortran_env, only: int8
   use epochstore_support
   implicit none
   private
@@ -16,8 +17,8 @@ module epochstore_readers
   type, public :: epochstore_key_value_reader
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: get => get_value
-    procedure :: get_text
+    generic :: get => get_text, get_bytes
+    procedure, private :: get_text, get_bytes
   end type
 
   type, public :: epochstore_snapshot
@@ -61,30 +62,25 @@ contains
     get_data_type = spec%data_type
   end function
 
-  !> `value` is a contiguous variable of exactly the stored size.
-  subroutine get_value(self, key, value, status)
+  subroutine get_text(self, key, value, status)
     class(epochstore_key_value_reader), intent(in) :: self
     character(*), intent(in) :: key
-    type(*), intent(inout), target :: value(..)
-    integer, intent(out), optional :: status
-    type(memory_layout) :: layout
-    type(c_buffer) :: buffer
-    integer :: code
-    code = c_get_value(self%handle, key, len_trim(key, c_size_t), buffer)
-    call get_contiguous_layout('value', value, layout, code)
-    call move_buffer(buffer, layout, code)
-    call finish_call(code, status)
-  end subroutine
-
-  subroutine get_text(self, key, text, status)
-    class(epochstore_key_value_reader), intent(in) :: self
-    character(*), intent(in) :: key
-    character(:), allocatable, intent(out) :: text
+    character(:), allocatable, intent(out) :: value
     integer, intent(out), optional :: status
     type(c_buffer) :: buffer
     call finish_call(c_get_value(self%handle, key, len_trim(key, c_size_t), buffer), status)
-    text = to_text(buffer%data, buffer%byte_count)
+    value = to_text(buffer%data, buffer%byte_count)
     call c_free(buffer%data)
+  end subroutine
+
+  subroutine get_bytes(self, key, value, status)
+    class(epochstore_key_value_reader), intent(in) :: self
+    character(*), intent(in) :: key
+    integer(int8), allocatable, intent(out) :: value(:)
+    integer, intent(out), optional :: status
+    character(:), allocatable :: text
+    call get_text(self, key, text, status)
+    value = transfer(text, 0_int8, len(text))
   end subroutine
 
   integer(int64) function get_epoch(self)

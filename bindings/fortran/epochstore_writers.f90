@@ -1,5 +1,6 @@
 !> One rank's updates to an open epoch. The module epochstore re-exports the types.
 module epochstore_writers
+  use, intrinsic :: iso_fortran_env, only: int8, int32, real32
   use epochstore_support
   implicit none
   private
@@ -18,7 +19,8 @@ module epochstore_writers
   type, public :: epochstore_key_value_writer
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: put => put_value
+    generic :: put => put_text, put_bytes
+    procedure, private :: put_text, put_bytes
     procedure :: delete_key
   end type
 
@@ -26,7 +28,12 @@ module epochstore_writers
     type(c_ptr) :: handle = c_null_ptr
   contains
     procedure :: require_array, open_array, require_key_value, delete_object
-    procedure :: set_attribute, delete_attribute
+    ! Not assumed-type: through such an argument, gfortran 12 describes a string as an integer.
+    generic :: set_attribute => set_text_attribute, set_int32_attribute, set_int64_attribute, &
+      set_real32_attribute, set_real64_attribute
+    procedure, private :: set_text_attribute, set_int32_attribute, set_int64_attribute, &
+      set_real32_attribute, set_real64_attribute
+    procedure :: delete_attribute
     procedure :: commit, commit_async, poll_commit, is_open
     procedure :: abort => abort_epoch
     procedure :: close => close_epoch
@@ -88,19 +95,22 @@ contains
     shape = get_spec_shape(spec)
   end function
 
-  !> Stores the bytes of `value`: a string, a number or a contiguous array.
-  subroutine put_value(self, key, value, status)
+  subroutine put_text(self, key, value, status)
     class(epochstore_key_value_writer), intent(in) :: self
     character(*), intent(in) :: key
-    type(*), intent(in), target :: value(..)
+    character(*), intent(in), target :: value
     integer, intent(out), optional :: status
-    type(memory_layout) :: layout
-    integer :: code
-    code = epochstore_ok
-    call get_contiguous_layout('value', value, layout, code)
-    if (code == epochstore_ok) code = c_put_value(self%handle, key, len_trim(key, c_size_t), &
-      layout%data, get_byte_count(layout))
-    call finish_call(code, status)
+    call finish_call(c_put_value(self%handle, key, len_trim(key, c_size_t), c_loc(value), &
+      len(value, c_size_t)), status)
+  end subroutine
+
+  subroutine put_bytes(self, key, value, status)
+    class(epochstore_key_value_writer), intent(in) :: self
+    character(*), intent(in) :: key
+    integer(int8), intent(in), contiguous, target :: value(:)
+    integer, intent(out), optional :: status
+    call finish_call(c_put_value(self%handle, key, len_trim(key, c_size_t), c_loc(value), &
+      size(value, kind=c_size_t)), status)
   end subroutine
 
   subroutine delete_key(self, key, status)
@@ -200,8 +210,48 @@ contains
     call finish_call(c_delete_object(self%handle, to_c_string(name)), status)
   end subroutine
 
-  !> `value` is a string, a number or a vector. A blank `object_name` means the container.
-  subroutine set_attribute(self, object_name, name, value, status)
+  subroutine set_text_attribute(self, object_name, name, value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    character(*), intent(in), target :: value
+    integer, intent(out), optional :: status
+    call finish_call(c_set_attribute(self%handle, to_c_string(object_name), to_c_string(name), &
+      text_data_type, .true._c_bool, c_loc(value), len_trim(value, c_size_t)), status)
+  end subroutine
+
+  subroutine set_int32_attribute(self, object_name, name, value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    integer(int32), intent(in), target :: value(..)
+    integer, intent(out), optional :: status
+    call set_numeric_attribute(self, object_name, name, value, status)
+  end subroutine
+
+  subroutine set_int64_attribute(self, object_name, name, value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    integer(int64), intent(in), target :: value(..)
+    integer, intent(out), optional :: status
+    call set_numeric_attribute(self, object_name, name, value, status)
+  end subroutine
+
+  subroutine set_real32_attribute(self, object_name, name, value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    real(real32), intent(in), target :: value(..)
+    integer, intent(out), optional :: status
+    call set_numeric_attribute(self, object_name, name, value, status)
+  end subroutine
+
+  subroutine set_real64_attribute(self, object_name, name, value, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: object_name, name
+    real(real64), intent(in), target :: value(..)
+    integer, intent(out), optional :: status
+    call set_numeric_attribute(self, object_name, name, value, status)
+  end subroutine
+
+  subroutine set_numeric_attribute(self, object_name, name, value, status)
     class(epochstore_epoch), intent(in) :: self
     character(*), intent(in) :: object_name, name
     type(*), intent(in), target :: value(..)
@@ -210,10 +260,7 @@ contains
     integer :: code
     code = epochstore_ok
     call get_contiguous_layout('value', value, layout, code)
-    if (layout%data_type < 0 .or. &
-        layout%dimension_count > merge(0, 1, layout%data_type == text_data_type)) then
-      call refuse_argument('value is not a string, a number or a vector of numbers', code)
-    end if
+    if (layout%dimension_count > 1) call refuse_argument('value is not a number or a vector', code)
     if (code == epochstore_ok) code = c_set_attribute(self%handle, to_c_string(object_name), &
       to_c_string(name), layout%data_type, logical(layout%dimension_count == 0, c_bool), &
       layout%data, get_byte_count(layout))

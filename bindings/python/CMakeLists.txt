@@ -8,7 +8,8 @@ execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir
 set(nanobind_DIR ${nanobind_directory} CACHE PATH "" FORCE)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(python_core NB_SUPPRESS_WARNINGS native/blocking_call.cc native/module.cc)
+nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE
+                    native/basic_index.cc native/blocking_call.cc native/module.cc)
 target_link_libraries(python_core PRIVATE epochstore_shared)
 set_target_properties(python_core PROPERTIES OUTPUT_NAME _core INSTALL_RPATH $ORIGIN)
 

@@ -5,10 +5,19 @@ import numpy as np
 from _typeshed import ReadableBuffer
 from numpy.typing import NDArray
 
-# (start, count, step), or row-major element indexes.
-Selection: TypeAlias = tuple[Sequence[int], Sequence[int], Sequence[int]] | NDArray[np.uint64]
+# A hyperslab, or row-major element indexes.
+Selection: TypeAlias = BasicIndex | NDArray[np.uint64]
 # (data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names)
 ArraySpec: TypeAlias = tuple[int, int, list[int], list[int], bytes, list[str]]
+
+class BasicIndex:
+    is_scalar: bool
+    shape: tuple[int, ...]
+    # (start, count, step, is_reversed) for each axis of the array.
+    def list_ranges(self) -> list[tuple[int, int, int, bool]]: ...
+    def replace_start(self, axis: int, start: int, /) -> BasicIndex: ...
+
+def parse_basic_index(key: object, array_shape: Sequence[int]) -> BasicIndex | None: ...
 
 class ArrayWriter:
     def get_spec(self) -> ArraySpec: ...
@@ -25,7 +34,8 @@ class CommitResult:
     min_copy_count: int
 
 class CommitFuture:
-    def get(self) -> CommitResult: ...
+    def wait(self) -> CommitResult: ...
+    def mark_observed(self) -> None: ...
 
 class Epoch:
     def require_array(

@@ -52,6 +52,8 @@ def export_netcdf(snapshot: Snapshot, path: str | os.PathLike[str]) -> None:
         if has_dask and variable.nbytes > _SLAB_BYTES and variable.dtype.kind != "O":
             dataset[name] = variable.chunk("auto")
     for variable in dataset.variables.values():
+        if variable.dtype.kind == "O":
+            variable.encoding.pop("dtype", None)  # It would make xarray encode text as ASCII.
         if "_FillValue" not in variable.attrs:
             variable.encoding["_FillValue"] = None  # Otherwise xarray adds one.
     dataset.to_netcdf(path)

@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike, NDArray
 from . import _core
 from ._array import ArrayDescription
 from ._conversion import decode_attribute, decode_key, encode_key, encode_keys
-from ._indexing import AdvancedIndex, parse_index
+from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
 from .errors import Error, InvalidArgumentError, NotFoundError
 
@@ -52,22 +52,22 @@ class ArrayReader(ArrayDescription):
     def __getitem__(self, key: Any) -> Any:
         index = parse_index(key, self._shape)
         values = np.empty(index.shape, self.dtype)
-        for selection, destination in index.list_parts(values):
+        for selection, destination in list_parts(index, values):
             self._handle.read(selection, destination)
         return values[()] if index.is_scalar else values
 
     def read_into(self, destination: NDArray[Any], key: Any = ...) -> None:
         """Reads into `destination`, which has the selection's shape and dtype and any strides."""
         index = parse_index(key, self._shape)
-        if list(destination.shape) != index.shape or destination.dtype != self.dtype:
+        if destination.shape != index.shape or destination.dtype != self.dtype:
             raise InvalidArgumentError(
                 f"destination is {destination.shape} {destination.dtype}; "
-                f"the selection is {tuple(index.shape)} {self.dtype}"
+                f"the selection is {index.shape} {self.dtype}"
             )
         if isinstance(index, AdvancedIndex) and not destination.flags.c_contiguous:
             destination[...] = self[key]
             return
-        for selection, view in index.list_parts(np.asarray(destination)):
+        for selection, view in list_parts(index, np.asarray(destination)):
             self._handle.read(selection, view)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:

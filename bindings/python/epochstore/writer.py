@@ -20,7 +20,7 @@ from ._conversion import (
     encode_keys,
     encode_shape,
 )
-from ._indexing import parse_index
+from ._indexing import list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
 from .errors import Error, InvalidArgumentError
 
@@ -32,6 +32,34 @@ class CommitResult(NamedTuple):
     epoch: int
     min_copy_count: int
     """The fewest durable copies of any group at the decision."""
+
+
+class _CommitFuture(Future[CommitResult]):
+    """The outcome counts as observed only once result() or exception() has delivered it."""
+
+    def __init__(self, handle: _core.CommitFuture) -> None:
+        super().__init__()
+        self._handle = handle
+        self.set_running_or_notify_cancel()
+        # Done-callbacks run on this thread, where they may block, not on the library's.
+        threading.Thread(target=self._wait, name="epochstore-commit", daemon=False).start()
+
+    def result(self, timeout: float | None = None) -> CommitResult:
+        self.exception(timeout)
+        return super().result()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        self._handle.mark_observed()
+        return error
+
+    def _wait(self) -> None:
+        try:
+            result = self._handle.wait()
+        except Error as error:
+            self.set_exception(error)
+        else:
+            self.set_result(CommitResult(result.epoch, result.min_copy_count))
 
 
 class AttributeWriter:
@@ -77,16 +105,19 @@ class ArrayWriter(ArrayDescription):
     def __setitem__(self, key: Any, value: ArrayLike) -> None:
         index = parse_index(key, self.shape)
         values = np.asarray(value, self.dtype)
-        if list(values.shape) != index.shape:
-            values = _broadcast_values(values, tuple(index.shape))
+        if values.shape != index.shape:
+            values = _broadcast_values(values, index.shape)
         with self._epoch._lock:
-            for selection, source in index.list_parts(values):
+            for selection, source in list_parts(index, values):
                 self._handle.write(selection, source)
 
     def punch(self, key: Any = ...) -> None:
         """Resets the elements that the index expression `key` selects to the fill value."""
+        index = parse_index(key, self.shape)
         with self._epoch._lock:
-            for selection in parse_index(key, self.shape).list_selections():
+            if isinstance(index, _core.BasicIndex):
+                return self._handle.punch(index)
+            for selection, _ in index.list_parts(np.broadcast_to(np.False_, index.shape)):
                 self._handle.punch(selection)
 
     def resize(self, shape: ShapeLike) -> None:
@@ -214,22 +245,7 @@ class Epoch:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         with self._lock:
             self._is_finished = True
-            pending_commit = self._handle.commit_async()
-        future: Future[CommitResult] = Future()
-        future.set_running_or_notify_cancel()
-
-        def wait_for_decision() -> None:
-            try:
-                result = pending_commit.get()
-            except Error as error:
-                future.set_exception(error)
-            else:
-                future.set_result(CommitResult(result.epoch, result.min_copy_count))
-
-        # Done-callbacks run on this thread, where they may block, not on the library's.
-        name = f"epochstore-commit-{self.number}"
-        threading.Thread(target=wait_for_decision, name=name, daemon=False).start()
-        return future
+            return _CommitFuture(self._handle.commit_async())
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""

@@ -24,6 +24,12 @@ class _LazyArray(BackendArray):
         self._reader = reader
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        # xarray cannot decompose an empty slice with a negative step.
+        items = tuple(
+            slice(0) if isinstance(item, slice) and not range(length)[item] else item
+            for item, length in zip(key.tuple, self.shape, strict=True)
+        )
+        key = type(key)(items)
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
 

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "basic_index.h"
 #include "blocking_call.h"
 #include "epochstore/client.h"
 
@@ -53,30 +54,31 @@ class BufferLease {
   BufferLease& operator=(const BufferLease&) = delete;
   ~BufferLease() { PyBuffer_Release(&buffer_); }
 
-  template <typename View>
-  View get_memory_view() const {
-    View view{.data = buffer_.buf, .byte_count = static_cast<size_t>(buffer_.len)};
-    if (PyBuffer_IsContiguous(&buffer_, 'C') == 0) {
-      view.strides.assign(buffer_.strides, buffer_.strides + buffer_.ndim);
-    }
-    return view;
-  }
+  const Py_buffer& get() const { return buffer_; }
 
  private:
   Py_buffer buffer_{};
 };
 
-// `selection` is the tuple (start, count, step), or a contiguous uint64 array of element indexes.
-Selection to_selection(nb::handle selection) {
-  if (nb::isinstance<nb::tuple>(selection)) {
-    const auto fields = nb::borrow<nb::tuple>(selection);
-    return Hyperslab{nb::cast<Shape>(fields[0]), nb::cast<Shape>(fields[1]),
-                     nb::cast<Shape>(fields[2])};
+// Makes the blocking call `function(selection)`.
+// `index` is a BasicIndex, or a uint64 array of element indexes.
+template <typename Function>
+void call_with_selection(nb::handle index, Function function) {
+  if (nb::isinstance<BasicIndex>(index)) {
+    const Selection& selection = nb::inst_ptr<BasicIndex>(index)->selection;
+    return call_blocking([&] { return function(selection); });
   }
-  const BufferLease lease(selection, PyBUF_C_CONTIGUOUS);
-  const auto view = lease.get_memory_view<MemoryView>();
-  const auto* indexes = static_cast<const uint64_t*>(view.data);
-  return IndexList{{indexes, indexes + view.byte_count / sizeof(uint64_t)}};
+  const BufferLease lease(index, PyBUF_C_CONTIGUOUS);
+  const auto* indexes = static_cast<const uint64_t*>(lease.get().buf);
+  call_blocking(
+      [&] { return function(IndexList{{indexes, indexes + lease.get().len / sizeof(uint64_t)}}); });
+}
+
+// For an array of element indexes, `buffer` has one dimension.
+MutableMemoryView map_buffer(nb::handle index, const Py_buffer& buffer) {
+  if (nb::isinstance<BasicIndex>(index)) return nb::inst_ptr<BasicIndex>(index)->map_buffer(buffer);
+  return {
+      buffer.buf, static_cast<size_t>(buffer.len), {buffer.strides, buffer.strides + buffer.ndim}};
 }
 
 nb::tuple to_tuple(const ArraySpec& spec) {
@@ -88,20 +90,42 @@ ListOptions make_list_options(const nb::bytes& prefix, const nb::bytes& start_ke
   return {.prefix = std::string(get_view(prefix)), .start_key = std::string(get_view(start_key))};
 }
 
+void bind_index(nb::module_& module) {
+  nb::class_<BasicIndex>(module, "BasicIndex")
+      .def_ro("is_scalar", &BasicIndex::is_scalar)
+      .def_prop_ro("shape", [](const BasicIndex& self) { return nb::tuple(nb::cast(self.shape)); })
+      .def("list_ranges",
+           [](const BasicIndex& self) {
+             const auto& [start, count, step] = self.get_hyperslab();
+             nb::list ranges;
+             for (size_t i = 0; i < start.size(); ++i) {
+               ranges.append(nb::make_tuple(start[i], count[i], step[i], self.axes[i].is_reversed));
+             }
+             return ranges;
+           })
+      .def("replace_start", [](BasicIndex self, size_t axis, uint64_t start) {
+        std::get<Hyperslab>(self.selection).start.at(axis) = start;
+        return self;
+      });
+  module.def("parse_basic_index", &BasicIndex::parse, nb::arg("key").none(),
+             nb::arg("array_shape"));
+}
+
 void bind_writers(nb::module_& module) {
   nb::class_<ArrayWriter>(module, "ArrayWriter")
       .def("get_spec", [](const ArrayWriter& self) { return to_tuple(self.get_spec()); })
       .def("write",
-           [](ArrayWriter& self, nb::handle selection_object, nb::handle source) {
-             const Selection selection = to_selection(selection_object);
+           [](ArrayWriter& self, nb::handle index, nb::handle source) {
              const BufferLease lease(source, PyBUF_STRIDES);
-             const auto view = lease.get_memory_view<MemoryView>();
-             call_blocking([&] { return self.write(selection, view); });
+             auto [data, byte_count, strides] = map_buffer(index, lease.get());
+             const MemoryView view{data, byte_count, std::move(strides)};
+             call_with_selection(
+                 index, [&](const Selection& selection) { return self.write(selection, view); });
            })
       .def("punch",
-           [](ArrayWriter& self, nb::handle selection_object) {
-             const Selection selection = to_selection(selection_object);
-             call_blocking([&] { return self.punch(selection); });
+           [](ArrayWriter& self, nb::handle index) {
+             call_with_selection(index,
+                                 [&](const Selection& selection) { return self.punch(selection); });
            })
       .def("resize", [](ArrayWriter& self, const Shape& shape) {
         call_blocking([&] { return self.resize(shape); });
@@ -111,11 +135,10 @@ void bind_writers(nb::module_& module) {
       .def("put",
            [](KeyValueWriter& self, const nb::bytes& key, nb::handle value) {
              const BufferLease lease(value, PyBUF_SIMPLE);
-             const auto view = lease.get_memory_view<MemoryView>();
              const std::string_view key_view = get_view(key);
-             call_blocking([&] {
-               return self.put(key_view, {static_cast<const char*>(view.data), view.byte_count});
-             });
+             const std::string_view value_view(static_cast<const char*>(lease.get().buf),
+                                               lease.get().len);
+             call_blocking([&] { return self.put(key_view, value_view); });
            })
       .def("delete_keys", [](KeyValueWriter& self, const std::vector<nb::bytes>& keys) {
         const auto strings = to_strings(keys);
@@ -129,9 +152,18 @@ void bind_epoch(nb::module_& module) {
       .def_ro("min_copy_count", &CommitResult::min_copy_count);
 
   using CommitFuture = Future<Result<CommitResult>>;
-  nb::class_<CommitFuture>(module, "CommitFuture").def("get", [](const CommitFuture& self) {
-    return call_blocking([&] { return self.get(); });
-  });
+  // Future::get() marks the outcome as observed, which ends the dependency of later epochs on it.
+  nb::class_<CommitFuture>(module, "CommitFuture")
+      .def("wait",
+           [](const CommitFuture& self) {
+             const CommitFuture copy;
+             self.call_when_ready(
+                 [copy](const Result<CommitResult>& outcome) { copy.set_value(outcome); });
+             return call_blocking([&] { return copy.get(); });
+           })
+      .def("mark_observed", [](const CommitFuture& self) {
+        if (self.wait_for(std::chrono::nanoseconds::zero())) static_cast<void>(self.get());
+      });
 
   nb::class_<Epoch>(module, "Epoch")
       .def("require_array",
@@ -185,13 +217,12 @@ void bind_epoch(nb::module_& module) {
 void bind_readers(nb::module_& module) {
   nb::class_<ArrayReader>(module, "ArrayReader")
       .def("get_spec", [](const ArrayReader& self) { return to_tuple(self.get_spec()); })
-      .def("read",
-           [](const ArrayReader& self, nb::handle selection_object, nb::handle destination) {
-             const Selection selection = to_selection(selection_object);
-             const BufferLease lease(destination, PyBUF_STRIDES | PyBUF_WRITABLE);
-             const auto view = lease.get_memory_view<MutableMemoryView>();
-             call_blocking([&] { return self.read(selection, view); });
-           });
+      .def("read", [](const ArrayReader& self, nb::handle index, nb::handle destination) {
+        const BufferLease lease(destination, PyBUF_STRIDES | PyBUF_WRITABLE);
+        const MutableMemoryView view = map_buffer(index, lease.get());
+        call_with_selection(index,
+                            [&](const Selection& selection) { return self.read(selection, view); });
+      });
 
   nb::class_<KeyValueReader>(module, "KeyValueReader")
       .def("get_many",
@@ -353,6 +384,7 @@ void bind_client(nb::module_& module) {
 NB_MODULE(_core, module) {
   // Handles that daemon threads or other modules keep until exit are not leaks.
   nb::set_leak_warnings(false);
+  bind_index(module);
   bind_writers(module);
   bind_epoch(module);
   bind_readers(module);

@@ -1,0 +1,49 @@
+import tempfile
+import uuid
+from pathlib import Path
+
+import hypothesis
+import pytest
+from harness import BUILD_DIRECTORY, run_command, start_cluster
+
+import epochstore
+
+hypothesis.settings.register_profile(
+    "deterministic",
+    derandomize=True,
+    deadline=None,
+    suppress_health_check=list(hypothesis.HealthCheck),
+)
+hypothesis.settings.load_profile("deterministic")
+
+
+@pytest.fixture(scope="session")
+def client():
+    """Connects to a new cluster, which subprocesses find through EPOCHSTORE_CONFIG."""
+    with (
+        tempfile.TemporaryDirectory(prefix="epochstore-bindings-") as directory,
+        start_cluster(Path(directory) / "cluster") as config_path,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        yield epochstore.connect(config_path)
+        # Handles in reference cycles would otherwise wait at exit for the stopped cluster.
+        epochstore._lifetime._close_handles()
+
+
+@pytest.fixture
+def container(client):
+    return client.create_container(uuid.uuid4().hex)
+
+
+@pytest.fixture
+def output_directory():
+    with tempfile.TemporaryDirectory(prefix="epochstore-bindings-") as directory:
+        yield Path(directory)
+
+
+@pytest.fixture(scope="session")
+def install_prefix():
+    with tempfile.TemporaryDirectory(prefix="epochstore-install-") as directory:
+        run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory, "--strip")
+        yield Path(directory)

@@ -1,0 +1,87 @@
+"""Paths, subprocesses and local clusters for the tests and the benchmark of the bindings."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = REPOSITORY / "build/release"
+EXECUTABLE = BUILD_DIRECTORY / "bin/epochstore"
+TIMEOUT_SECONDS = 1500
+
+
+@contextlib.contextmanager
+def start_process(*arguments, **options):
+    """Yields the process, and finally kills it with its process group."""
+    with subprocess.Popen(
+        list(map(str, arguments)),
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        process_group=0,
+        **options,
+    ) as process:
+        try:
+            yield process
+        finally:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def run_command(*arguments, should_succeed=True, **options):
+    """Returns standard output, or both streams if the command is expected to fail."""
+    with start_process(*arguments, **options) as process:
+        output, error = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert (process.returncode == 0) == should_succeed, (
+        f"{arguments} exited with code {process.returncode}:\n{output}\n{error}"
+    )
+    return output if should_succeed else output + error
+
+
+def make_python_command(container, source):
+    """Returns a command that runs `source` with the variables `client` and `container`."""
+    prelude = (
+        "import epochstore\nclient = epochstore.connect()\n"
+        f"container = client.open_container({container.name!r})\n"
+    )
+    return sys.executable, "-c", prelude + textwrap.dedent(source)
+
+
+def list_pins(container):
+    return json.loads(run_command(EXECUTABLE, "snapshot", "list", container.name, "--json"))
+
+
+def wait_until(get_value):
+    deadline = time.monotonic() + 120
+    while not get_value():
+        assert time.monotonic() < deadline, "the condition is false after 120 s"
+        time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def start_cluster(directory, executable=EXECUTABLE):
+    """Yields the config path of a local cluster."""
+    try:
+        counts = ["--servers", 3, "--coordinators", 1, "--group-count", 16]
+        run_command(executable, "cluster", "up", "--directory", directory, *counts)
+        yield Path(directory) / "cluster.toml"
+    finally:
+        run_command(executable, "cluster", "down", "--directory", directory)
+
+
+def compile_program(compiler, source, package, prefix, output_directory, *options):
+    """Builds `source` with the pkg-config flags of `package` as installed under `prefix`."""
+    pkg_config_file = next(prefix.rglob(f"{package}.pc"))
+    environment = dict(os.environ, PKG_CONFIG_PATH=str(pkg_config_file.parent))
+    flags = run_command("pkg-config", "--cflags", "--libs", package, env=environment).split()
+    program = output_directory / source.stem
+    run_path = f"-Wl,-rpath,{pkg_config_file.parents[1]}"
+    run_command(compiler, *options, source, *flags, run_path, "-o", program, cwd=output_directory)
+    return program

@@ -1,0 +1,39 @@
+"""Runs the examples of docs/modellers.md and docs/analysts.md."""
+
+import os
+import re
+import sys
+from pathlib import Path
+
+import numpy as np
+from harness import REPOSITORY, run_command
+from numpy.testing import assert_array_equal
+
+
+def read_examples(guide, language):
+    text = (REPOSITORY / "docs" / guide).read_text()
+    return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
+
+
+def test_guides(client, install_prefix, output_directory):
+    container = client.create_container("ocean")
+    (output_directory / "checkpoint.f90").write_text(read_examples("modellers.md", "fortran"))
+    library_directory = next(install_prefix.rglob("libepochstore.so")).parent
+    environment = os.environ | {
+        "PKG_CONFIG_PATH": str(library_directory / "pkgconfig"),
+        "LD_LIBRARY_PATH": str(library_directory),
+    }
+    # The suffix selects MPICH where Debian's default is another MPI.
+    commands = re.sub(r"\b(mpifort|mpiexec)\b", r"\1.mpich", read_examples("modellers.md", "sh"))
+    run_command("bash", "-ec", commands, cwd=output_directory, env=environment)
+
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    source = read_examples("modellers.md", "python")
+    run_command(mpiexec, "-n", 3, sys.executable, "-c", source, cwd=output_directory)
+    rank_by_row = np.repeat([0, 1, 2], 20)
+    assert_array_equal(container.acquire_snapshot().open_array("salinity")[:, 0], 35 + rank_by_row)
+
+    run_command(sys.executable, "-c", read_examples("analysts.md", "python"), cwd=output_directory)
+    with client.open_container("results").acquire_snapshot() as snapshot:
+        assert snapshot.epoch == 2
+        assert_array_equal(snapshot.open_array("zonal_mean")[:], rank_by_row)

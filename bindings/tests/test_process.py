@@ -1,0 +1,103 @@
+"""Signals, fork, threads and interpreter exit."""
+
+import signal
+import threading
+
+import pytest
+from harness import TIMEOUT_SECONDS, list_pins, make_python_command, run_command, start_process
+
+import epochstore
+
+
+def test_blocking_call_releases_the_gil(container):
+    timer = threading.Timer(0.2, lambda: container.open_epoch(1).commit())
+    timer.start()
+    assert container.wait_for_epoch(1, timeout=120) == 1
+    timer.join()
+
+
+@pytest.mark.parametrize(
+    "call", ["container.wait_for_epoch(1)", "epoch.commit()", "epoch.commit_async().result()"]
+)
+def test_sigint_interrupts_a_wait(container, call):
+    source = f"""
+        import signal, threading
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        epoch = container.open_epoch(1, run_id="run", writer_count=2)
+        try:
+            threading.Timer(0.5, print, ["waiting"], dict(flush=True)).start()
+            {call}
+        except KeyboardInterrupt:
+            print("interrupted")
+        container.open_epoch(1, run_id="run", rank=1, writer_count=2).commit_async()
+        print(epoch.commit().epoch)
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "waiting\n"
+        process.send_signal(signal.SIGINT)
+        assert process.communicate(timeout=TIMEOUT_SECONDS) == ("interrupted\n1\n", "")
+
+
+def test_child_of_fork_gets_errors_and_leaves_the_parent_intact(container):
+    source = """
+        import os, sys
+        with container.open_epoch(1) as epoch:
+            epoch.require_array("array", 1)[0] = 1
+        snapshot = container.acquire_snapshot()
+        reader = snapshot.open_array("array")
+        epoch = container.open_epoch(2)
+        writer = epoch.open_array("array")
+        if os.fork() == 0:
+            calls = [client.list_containers, container.get_committed_epoch, lambda: reader[0],
+                     lambda: writer.__setitem__(0, 5), epoch.commit,
+                     lambda: epoch.commit_async().result(), snapshot.release]
+            for call in calls:
+                try:
+                    call()
+                except epochstore.Error as error:
+                    assert "fork" in str(error), error
+                else:
+                    sys.exit(f"{call} succeeded after fork")
+            assert epochstore.connect().open_container(container.name).get_committed_epoch() == 1
+            sys.exit(0)
+        assert os.wait()[1] == 0
+        assert reader[0] == 1
+        writer[0] = 2
+        epoch.commit()
+        input(f"committed\\n")
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "committed\n", process.stderr.read()
+        assert len(list_pins(container)) == 1
+        process.communicate("\n", timeout=TIMEOUT_SECONDS)
+        assert process.returncode == 0
+    assert container.acquire_snapshot().open_array("array")[0] == 2
+
+
+def test_exit_releases_pins_and_aborts_open_epochs(container):
+    container.open_epoch(1).commit()
+    other_rank = container.open_epoch(2, run_id="run", rank=1, writer_count=2)
+    source = """
+        import threading, time
+        def hold_handles(snapshot, epoch):
+            while True:
+                container.get_committed_epoch()
+        handles = container.acquire_snapshot(), container.open_epoch(2, run_id="run", writer_count=2)
+        threading.Thread(target=hold_handles, args=handles, daemon=True).start()
+        threading.Thread(target=container.wait_for_epoch, args=[9], daemon=True).start()
+        time.sleep(0.2)
+    """
+    run_command(*make_python_command(container, source))
+    assert list_pins(container) == []
+    with pytest.raises(epochstore.EpochAbortedError, match="interpreter exited"):
+        other_rank.commit()
+
+
+def test_exit_waits_for_an_asynchronous_commit(container):
+    source = """
+        epoch = container.open_epoch(1)
+        epoch.require_array("array", 10**6)[:] = 1
+        epoch.commit_async()
+    """
+    run_command(*make_python_command(container, source))
+    assert container.get_committed_epoch() == 1

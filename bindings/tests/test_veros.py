@@ -1,0 +1,45 @@
+"""The Veros ocean model checkpoints through the example adapter."""
+
+import os
+import sys
+import uuid
+from pathlib import Path
+
+from harness import REPOSITORY, TIMEOUT_SECONDS, run_command, start_process
+
+EXAMPLE_DIRECTORY = REPOSITORY / "examples/veros"
+
+
+def run_model(container, working_directory, *arguments, **options):
+    return run_command(
+        *(Path(sys.executable).with_name("mpiexec"), "-n", 2, sys.executable, "-m", "mpi4py"),
+        *(EXAMPLE_DIRECTORY / "run_acc.py", container.name, "--step-count", 12),
+        *("--checkpoint-interval", 3, *arguments),
+        cwd=working_directory,
+        env=dict(os.environ, OMP_NUM_THREADS="1"),
+        **options,
+    )
+
+
+def read_arrays(container):
+    with container.acquire_snapshot() as snapshot:
+        return {name: snapshot.open_array(name)[...] for name, _ in snapshot.list_objects()}
+
+
+def test_killed_model_restarts_bit_identically_while_it_is_plotted(client, output_directory):
+    reference = client.create_container(uuid.uuid4().hex)
+    restarted = client.create_container(uuid.uuid4().hex, writer_timeout=15)
+    plot_command = [EXAMPLE_DIRECTORY / "plot_surface.py", restarted.name, output_directory]
+    with start_process(sys.executable, *plot_command, "--last-epoch", 5) as plotter:
+        run_model(restarted, output_directory, "--kill-step", 9, should_succeed=False)
+        assert (restarted.get_committed_epoch(), restarted.get_next_epoch()) == (2, 4)
+        run_model(reference, output_directory)
+        assert "Resuming after step 6" in run_model(restarted, output_directory)
+        _, error = plotter.communicate(timeout=TIMEOUT_SECONDS)
+        assert plotter.returncode == 0, error
+
+    plots = {path.name for path in output_directory.glob("*.png")}
+    assert "epoch-5.png" in plots and "epoch-3.png" not in plots
+    expected, actual = read_arrays(reference), read_arrays(restarted)
+    assert actual.keys() == expected.keys() and actual["u"].any()
+    assert [name for name in expected if actual[name].tobytes() != expected[name].tobytes()] == []

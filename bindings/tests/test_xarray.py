@@ -1,0 +1,152 @@
+"""The xarray back end, Dask, and NetCDF import and export."""
+
+import copy
+import pickle
+from pathlib import Path
+
+import distributed
+import numpy as np
+import pytest
+import xarray
+from harness import list_pins
+from hypothesis import given
+from hypothesis import strategies as st
+from xarray.testing import assert_identical
+
+import epochstore
+from epochstore.dataset import export_netcdf, import_netcdf, write_dataset
+
+# From Debian's package ferret-datasets.
+LEVITUS_PATH = Path("/usr/share/ferret-vis/data/levitus_climatology.cdf")
+
+
+def make_dataset():
+    temperature = np.random.default_rng(1).random((3, 4, 5))
+    temperature[0, 1, 2] = np.nan
+    dataset = xarray.Dataset(
+        {
+            "temperature": (("time", "y", "x"), temperature, {"units": "°C", "range": [0, 1]}),
+            "packed": ("x", [0.5, 1.0, np.nan, 2.0, 2.5]),
+            "is_ocean": ("y", [True, False, True, True]),
+            "letter": ("station", ["a", "b"]),
+            "scalar": 7,
+        },
+        coords={
+            "time": np.array(["2000-01-01", "2000-01-02", "2001-06-01"], "datetime64[ns]"),
+            "x": np.arange(5.0),
+            "basin": ("y", ["Südsee", "", "Arctic", "Indian"]),
+        },
+        attrs={"title": "test", "sources": ["model", "buoys"]},
+    )
+    dataset["packed"].encoding = {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -1}
+    return dataset
+
+
+def commit_dataset(container, dataset):
+    with container.open_epoch(container.get_next_epoch()) as epoch:
+        write_dataset(epoch, dataset)
+
+
+def open_dataset(container, **options):
+    return xarray.open_dataset(container.acquire_snapshot(), engine="epochstore", **options)
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_dataset_round_trip(container, is_chunked, monkeypatch):
+    monkeypatch.setattr("epochstore.dataset._SLAB_BYTES", 128)
+    commit_dataset(container, make_dataset().chunk(x=2) if is_chunked else make_dataset())
+    assert_identical(open_dataset(container), make_dataset())
+    assert "packed" not in open_dataset(container, drop_variables="packed")
+
+
+def test_variable_replaces_shape_and_attributes_of_its_predecessor(container):
+    commit_dataset(container, make_dataset()[["packed"]].drop_vars("x"))
+    replacement = xarray.DataArray([1, -1, 3], dims="z", name="packed")
+    commit_dataset(container, replacement.to_dataset())
+    assert_identical(open_dataset(container)["packed"], replacement)
+
+
+def test_lazy_indexing_matches_xarray(container):
+    expected = make_dataset()["temperature"]
+    commit_dataset(container, make_dataset())
+    stored = open_dataset(container, cache=False)["temperature"]
+
+    def make_indexer(length):
+        integers = st.integers(-length, length - 1)
+        return integers | st.slices(length) | st.lists(integers, min_size=1, max_size=3)
+
+    @given(st.tuples(*map(make_indexer, expected.shape)))
+    def check_indexing(index):
+        assert_identical(stored[index], expected[index])
+
+    check_indexing()
+
+
+def test_open_reads_no_data_and_names_dimensions(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("ocean", (10**6, 10**6))[5, 7] = 1
+        epoch.require_key_value("metadata")
+    dataset = xarray.open_dataset(container.acquire_snapshot())
+    assert list(dataset) == ["ocean"]
+    assert dataset["ocean"].isel(ocean_dim_0=5, ocean_dim_1=[0, 7]).values.tolist() == [0, 1]
+
+
+def test_deep_copy_keeps_the_pin_and_pickle_borrows_it(container):
+    commit_dataset(container, make_dataset())
+    dataset = copy.deepcopy(open_dataset(container))
+    restored = pickle.loads(pickle.dumps(dataset))
+    assert len(list_pins(container)) == 1
+    assert_identical(restored, make_dataset())
+
+
+@pytest.mark.filterwarnings("ignore:The specified chunks separate")
+@pytest.mark.parametrize("scheduler", ["processes", "distributed"])
+def test_dask_processes_read_the_pinned_epoch(container, scheduler, output_directory):
+    values = np.arange(4000.0).reshape(40, 100)
+    commit_dataset(container, xarray.Dataset({"field": (("y", "x"), values)}))
+    dataset = open_dataset(container, chunks={"y": 5})
+    for _ in range(4):
+        commit_dataset(container, xarray.Dataset({"field": (("y", "x"), -values)}))
+    sums = xarray.concat([dataset, open_dataset(container, chunks={"y": 5})], "epoch").sum("x")
+
+    if scheduler == "processes":
+        result = sums.compute(scheduler="processes", num_workers=3)
+    else:
+        with distributed.Client(
+            n_workers=2,
+            threads_per_worker=2,
+            host="127.0.0.1",
+            dashboard_address=None,
+            scheduler_kwargs={"dashboard_address": "127.0.0.1:0"},
+            local_directory=output_directory,
+        ):
+            result = sums.compute()
+    np.testing.assert_array_equal(result["field"], [values.sum(1), -values.sum(1)])
+
+
+def check_netcdf_round_trip(container, source_path, output_path):
+    with container.open_epoch(1) as epoch:
+        import_netcdf(epoch, source_path)
+    with container.acquire_snapshot() as snapshot, xarray.open_dataset(source_path) as expected:
+        assert_identical(xarray.open_dataset(snapshot, engine="epochstore"), expected)
+        export_netcdf(snapshot, output_path)
+        assert_identical(xarray.load_dataset(output_path), expected)
+
+
+def test_netcdf_round_trip(container, output_directory):
+    make_dataset().to_netcdf(output_directory / "source.nc")
+    check_netcdf_round_trip(container, output_directory / "source.nc", output_directory / "copy.nc")
+
+
+def test_levitus_climatology_round_trip(container, output_directory, monkeypatch):
+    monkeypatch.setattr("epochstore.dataset._SLAB_BYTES", 1 << 20)
+    check_netcdf_round_trip(container, LEVITUS_PATH, output_directory / "copy.nc")
+    assert_identical(
+        xarray.load_dataset(output_directory / "copy.nc", decode_cf=False),
+        xarray.load_dataset(LEVITUS_PATH, decode_cf=False),
+    )
+
+
+def test_engine_refuses_a_container(container):
+    with pytest.raises(epochstore.InvalidArgumentError, match="expected a Snapshot"):
+        xarray.open_dataset(container, engine="epochstore")
