@@ -17,14 +17,6 @@ constexpr uint64_t kMaxScanRatio = 16;
 constexpr uint64_t kScanCostPerYield = uint64_t{16} << 20;
 constexpr uint64_t kScanCostPerKey = uint64_t{8} << 10;
 
-std::vector<EpochNumber> list_views(const std::vector<EpochNumber>& retained_epochs,
-                                    EpochNumber last_view) {
-  std::vector<EpochNumber> views(retained_epochs.begin(),
-                                 std::ranges::lower_bound(retained_epochs, last_view));
-  views.push_back(last_view);
-  return views;
-}
-
 uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint64_t>* ids) {
   uint64_t count = 0;
   for (const SegmentUsage& usage : usages) {
@@ -59,6 +51,16 @@ std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId conta
   const auto position = containers_.find(container);
   return position != containers_.end() ? position->second.retained_bytes
                                        : std::map<EpochNumber, uint64_t>();
+}
+
+std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
+                                                const Replica& replica) {
+  const EpochNumber last_view =
+      std::min(state.highest_committed_epoch, replica.state.installed_through);
+  std::vector<EpochNumber> views(state.retained_epochs.begin(),
+                                 std::ranges::lower_bound(state.retained_epochs, last_view));
+  views.push_back(last_view);
+  return views;
 }
 
 std::vector<ReplicaId> Aggregator::list_replicas(ContainerId container) const {
@@ -202,10 +204,8 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   for (const ReplicaId id : list_replicas(container)) {
     const Replica replica = table_.get_replica(id);
     if (replica.state.is_damaged) continue;
-    const std::vector<EpochNumber> views =
-        list_views(state.retained_epochs,
-                   std::min(state.highest_committed_epoch, replica.state.installed_through));
-    LivenessScan scan(reader_, replica.segments, id.group, views, true);
+    const std::vector<EpochNumber> views = list_views(state, replica);
+    LivenessScan scan(reader_, replica.segments, id.group, views);
     std::map<uint64_t, uint64_t> replica_live_bytes;
     const Status status = co_await scan_replica(id.group, scan, &replica_live_bytes, nullptr);
     table_.check_for_damage(id, replica.generation, status);
@@ -258,11 +258,14 @@ Task<Status> Aggregator::compact_segments(ContainerId container, const Container
   for (const ReplicaId id : list_replicas(container)) {
     Replica replica = table_.get_replica(id);
     if (std::ranges::all_of(replica.segments, is_other)) continue;
-    if (!should_scan_all) std::erase_if(replica.segments, is_other);
-    LivenessScan scan(reader_, replica.segments, id.group,
-                      list_views(state.retained_epochs, std::min(state.highest_committed_epoch,
-                                                                 replica.state.installed_through)),
-                      should_scan_all);
+    std::vector<EpochNumber> views;
+    if (should_scan_all) {
+      views = list_views(state, replica);
+    } else {
+      // An eraser in another segment may reveal what looks hidden here, so every version is kept.
+      std::erase_if(replica.segments, is_other);
+    }
+    LivenessScan scan(reader_, replica.segments, id.group, std::move(views));
     const Status status = co_await scan_replica(id.group, scan, nullptr, &compactor);
     table_.check_for_damage(id, replica.generation, status);
     CO_RETURN_IF_ERROR(status);

@@ -55,6 +55,7 @@ class Aggregator {
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);
 
+  static std::vector<EpochNumber> list_views(const ContainerState& state, const Replica& replica);
   std::vector<ReplicaId> list_replicas(ContainerId container) const;
   std::vector<SegmentUsage> list_usages(ContainerId container, const ContainerState& state) const;
 

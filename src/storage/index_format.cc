@@ -37,12 +37,17 @@ std::string make_group_prefix(GroupId group) {
   return prefix;
 }
 
+void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& object,
+                     std::string_view key) {
+  sort_key.resize(kObjectPrefixBytes + key.size());
+  char* output = write_fixed(sort_key.data(), __builtin_bswap32(group.value));
+  output = write_fixed(output, __builtin_bswap64(object.high));
+  std::ranges::copy(key, write_fixed(output, __builtin_bswap64(object.low)));
+}
+
 std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key) {
-  std::string sort_key = make_group_prefix(group);
-  sort_key.reserve(kObjectPrefixBytes + key.size());
-  append_fixed(sort_key, __builtin_bswap64(object.high));
-  append_fixed(sort_key, __builtin_bswap64(object.low));
-  sort_key.append(key);
+  std::string sort_key;
+  assign_sort_key(sort_key, group, object, key);
   return sort_key;
 }
 

@@ -20,6 +20,8 @@ inline constexpr size_t kPieceBytes = size_t{16} << 10;
 inline constexpr size_t kGroupPrefixBytes = 4;
 inline constexpr size_t kObjectPrefixBytes = kGroupPrefixBytes + 16;
 std::string make_group_prefix(GroupId group);
+void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& object,
+                     std::string_view key);
 std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key = {});
 
 // One version of a key. The views point into an index block.
@@ -47,7 +49,7 @@ class IndexBuilder {
   // `record.payload` is at `payload_offset` in the segment; `record.object` and `key` are unused.
   void add_record(std::string_view sort_key, const Record& record, uint64_t payload_offset);
   size_t get_memory_bytes() const { return arena_.size() + slots_.size() * sizeof(Slot); }
-  uint64_t get_payload_bytes() const { return payload_bytes_; }
+  size_t get_entry_count() const { return slots_.size(); }
 
   // Returns the blocks and the directory. Describes them in `info`, as placed at `index_offset`.
   std::string encode_index(uint64_t index_offset, disk::SegmentInfo& info);

@@ -7,10 +7,9 @@
 namespace epochstore::storage {
 
 LivenessScan::LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
-                           std::vector<EpochNumber> views, bool has_all_segments)
+                           std::vector<EpochNumber> views)
     : cursor_(reader, segments, {make_group_prefix(group), make_group_prefix(group)}),
       views_(std::move(views)),
-      has_all_segments_(has_all_segments),
       held_bytes_(views_.size()) {}
 
 int LivenessScan::get_view_index(EpochNumber epoch) const {
@@ -54,7 +53,7 @@ void LivenessScan::finish_object(LiveKey& key) {
 }
 
 void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key) {
-  if (is_needed || !has_all_segments_ || version.view_index < 0) {
+  if (is_needed || version.view_index < 0) {
     has_live_tombstones_ = true;
     key.versions.push_back(std::move(version));
     return;
@@ -123,7 +122,7 @@ void LivenessScan::evaluate_view(int view_index, LiveKey& key,
 void LivenessScan::evaluate_key(LiveKey& key) {
   key.sort_key = versions_.sort_key;
   key.blocks = versions_.blocks;
-  key.can_merge = has_all_segments_ && object_versions_.entries.empty();
+  key.can_merge = object_versions_.entries.empty();
   const std::vector<Entry>& entries = versions_.entries;
 
   // Most keys of a large container have a single version.

@@ -30,10 +30,10 @@ struct LiveKey {
 // right if only some of the dead versions are removed.
 class LivenessScan {
  public:
-  // `views` ascend; versions above the last are left alone. Unless `segments` are all of the
-  // replica's, tombstones are kept and nothing may be merged.
+  // `views` ascend; versions above the last are left alone. Unless `views` is empty,
+  // `segments` are all of the replica's.
   LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
-               std::vector<EpochNumber> views, bool has_all_segments);
+               std::vector<EpochNumber> views);
 
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
   // follow its other keys. Returns false at the end.
@@ -57,7 +57,6 @@ class LivenessScan {
 
   VersionCursor cursor_;
   const std::vector<EpochNumber> views_;
-  const bool has_all_segments_;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
   KeyVersions object_versions_;

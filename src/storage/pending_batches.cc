@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "protocol/placement.h"
 
 namespace epochstore::storage {
 
@@ -15,29 +14,22 @@ const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
   return group != position->second.groups.end() ? &group->second : nullptr;
 }
 
-bool PendingBatches::is_new_batch(const BatchHeader& header) const {
-  const Group* const group = find_group({header.container, header.group}, header.epoch);
-  return group == nullptr || !group->batches.contains(header.key);
+bool PendingBatches::has_batch(ReplicaId replica, EpochNumber epoch, const BatchKey& key) const {
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr && group->batches.contains(key);
 }
 
-void PendingBatches::add_batch(const Batch& batch, const std::shared_ptr<Segment>& segment,
-                               uint64_t offset) {
-  const BatchHeader& header = batch.header;
-  Group& group = epochs_[{header.container, header.epoch}].groups[header.group];
-  const uint64_t segment_id = segment->info.id();
-  group.batches[header.key] = {segment_id, offset, static_cast<uint32_t>(batch.bytes.size())};
-  Part& part = group.parts[segment_id];
+void PendingBatches::add_batch(const std::shared_ptr<Segment>& segment, BatchSummary summary) {
+  const disk::SegmentInfo& info = segment->info;
+  Group& group = epochs_[{ContainerId(info.container()), info.batch_epoch()}].groups[summary.group];
+  group.batches[summary.key] = {info.id(), summary.offset, summary.size};
+  Part& part = group.parts[info.id()];
   if (!part.segment) {
     part.segment = segment;
     ++segment->pending_group_count;
   }
-  part.digest.add_hash(batch.hash);
-  for (RecordReader reader(batch); reader.read_next();) {
-    const Record& record = reader.get_record();
-    if (record.object != kCatalogObject) continue;
-    part.catalog_updates.emplace_back(record.key,
-                                      CatalogUpdate{record.order, std::string(record.payload)});
-  }
+  part.digest.add_hash(summary.hash);
+  std::ranges::move(summary.catalog_updates, std::back_inserter(part.catalog_updates));
 }
 
 Status PendingBatches::append_batch(const Batch& batch) {
@@ -48,7 +40,7 @@ Status PendingBatches::append_batch(const Batch& batch) {
     return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
                       header.epoch, installed_through);
   }
-  if (!is_new_batch(header)) return {};
+  if (has_batch({header.container, header.group}, header.epoch, header.key)) return {};
   if (batch.bytes.size() > context_.get_available_bytes()) {
     context_.count_event("storage_no_space_total");
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
@@ -61,23 +53,29 @@ Status PendingBatches::append_batch(const Batch& batch) {
   if (!epoch.writer) {
     epoch.writer = std::make_unique<SegmentWriter>(context_, header.container, header.epoch);
   }
-  add_batch(batch, epoch.writer->get_segment(), epoch.writer->add_batch(batch));
+  add_batch(epoch.writer->get_segment(), epoch.writer->add_batch(batch));
   if (epoch.writer->is_full()) close_segment(key, epoch);
   context_.last_append_time = context_.runtime.get_time();
   return {};
 }
 
-void PendingBatches::add_recovered_batch(const Batch& batch,
-                                         const std::shared_ptr<Segment>& segment, uint64_t offset) {
-  const BatchHeader& header = batch.header;
-  if (header.epoch > table_.get_replica({header.container, header.group}).state.installed_through &&
-      is_new_batch(header)) {
-    add_batch(batch, segment, offset);
+void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segment,
+                                           std::vector<BatchSummary> summaries) {
+  const EpochNumber epoch = segment->info.batch_epoch();
+  for (BatchSummary& summary : summaries) {
+    const ReplicaId replica{ContainerId(segment->info.container()), summary.group};
+    if (epoch <= table_.get_replica(replica).state.installed_through ||
+        has_batch(replica, epoch, summary.key)) {
+      continue;
+    }
+    add_batch(segment, std::move(summary));
     context_.count_event("storage_recovered_batches_total");
   }
+  if (segment->pending_group_count != 0) table_.list_pending_segment(segment);
 }
 
-void PendingBatches::forget_segment(const Segment& segment) {
+void PendingBatches::forget_segment(Segment& segment) {
+  segment.pending_group_count = 0;
   const ContainerId container(segment.info.container());
   const auto epoch = epochs_.find({container, segment.info.batch_epoch()});
   if (epoch == epochs_.end()) return;
@@ -101,11 +99,13 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
   const Status status = co_await writer->finish();
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
-  const Segment& segment = *writer->get_segment();
+  Segment& segment = *writer->get_segment();
   if (!status.is_ok()) {
     context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
                          status.to_string());
     forget_segment(segment);
+  } else if (segment.info.batch_table_size() != 0) {
+    table_.list_pending_segment(writer->get_segment());
   }
   auto waiters = closing_segments_.extract({key, segment.info.id()});
   for (Callback<Status>& waiter : waiters.mapped()) waiter(status);
@@ -200,7 +200,11 @@ Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNu
   for (Completion<Result<Buffer>>& read : reads) {
     const Result<Buffer> data = co_await read;
     CO_RETURN_IF_ERROR(data);
-    CO_RETURN_IF_ERROR(decode_batch(*data));
+    if (const Result<Batch> batch = decode_batch(*data); !batch.is_ok()) {
+      context_.count_event("storage_checksum_errors_total");
+      forget_segment(*segments[batches.size()]);
+      co_return batch.status();
+    }
     batches.push_back(*data);
   }
   co_return batches;
@@ -236,6 +240,10 @@ void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochN
   while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
     if (const auto group = epoch->second.groups.extract(replica.group)) {
       for (const auto& [id, part] : group.mapped().parts) --part.segment->pending_group_count;
+      // Installing a segment shows all of a group's batches in it, so later ones need another.
+      if (epoch->second.writer && !epoch->second.groups.empty()) {
+        close_segment(epoch->first, epoch->second);
+      }
     }
     epoch = epoch->second.groups.empty() ? epochs_.erase(epoch) : std::next(epoch);
   }

@@ -14,11 +14,9 @@ class PendingBatches {
   PendingBatches(StoreContext& context, ReplicaTable& table) : context_(context), table_(table) {}
 
   Status append_batch(const Batch& batch);
-  // Registers a batch that recovery found at `offset` of `segment`.
-  void add_recovered_batch(const Batch& batch, const std::shared_ptr<Segment>& segment,
-                           uint64_t offset);
-  // Forgets the batches in a segment that could not be made durable.
-  void forget_segment(const Segment& segment);
+  // Registers the batches of a durable segment that are neither installed nor already pending.
+  void add_recovered_batches(const std::shared_ptr<Segment>& segment,
+                             std::vector<BatchSummary> summaries);
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch);
   Task<Status> flush_all();
 
@@ -60,8 +58,10 @@ class PendingBatches {
   using EpochKey = std::pair<ContainerId, EpochNumber>;
 
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
-  bool is_new_batch(const BatchHeader& header) const;
-  void add_batch(const Batch& batch, const std::shared_ptr<Segment>& segment, uint64_t offset);
+  bool has_batch(ReplicaId replica, EpochNumber epoch, const BatchKey& key) const;
+  void add_batch(const std::shared_ptr<Segment>& segment, BatchSummary summary);
+  // Forgets the batches in a segment that could not be made durable, or is damaged.
+  void forget_segment(Segment& segment);
   void close_segment(const EpochKey& key, Epoch& epoch);
   Task<> finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer);
 

@@ -11,13 +11,13 @@ constexpr size_t kScanWindowBytes = size_t{4} << 20;
 
 struct ScanResult {
   IndexBuilder index;
+  std::vector<BatchSummary> batches;
   uint64_t end_offset = 0;  // Of the last valid batch.
 };
 
-// Registers the segment's batches up to the first invalid one: a crash may have torn the rest, and
+// Reads the segment's batches up to the first invalid one: a crash may have torn the rest, and
 // peers supply whatever is missing.
-Task<Result<ScanResult>> scan_batches(StoreContext& context, PendingBatches& pending,
-                                      std::shared_ptr<Segment> segment) {
+Task<Result<ScanResult>> scan_batches(StoreContext& context, std::shared_ptr<Segment> segment) {
   ScanResult scan;
   Buffer window;
   while (true) {
@@ -37,8 +37,7 @@ Task<Result<ScanResult>> scan_batches(StoreContext& context, PendingBatches& pen
         batch->header.epoch != segment->info.batch_epoch()) {
       break;
     }
-    index_batch(*batch, scan.end_offset, scan.index);
-    pending.add_recovered_batch(*batch, segment, scan.end_offset);
+    scan.batches.push_back(index_batch(*batch, scan.end_offset, scan.index));
     scan.end_offset += *size;
     window = window.slice(*size, window.size() - *size);
   }
@@ -57,12 +56,38 @@ Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder&
   co_return co_await context.disk.sync_file(segment.get_name());
 }
 
-// Recovers a segment of batches that the manifest does not name.
+// Recovers the pending batches of a segment that the manifest lists, which is therefore durable.
+Task<Status> recover_listed_segment(StoreContext& context, PendingBatches& pending,
+                                    std::shared_ptr<Segment> segment) {
+  const disk::SegmentInfo& info = segment->info;
+  const uint64_t table_offset = info.directory_offset() + info.directory_size();
+  if (segment->get_size() < table_offset) co_return Status();
+  if (info.batch_table_size() != 0 && info.batch_table_size() <= segment->get_size()) {
+    const Result<Buffer> table =
+        co_await context.disk.read_file(segment->get_name(), table_offset, info.batch_table_size());
+    CO_RETURN_IF_ERROR(table);
+    if (compute_hash64(table->view()) == info.batch_table_checksum()) {
+      if (auto batches = decode_batch_table(table->view(), info.batch_epoch())) {
+        pending.add_recovered_batches(segment, *std::move(batches));
+        co_return Status();
+      }
+    }
+  }
+  Result<ScanResult> scan = co_await scan_batches(context, segment);
+  CO_RETURN_IF_ERROR(scan);
+  // After a damaged batch, the index would show records that no digest covers.
+  if (scan->index.get_entry_count() == info.entry_count()) {
+    pending.add_recovered_batches(segment, std::move(scan->batches));
+  }
+  co_return Status();
+}
+
+// Recovers a segment of batches that the manifest does not list.
 Task<Status> recover_segment(StoreContext& context, PendingBatches& pending,
                              std::shared_ptr<Segment> segment) {
-  Result<ScanResult> scan = co_await scan_batches(context, pending, segment);
+  Result<ScanResult> scan = co_await scan_batches(context, segment);
   CO_RETURN_IF_ERROR(scan);
-  if (segment->pending_group_count == 0) co_return Status();
+  if (scan->batches.empty()) co_return Status();
 
   const std::string index = scan->index.encode_index(scan->end_offset, segment->info);
   const Result<Buffer> stored_index =
@@ -72,36 +97,40 @@ Task<Status> recover_segment(StoreContext& context, PendingBatches& pending,
     CO_RETURN_IF_ERROR(co_await context.disk.sync_file(segment->get_name()));
   } else if (const Status status = co_await append_index(context, *segment, scan->index);
              status.code() == ErrorCode::kNoSpace) {
-    // The server must start on a full disk.
-    pending.forget_segment(*segment);
+    // The server must start on a full disk. Without an index, the segment was never durable.
     co_return Status();
   } else {
     CO_RETURN_IF_ERROR(status);
   }
   segment->is_durable = true;
+  pending.add_recovered_batches(segment, std::move(scan->batches));
   co_return Status();
 }
 
 // Returns the manifest's segments by id. A missing or short file damages the replicas that use it.
-std::map<uint64_t, std::shared_ptr<Segment>> restore_replicas(StoreContext& context,
-                                                              ReplicaTable& table,
-                                                              const disk::Manifest& manifest,
-                                                              const std::vector<FileInfo>& files) {
+Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
+    StoreContext& context, ReplicaTable& table, const disk::Manifest& manifest,
+    const std::vector<FileInfo>& files) {
   std::map<uint64_t, std::shared_ptr<Segment>> segments;
   for (const disk::Manifest::Segment& stored : manifest.segments()) {
     const auto segment = std::make_shared<Segment>(context, stored.info());
     const auto file = std::ranges::lower_bound(files, segment->get_name(), {}, &FileInfo::name);
     if (file != files.end() && file->name == segment->get_name()) segment->set_size(file->size);
-    segment->is_durable = segment->was_installed = true;
+    segment->is_durable = true;
     segments[stored.info().id()] = segment;
   }
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const ReplicaId id{ContainerId(stored.container()), GroupId(stored.group())};
     Replica& replica = table.change_replica(id);
-    replica.state = {stored.installed_through(), stored.installed_through()};
+    replica.state = {stored.installed_through(), stored.installed_through(), stored.is_damaged()};
     replica.tombstone_horizon = stored.tombstone_horizon();
     for (const uint64_t segment_id : stored.segments()) {
-      const Segment& segment = *replica.segments.emplace_back(segments.at(segment_id));
+      if (!segments.contains(segment_id)) {
+        return make_error(ErrorCode::kCorruption, "the manifest does not describe segment {}",
+                          segment_id);
+      }
+      Segment& segment = *replica.segments.emplace_back(segments.at(segment_id));
+      segment.was_installed = true;
       if (segment.get_size() >= segment.info.directory_offset() + segment.info.directory_size()) {
         continue;
       }
@@ -122,25 +151,28 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, PendingBa
   CO_RETURN_IF_ERROR(manifest);
   context.next_segment_id = std::max<uint64_t>(1, manifest->next_segment_id());
   const auto segments = restore_replicas(context, table, *manifest, *files);
+  CO_RETURN_IF_ERROR(segments);
 
   SegmentList unnamed_segments;
   for (const FileInfo& file : *files) {
     const std::optional<disk::SegmentInfo> info = parse_segment_name(file.name);
     if (!info) continue;
     context.next_segment_id = std::max(context.next_segment_id, info->id() + 1);
-    const auto named = segments.find(info->id());
-    if (named != segments.end() && named->second->get_name() == file.name) continue;
+    const auto named = segments->find(info->id());
+    if (named != segments->end() && named->second->get_name() == file.name) continue;
     unnamed_segments.push_back(std::make_shared<Segment>(context, *info));
     unnamed_segments.back()->set_size(file.size);
   }
 
   for (const disk::Manifest::Segment& stored : manifest->segments()) {
-    const std::shared_ptr<Segment>& segment = segments.at(stored.info().id());
-    if (!stored.has_pending_batches() || segment->get_size() == 0) continue;
-    CO_RETURN_IF_ERROR(co_await scan_batches(context, pending, segment));
+    if (!stored.has_pending_batches()) continue;
+    CO_RETURN_IF_ERROR(
+        co_await recover_listed_segment(context, pending, segments->at(stored.info().id())));
   }
+  const std::set<uint64_t> released_ids(manifest->released_segments().begin(),
+                                        manifest->released_segments().end());
   for (const std::shared_ptr<Segment>& segment : unnamed_segments) {
-    if (segment->info.batch_epoch() == 0) continue;
+    if (segment->info.batch_epoch() == 0 || released_ids.contains(segment->info.id())) continue;
     CO_RETURN_IF_ERROR(co_await recover_segment(context, pending, segment));
   }
   CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());

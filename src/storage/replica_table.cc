@@ -2,66 +2,14 @@
 
 #include <algorithm>
 
-#include "common/coding.h"
 #include "common/error.h"
 
-// manifest: checksum (8 bytes, of the rest), version (4), size (4), Manifest, zeros up to a block
-//           boundary
 namespace epochstore::storage {
 namespace {
 
-constexpr char kManifestName[] = "MANIFEST";
-constexpr char kTemporaryName[] = "MANIFEST.new";
-constexpr uint32_t kStorageVersion = 1;
-constexpr size_t kChecksumBytes = 8;
-constexpr size_t kHeaderBytes = 16;
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
-Buffer encode_manifest(const disk::Manifest& manifest) {
-  const size_t size = manifest.ByteSizeLong();
-  Buffer file = Buffer::allocate_aligned(round_up(kHeaderBytes + size, kDiskBlockBytes));
-  std::fill_n(file.data(), file.size(), 0);
-  char* const body = write_fixed(write_fixed(file.data() + kChecksumBytes, kStorageVersion),
-                                 static_cast<uint32_t>(size));
-  manifest.SerializeToArray(body, static_cast<int>(size));
-  write_fixed(file.data(), compute_hash64({file.data() + kChecksumBytes, body + size}));
-  return file;
-}
-
-Result<disk::Manifest> decode_manifest(std::string_view file) {
-  ByteReader reader(file);
-  const auto checksum = reader.read_fixed<uint64_t>();
-  const auto version = reader.read_fixed<uint32_t>();
-  const std::string_view body = reader.read_bytes(reader.read_fixed<uint32_t>());
-  if (reader.has_failed() ||
-      checksum != compute_hash64({file.data() + kChecksumBytes, body.data() + body.size()})) {
-    return make_error(ErrorCode::kCorruption, "{} fails its checksum", kManifestName);
-  }
-  disk::Manifest manifest;
-  if (version != kStorageVersion ||
-      !manifest.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-    return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
-                      kManifestName, version, kStorageVersion);
-  }
-  return manifest;
-}
-
 }  // namespace
-
-Task<Result<disk::Manifest>> ReplicaTable::load_manifest(const std::vector<FileInfo>& files) {
-  const auto file = std::ranges::find(files, kManifestName, &FileInfo::name);
-  if (file == files.end()) co_return disk::Manifest();
-  // After a process crash, the last rename may not be durable yet.
-  CO_RETURN_IF_ERROR(co_await context_.disk.sync_directory());
-  const Result<Buffer> data = co_await context_.disk.read_file(kManifestName, 0, file->size);
-  CO_RETURN_IF_ERROR(data);
-  Result<disk::Manifest> manifest = decode_manifest(data->view());
-  if (manifest.status().code() != ErrorCode::kCorruption) co_return manifest;
-  context_.count_event("storage_damaged_manifests_total");
-  context_.runtime.log(LogLevel::kError, "{}; all replicas will be copied from peers",
-                       manifest.status().message());
-  co_return disk::Manifest();
-}
 
 const Replica& ReplicaTable::get_replica(ReplicaId id) const {
   static const Replica kEmptyReplica;
@@ -93,7 +41,22 @@ void ReplicaTable::check_for_damage(ReplicaId id, uint64_t generation, const Sta
   context_.count_event("storage_damaged_replicas_total");
   context_.runtime.log(LogLevel::kError, "group {} of container {} is damaged: {}", id.group,
                        id.container, status.message());
+  change_replica(id);
   report_change(id.container);
+}
+
+void ReplicaTable::clear_damage(ReplicaId id, uint64_t generation) {
+  const Replica& replica = get_replica(id);
+  if (!replica.state.is_damaged || replica.generation != generation) return;
+  context_.count_event("storage_cleared_damage_total");
+  change_replica(id).state.is_damaged = false;
+  report_change(id.container);
+}
+
+void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment) {
+  pending_segments_.push_back(segment);
+  is_dirty_ = true;
+  start_persisting();
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {
@@ -119,10 +82,7 @@ Task<Status> ReplicaTable::persist_changes() {
   co_return co_await completion;
 }
 
-void ReplicaTable::start() {
-  is_dirty_ = false;
-  tasks_.spawn(run_persistence());
-}
+void ReplicaTable::start() { tasks_.spawn(run_persistence()); }
 
 void ReplicaTable::start_persisting() {
   if (!std::exchange(is_persisting_, true)) tasks_.spawn(run_persistence());
@@ -134,14 +94,14 @@ Task<> ReplicaTable::run_persistence() {
     std::vector<ReleasedFile> files = std::exchange(released_files_, {});
     std::vector<Callback<Status>> waiters = std::exchange(waiters_, {});
     Status status;
-    if (std::exchange(is_dirty_, false)) status = co_await write_manifest();
+    if (std::exchange(is_dirty_, false)) status = co_await write_manifest(files);
     if (!status.is_ok()) {
       context_.count_event("storage_failed_manifest_writes_total");
       context_.runtime.log(LogLevel::kWarning, "{}", status.to_string());
       is_dirty_ = true;
-      // The durable manifest needs no file that was never installed, and a full disk needs space.
+      // A full disk needs the space of the files that no restart can use.
       const auto kept =
-          std::ranges::partition(files, std::logical_not(), &ReleasedFile::was_installed);
+          std::ranges::partition(files, std::logical_not(), &ReleasedFile::may_be_needed);
       released_files_.insert(released_files_.end(), kept.begin(), kept.end());
       files.erase(kept.begin(), kept.end());
     }
@@ -156,12 +116,16 @@ disk::Manifest ReplicaTable::make_manifest() const {
   disk::Manifest manifest;
   manifest.set_next_segment_id(context_.next_segment_id);
   std::map<uint64_t, const Segment*> segments;
+  for (const std::weak_ptr<Segment>& pending : pending_segments_) {
+    if (const auto segment = pending.lock()) segments.emplace(segment->info.id(), segment.get());
+  }
   for (const auto& [id, replica] : replicas_) {
     disk::Manifest::Replica& stored = *manifest.add_replicas();
     stored.set_container(id.container.value);
     stored.set_group(id.group.value);
     stored.set_installed_through(replica.state.installed_through);
     stored.set_tombstone_horizon(replica.tombstone_horizon);
+    stored.set_is_damaged(replica.state.is_damaged);
     for (const auto& segment : replica.segments) {
       stored.add_segments(segment->info.id());
       segments.emplace(segment->info.id(), segment.get());
@@ -175,17 +139,15 @@ disk::Manifest ReplicaTable::make_manifest() const {
   return manifest;
 }
 
-Task<Status> ReplicaTable::write_manifest() {
+Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& released_files) {
+  std::erase_if(pending_segments_, [](const std::weak_ptr<Segment>& pending) {
+    const std::shared_ptr<Segment> segment = pending.lock();
+    return !segment || segment->pending_group_count == 0;
+  });
   const uint64_t generation_limit = next_generation_;
-  const disk::Manifest manifest = make_manifest();
-  const Buffer file = encode_manifest(manifest);
-  Disk& disk = context_.disk;
-  CO_RETURN_IF_ERROR(co_await disk.create_file(kTemporaryName));
-  context_.written_bytes += static_cast<double>(file.size());
-  CO_RETURN_IF_ERROR(co_await disk.write_file(kTemporaryName, 0, file));
-  CO_RETURN_IF_ERROR(co_await disk.sync_file(kTemporaryName));
-  CO_RETURN_IF_ERROR(co_await disk.rename_file(kTemporaryName, kManifestName));
-  CO_RETURN_IF_ERROR(co_await disk.sync_directory());
+  disk::Manifest manifest = make_manifest();
+  for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
+  CO_RETURN_IF_ERROR(co_await manifest_file_.write_manifest(manifest));
 
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const auto position =

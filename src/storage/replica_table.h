@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "storage/segment.h"
+#include "storage/manifest_file.h"
 
 namespace epochstore::storage {
 
@@ -21,8 +21,9 @@ class ReplicaTable {
  public:
   explicit ReplicaTable(StoreContext& context) : context_(context) {}
 
-  // Returns an empty manifest if the file is missing or damaged.
-  Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files);
+  Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files) {
+    return manifest_file_.load_manifest(files);
+  }
 
   // Nothing is written or deleted before this call.
   void start();
@@ -37,6 +38,11 @@ class ReplicaTable {
   // Flags the replica if `status` is kCorruption and `generation` is still current.
   void check_for_damage(ReplicaId id, uint64_t generation, const Status& status);
 
+  // After the whole replica passed verification, if `generation` is still current.
+  void clear_damage(ReplicaId id, uint64_t generation);
+  // Records in the manifest that a segment is durable, for as long as it has pending batches.
+  void list_pending_segment(const std::shared_ptr<Segment>& segment);
+
   void release_file(ReleasedFile file);
   // Schedules StoreOptions::on_change.
   void report_change(ContainerId container);
@@ -47,12 +53,14 @@ class ReplicaTable {
  private:
   void start_persisting();
   Task<> run_persistence();
-  Task<Status> write_manifest();
+  Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
   disk::Manifest make_manifest() const;
   Task<> delete_files(std::vector<ReleasedFile> files);
 
   StoreContext& context_;
+  ManifestFile manifest_file_{context_};
   std::map<ReplicaId, Replica> replicas_;
+  std::vector<std::weak_ptr<Segment>> pending_segments_;
   uint64_t next_generation_ = 1;
   bool is_dirty_ = false;
   bool is_persisting_ = true;  // Until start().

@@ -43,7 +43,9 @@ Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
 
 Segment::~Segment() {
   context_.runtime.get_metrics().increment("storage_segment_count", -1);
-  if (context_.on_release) context_.on_release({info.id(), name_, size_, was_installed});
+  if (!context_.on_release) return;
+  context_.on_release(
+      {info.id(), name_, size_, was_installed || (is_durable && info.batch_epoch() != 0)});
 }
 
 void Segment::set_size(uint64_t size) { context_.used_bytes += size - std::exchange(size_, size); }

@@ -14,7 +14,7 @@ struct ReleasedFile {
   uint64_t segment_id = 0;
   std::string name;
   uint64_t size = 0;
-  bool was_installed = false;
+  bool may_be_needed = false;  // By a restart from the manifest that is durable now.
 };
 
 // What all parts of one store share.

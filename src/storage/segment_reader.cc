@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxGapBytes = uint64_t{16} << 10;
 constexpr uint64_t kMaxCoalescedBytes = uint64_t{1} << 20;
+constexpr int kMaxReadAttemptCount = 3;
 constexpr size_t kCacheItemOverheadBytes = 256;
 
 // Bytes [begin, end) of a segment's file.
@@ -83,6 +84,12 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
                                                  size_t size) {
   if (size == 0) co_return Buffer();
   Result<Buffer> data = co_await context_.disk.read_file(segment.get_name(), offset, size);
+  for (int attempt_count = 1;
+       data.status().code() == ErrorCode::kIoError && attempt_count < kMaxReadAttemptCount;
+       ++attempt_count) {
+    context_.count_event("storage_read_retries_total");
+    data = co_await context_.disk.read_file(segment.get_name(), offset, size);
+  }
   if (!data.is_ok()) co_return report_corruption(segment, offset, data.status().message());
   if (data->size() != size) co_return report_corruption(segment, offset, "the file is truncated");
   co_return data;

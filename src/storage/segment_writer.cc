@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/placement.h"
 
 namespace epochstore::storage {
 namespace {
@@ -25,12 +26,20 @@ std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId contain
 
 }  // namespace
 
-void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index) {
+BatchSummary index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index) {
+  BatchSummary summary{batch.header.group, batch.header.key, batch.hash, offset,
+                       static_cast<uint32_t>(batch.bytes.size())};
+  std::string sort_key;
   for (RecordReader reader(batch); reader.read_next();) {
     const Record& record = reader.get_record();
-    index.add_record(make_sort_key(batch.header.group, record.object, record.key), record,
+    assign_sort_key(sort_key, batch.header.group, record.object, record.key);
+    index.add_record(sort_key, record,
                      offset + static_cast<uint64_t>(record.payload.data() - batch.bytes.data()));
+    if (record.object != kCatalogObject) continue;
+    summary.catalog_updates.emplace_back(record.key,
+                                         CatalogUpdate{record.order, std::string(record.payload)});
   }
+  return summary;
 }
 
 SegmentWriter::SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
@@ -43,11 +52,11 @@ SegmentWriter::~SegmentWriter() {
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
 
-uint64_t SegmentWriter::add_batch(const Batch& batch) {
-  const uint64_t offset = size_;
-  index_batch(batch, offset, index_);
+BatchSummary SegmentWriter::add_batch(const Batch& batch) {
+  BatchSummary summary = index_batch(batch, size_, index_);
+  append_batch_summary(batch_table_, summary);
   append_bytes(batch.bytes.view());
-  return offset;
+  return summary;
 }
 
 void SegmentWriter::add_record(std::string_view sort_key, const Record& record) {
@@ -57,7 +66,7 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record) 
 
 bool SegmentWriter::is_full() const {
   return size_ >= context_.options.segment_bytes ||
-         index_.get_memory_bytes() >= context_.get_max_entry_memory_bytes();
+         index_.get_memory_bytes() + batch_table_.size() >= context_.get_max_entry_memory_bytes();
 }
 
 void SegmentWriter::append_bytes(std::string_view bytes) {
@@ -134,7 +143,16 @@ Task<Status> SegmentWriter::wait_for_capacity() {
 }
 
 Task<Status> SegmentWriter::finish() {
-  std::string index = std::exchange(index_, {}).encode_index(size_, segment_->info);
+  // Any other segment ends at a seal, so it is pending only briefly.
+  if (!is_full()) batch_table_.clear();
+  disk::SegmentInfo& info = segment_->info;
+  std::string index = std::exchange(index_, {}).encode_index(size_, info);
+  if (!batch_table_.empty()) {
+    info.set_batch_table_size(batch_table_.size());
+    info.set_batch_table_checksum(compute_hash64(batch_table_));
+    info.set_cost_bytes(info.cost_bytes() + batch_table_.size());
+    index += std::exchange(batch_table_, {});
+  }
   index.resize(round_up(size_ + index.size(), kDiskBlockBytes) - size_);
   append_bytes(index);
   submit_whole_blocks();

@@ -2,13 +2,14 @@
 
 #include <deque>
 
+#include "storage/batch_table.h"
 #include "storage/index_format.h"
 #include "storage/segment.h"
 
 namespace epochstore::storage {
 
 // Adds the records of `batch`, which is at `offset` in its segment.
-void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index);
+BatchSummary index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index);
 
 // Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
 // that was never reported as durable.
@@ -18,8 +19,7 @@ class SegmentWriter {
   SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch);
   ~SegmentWriter();
 
-  // Returns the batch's offset.
-  uint64_t add_batch(const Batch& batch);
+  BatchSummary add_batch(const Batch& batch);
   void add_record(std::string_view sort_key, const Record& record);
   bool is_full() const;
   bool has_failed() const { return !status_.is_ok(); }
@@ -27,7 +27,7 @@ class SegmentWriter {
 
   // Waits until few enough bytes are in flight to add more.
   Task<Status> wait_for_capacity();
-  // Appends the index and makes the file durable.
+  // Appends the index, and the batch table of a full segment, and makes the file durable.
   Task<Status> finish();
 
  private:
@@ -45,6 +45,7 @@ class SegmentWriter {
   StoreContext& context_;
   std::shared_ptr<Segment> segment_;
   IndexBuilder index_;
+  std::string batch_table_;
   uint64_t size_ = 0;
   Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
   size_t staged_bytes_ = 0;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kScrubPartBytes = size_t{1} << 20;
 constexpr auto kScrubPartDelay = std::chrono::milliseconds(10);
+constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
 constexpr auto kSpaceInterval = std::chrono::seconds(2);
 
 class SegmentStore final : public Store {
@@ -32,6 +33,7 @@ class SegmentStore final : public Store {
   Task<Status> start() {
     CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, pending_));
     tasks_.spawn(track_space());
+    tasks_.spawn(recheck_damaged_replicas());
     if (context_.options.scrub_interval > Duration::zero()) tasks_.spawn(scrub_replicas());
     co_return Status();
   }
@@ -118,8 +120,11 @@ class SegmentStore final : public Store {
   }
 
   Task<Status> flush_all() override {
-    CO_RETURN_IF_ERROR(co_await pending_.flush_all());
-    co_return co_await table_.persist_changes();
+    const Status batch_status = co_await pending_.flush_all();
+    const Status manifest_status = co_await table_.persist_changes();
+    // Leaves the stack of the manifest's task, so that the caller may destroy the store.
+    co_await context_.runtime.sleep_for({});
+    co_return batch_status.is_ok() ? manifest_status : batch_status;
   }
 
  private:
@@ -139,8 +144,35 @@ class SegmentStore final : public Store {
     }
   }
 
-  // Reads one replica after another, spread over scrub_interval. An export verifies every
-  // checksum, and flags the replica on a mismatch.
+  // An export verifies every checksum, and flags the replica on a mismatch.
+  Task<> verify_replica(ReplicaId id) {
+    const uint64_t generation = table_.get_replica(id).generation;
+    const bool was_damaged = table_.get_replica(id).state.is_damaged;
+    const std::unique_ptr<Export> source = open_export(id, 0);
+    while (true) {
+      const Result<Buffer> part = co_await source->read_part(kScrubPartBytes);
+      if (!part.is_ok()) co_return;
+      if (part->empty()) break;
+      context_.runtime.get_metrics().increment("storage_scrubbed_bytes_total",
+                                               static_cast<double>(part->size()));
+      co_await context_.runtime.sleep_for(kScrubPartDelay);
+    }
+    if (!was_damaged) co_return;
+    table_.clear_damage(id, generation);
+    aggregator_.schedule_container(id.container);
+  }
+
+  // A transient read error on every copy of a group must not leave it without a usable replica.
+  Task<> recheck_damaged_replicas() {
+    while (true) {
+      co_await context_.runtime.sleep_for(kDamageRecheckInterval);
+      for (const ReplicaId id : list_replicas()) {
+        if (get_replica_state(id).is_damaged) co_await verify_replica(id);
+      }
+    }
+  }
+
+  // Verifies one replica after another, spread over scrub_interval.
   Task<> scrub_replicas() {
     // A random start lets a server that restarts often still cover all its replicas.
     for (uint64_t turn = context_.runtime.generate_random() >> 1;; ++turn) {
@@ -150,14 +182,7 @@ class SegmentStore final : public Store {
       if (replicas.empty()) continue;
       const auto replica =
           std::next(replicas.begin(), static_cast<ptrdiff_t>(turn % replicas.size()));
-      const std::unique_ptr<Export> source = open_export(replica->first, 0);
-      while (true) {
-        const Result<Buffer> part = co_await source->read_part(kScrubPartBytes);
-        if (!part.is_ok() || part->empty()) break;
-        context_.runtime.get_metrics().increment("storage_scrubbed_bytes_total",
-                                                 static_cast<double>(part->size()));
-        co_await context_.runtime.sleep_for(kScrubPartDelay);
-      }
+      co_await verify_replica(replica->first);
     }
   }
 

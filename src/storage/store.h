@@ -74,6 +74,8 @@ class View {
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
   virtual Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key) = 0;
+  // Reads no payload. 0 for an absent key.
+  virtual Task<Result<size_t>> get_value_size(ObjectId object, std::string key) = 0;
   virtual Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) = 0;
   // Reads everything visible. Replicas with equal views return equal summaries.
   virtual Task<Result<ViewSummary>> compute_summary() = 0;
@@ -106,7 +108,8 @@ class Import {
   virtual Task<Status> add_part(Buffer part) = 0;
   // Makes the parts durable, then atomically replaces the replica's versions and pending batches
   // in the range. Fails with kConflict if the replica was dropped meanwhile, or if its
-  // `installed_through` no longer fits the range. Returns once the change is durable.
+  // `installed_through` no longer fits the range. Returns once the change is durable, or with
+  // the disk's error if it took effect but is not durable yet.
   virtual Task<Status> install() = 0;
 };
 

@@ -153,8 +153,7 @@ class ReplicaImport final : public Import {
     pending_.discard_epochs(id_, 0, range_.through_epoch);
     on_install_();
     table_.report_change(id_.container);
-    while (!(co_await table_.persist_changes()).is_ok()) continue;
-    co_return Status();
+    co_return co_await table_.persist_changes();
   }
 
  private:

@@ -34,6 +34,9 @@ class ReplicaView final : public View {
   Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key) override {
     return source_.watch_for_damage(read_value(object, std::move(key)));
   }
+  Task<Result<size_t>> get_value_size(ObjectId object, std::string key) override {
+    return source_.watch_for_damage(read_value_size(object, std::move(key)));
+  }
   Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) override {
     return source_.watch_for_damage(read_page(std::move(query)));
   }
@@ -71,12 +74,29 @@ class ReplicaView final : public View {
     return entry != nullptr && entry->kind == RecordKind::kPut ? entry : nullptr;
   }
 
-  Task<Result<std::optional<Buffer>>> read_value(ObjectId object, std::string key) {
+  // The result points into `versions`.
+  Task<Result<const Entry*>> look_up_put(const ObjectId& object, std::string_view key,
+                                         KeyVersions& versions) {
     const Result<KeyVersions> object_versions = co_await find_key(object, {});
     CO_RETURN_IF_ERROR(object_versions);
-    const Result<KeyVersions> versions = co_await find_key(object, key);
-    CO_RETURN_IF_ERROR(versions);
-    const Entry* const entry = find_put(*versions, *object_versions);
+    Result<KeyVersions> found = co_await find_key(object, key);
+    CO_RETURN_IF_ERROR(found);
+    versions = *std::move(found);
+    co_return find_put(versions, *object_versions);
+  }
+
+  Task<Result<size_t>> read_value_size(ObjectId object, std::string key) {
+    KeyVersions versions;
+    const Result<const Entry*> entry = co_await look_up_put(object, key, versions);
+    CO_RETURN_IF_ERROR(entry);
+    co_return size_t{*entry != nullptr ? (*entry)->payload_bytes : 0};
+  }
+
+  Task<Result<std::optional<Buffer>>> read_value(ObjectId object, std::string key) {
+    KeyVersions versions;
+    const Result<const Entry*> put = co_await look_up_put(object, key, versions);
+    CO_RETURN_IF_ERROR(put);
+    const Entry* const entry = *put;
     if (entry == nullptr) co_return std::optional<Buffer>();
     const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, {entry, 1});
     CO_RETURN_IF_ERROR(payloads);

@@ -1,0 +1,1 @@
+epochstore_add_executable(epochstore-index-benchmark epochstore_storage epochstore_runtime)

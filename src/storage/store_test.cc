@@ -1,0 +1,162 @@
+#include "storage/store.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/placement.h"
+#include "storage/test_store.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ObjectId kObject{5, 5};
+constexpr ReplicaId kReplica{kContainer, GroupId(0)};
+constexpr ReplicaId kOtherReplica{kContainer, GroupId(1)};
+
+Batch make_put_batch(ReplicaId replica, EpochNumber epoch, uint32_t rank, std::string key,
+                     std::string value, ObjectId object = kObject) {
+  std::vector<OwnedRecord> records{
+      {RecordKind::kPut, object, std::move(key), {}, std::move(value)}};
+  return make_batch({replica.container, epoch, replica.group, {rank, 1, 0}}, records);
+}
+
+class StoreTest : public ::testing::Test {
+ protected:
+  void commit_value(EpochNumber epoch, const std::string& value) {
+    const Batch batch = make_put_batch(kReplica, epoch, 0, "key", value);
+    ASSERT_TRUE(store_.commit_batches(kReplica, epoch, {batch}).is_ok());
+  }
+
+  // Returns "absent" or the error's name if there is no value.
+  std::string get_value(const TestStore& store, EpochNumber epoch, const std::string& key = "key") {
+    const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
+    const auto value = simulation_.run_task(view->get_value(kObject, key));
+    if (!value.is_ok()) return std::string(get_error_name(value.status().code()));
+    return std::string(*value ? (*value)->view() : "absent");
+  }
+
+  void flip_bit_in(std::string_view text) {
+    for (const auto& [name, contents] : store_.get_disk().capture_image()) {
+      if (const size_t offset = contents.find(text); offset != std::string::npos) {
+        return store_.get_disk().flip_bit(name, offset);
+      }
+    }
+    FAIL() << "no file contains " << text;
+  }
+
+  bool is_damaged() const { return store_->get_replica_state(kReplica).is_damaged; }
+
+  simulation::Simulation simulation_{1};
+  TestStore store_{simulation_, "server", {.scrub_interval = 1h}};
+};
+
+TEST_F(StoreTest, InstallsOnlyDurableBatchesWithExpectedDigest) {
+  const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
+  ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());
+  EXPECT_FALSE(store_->install_epoch(kReplica, 1, compute_digest({batch})));
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
+  EXPECT_FALSE(store_->install_epoch(kReplica, 1, compute_digest({batch, batch})));
+  EXPECT_EQ(get_value(store_, 1), "absent");
+  EXPECT_TRUE(store_->install_epoch(kReplica, 1, compute_digest({batch})));
+  EXPECT_EQ(get_value(store_, 1), "value");
+  EXPECT_EQ(store_->append_batch(batch).code(), ErrorCode::kEpochClosed);
+}
+
+TEST_F(StoreTest, DiscardedBatchStaysInvisibleWhenItsEpochIsInstalled) {
+  ASSERT_TRUE(store_->append_batch(make_put_batch(kOtherReplica, 1, 0, "other", "")).is_ok());
+  ASSERT_TRUE(store_->append_batch(make_put_batch(kReplica, 1, 9, "key", "discarded")).is_ok());
+  store_->discard_epoch(kReplica, 1);
+  commit_value(1, "committed");
+  EXPECT_EQ(get_value(store_, 1), "committed");
+}
+
+TEST_F(StoreTest, FailedSyncForgetsBatches) {
+  const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
+  store_.get_disk().get_options().sync_failure_probability = 1;
+  EXPECT_EQ(store_.commit_batches(kReplica, 1, {batch}).code(), ErrorCode::kIoError);
+  store_.get_disk().get_options() = {};
+  std::ignore = simulation_.run_task(store_->flush_epoch(kContainer, 1));
+  EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());
+  EXPECT_TRUE(store_->list_batches(kReplica, 1).empty());
+  commit_value(1, "value");
+}
+
+TEST_F(StoreTest, RecoversPendingBatchesWithoutReadingPayloads) {
+  std::vector<Batch> batches{make_put_batch(kReplica, 1, 0, "name", "spec", kCatalogObject)};
+  for (uint32_t rank = 1; rank < 100; ++rank) {
+    batches.push_back(make_put_batch(kReplica, 1, rank, "key", std::string(200'000, 'x')));
+  }
+  for (const Batch& batch : batches) ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
+  store_.wait_until_idle();
+  store_.crash_node();
+  store_.restart_node();
+  // Only the last segment, which is not full, is scanned.
+  EXPECT_LT(store_.get_disk().get_read_bytes(), TestOptions().segment_bytes);
+  EXPECT_EQ(store_->get_durable_digest(kReplica, 1), compute_digest(batches));
+  const auto updates = store_->get_catalog_updates(kReplica, 1);
+  ASSERT_EQ(updates.size(), 1U);
+  EXPECT_EQ(updates.at("name").at(0).value, "spec");
+}
+
+TEST_F(StoreTest, ScrubFindsDamageAndFullImportRepairsIt) {
+  commit_value(1, "scrubbed value");
+  TestStore peer(simulation_, "peer");
+  ASSERT_TRUE(peer.import_replica(store_, kReplica, 0).is_ok());
+  flip_bit_in("scrubbed value");
+  ASSERT_TRUE(simulation_.run_until([&] { return is_damaged(); }, 2h));
+  EXPECT_EQ(get_value(store_, 1), "corruption");
+
+  simulation_.run_for(10min);
+  store_.crash_node();
+  store_.restart_node();
+  EXPECT_TRUE(is_damaged());
+  ASSERT_TRUE(store_.import_replica(peer, kReplica, 0).is_ok());
+  EXPECT_FALSE(is_damaged());
+  EXPECT_EQ(get_value(store_, 1), "scrubbed value");
+}
+
+TEST_F(StoreTest, TransientReadErrorsLeaveNoLastingDamage) {
+  commit_value(1, "value");
+  store_.get_disk().get_options().read_failure_probability = 1;
+  EXPECT_EQ(get_value(store_, 1), "corruption");
+  EXPECT_TRUE(is_damaged());
+  store_.get_disk().get_options() = {};
+  EXPECT_TRUE(simulation_.run_until([&] { return !is_damaged(); }, 5min));
+  EXPECT_EQ(get_value(store_, 1), "value");
+}
+
+TEST_F(StoreTest, CorruptPendingBatchIsForgotten) {
+  const Batch batch = make_put_batch(kReplica, 1, 0, "key", "pending value");
+  ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
+  flip_bit_in("pending value");
+  const auto read = simulation_.run_task(store_->read_batches(kReplica, 1, {batch.header.key}, 1));
+  EXPECT_EQ(read.status().code(), ErrorCode::kCorruption);
+  EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());
+  commit_value(1, "pending value");
+  EXPECT_EQ(get_value(store_, 1), "pending value");
+}
+
+TEST_F(StoreTest, ImportRefusesCorruptPartAndDroppedReplica) {
+  commit_value(1, "value");
+  TestStore target(simulation_, "target");
+  const auto source = store_->open_export(kReplica, 0);
+  const Buffer part = *simulation_.run_task(source->read_part(1000));
+  const Buffer corrupt_part = Buffer::copy_from(part.view());
+  corrupt_part.data()[part.size() - 1] ^= 1;
+
+  auto input = target->open_import(kReplica, source->get_range());
+  EXPECT_EQ(simulation_.run_task(input->add_part(corrupt_part)).code(), ErrorCode::kCorruption);
+  EXPECT_FALSE(simulation_.run_task(input->install()).is_ok());
+  input = target->open_import(kReplica, source->get_range());
+  ASSERT_TRUE(simulation_.run_task(input->add_part(part)).is_ok());
+  target->drop_replica(kReplica);
+  EXPECT_EQ(simulation_.run_task(input->install()).code(), ErrorCode::kConflict);
+  EXPECT_EQ(get_value(target, 1), "absent");
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing

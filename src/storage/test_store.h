@@ -1,0 +1,134 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "simulated_runtime/simulation.h"
+#include "storage/store.h"
+#include "storage/test_model.h"
+
+namespace epochstore::storage::testing {
+
+inline constexpr ContainerId kContainer{7};
+
+inline std::string generate_bytes(simulation::Random& random, size_t size) {
+  std::string bytes;
+  while (bytes.size() < size) append_fixed(bytes, random.generate());
+  bytes.resize(size);
+  return bytes;
+}
+
+// Sets the order keys of `records`, counting sequences from `first_sequence`.
+inline Batch make_batch(const BatchHeader& header, std::vector<OwnedRecord>& records,
+                        uint64_t first_sequence = 0) {
+  BatchBuilder builder;
+  for (OwnedRecord& record : records) {
+    record.order = {header.epoch, header.key.rank, first_sequence++};
+    builder.add_record(record.get_record());
+  }
+  return builder.finish(header);
+}
+
+inline Digest compute_digest(const std::vector<Batch>& batches) {
+  Digest digest;
+  for (const Batch& batch : batches) digest.add_hash(batch.hash);
+  return digest;
+}
+
+struct TestOptions {
+  uint64_t memory_bytes = uint64_t{64} << 20;
+  uint64_t segment_bytes = uint64_t{4} << 20;
+  uint64_t capacity_bytes = 0;
+  Duration scrub_interval{};
+};
+
+// A store on a simulated node.
+class TestStore {
+ public:
+  TestStore(simulation::Simulation& simulation, const std::string& name, TestOptions options = {})
+      : simulation_(simulation), node_(simulation.add_node(name)), options_(options) {
+    open_store();
+  }
+
+  Store* operator->() const { return store_.get(); }
+  simulation::SimulatedDisk& get_disk() const { return node_.get_disk(); }
+  double get_metric(std::string_view name) const { return node_.get_metrics().get_series(name); }
+  size_t get_change_count() const { return change_count_; }
+
+  void crash_node(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss) {
+    node_.crash(kind);
+    store_.reset();
+  }
+
+  Status try_restart() {
+    node_.restart();
+    return try_open();
+  }
+
+  void restart_node() {
+    node_.restart();
+    open_store();
+  }
+
+  void wait_until_idle() {
+    ASSERT_TRUE(simulation_.run_until([&] { return !store_->get_usage().has_background_work; },
+                                      std::chrono::minutes(1)));
+  }
+
+  // Appends, flushes and installs the batches of one replica and epoch.
+  Status commit_batches(ReplicaId replica, EpochNumber epoch, const std::vector<Batch>& batches) {
+    for (const Batch& batch : batches) RETURN_IF_ERROR(store_->append_batch(batch));
+    RETURN_IF_ERROR(simulation_.run_task(store_->flush_epoch(replica.container, epoch)));
+    if (store_->install_epoch(replica, epoch, compute_digest(batches))) return {};
+    return make_error(ErrorCode::kConflict, "install_epoch() refused epoch {}", epoch);
+  }
+
+  Status copy_parts(Export& source, Import& target, size_t part_bytes) {
+    while (true) {
+      const Result<Buffer> part = simulation_.run_task(source.read_part(part_bytes));
+      RETURN_IF_ERROR(part);
+      if (part->empty()) return {};
+      RETURN_IF_ERROR(simulation_.run_task(target.add_part(*part)));
+    }
+  }
+
+  Status import_replica(const TestStore& source, ReplicaId replica, EpochNumber after_epoch) {
+    const std::unique_ptr<Export> output = source->open_export(replica, after_epoch);
+    const std::unique_ptr<Import> input = store_->open_import(replica, output->get_range());
+    RETURN_IF_ERROR(copy_parts(*output, *input, size_t{64} << 10));
+    return simulation_.run_task(input->install());
+  }
+
+ private:
+  Status try_open() {
+    auto store =
+        simulation_.run_task(Store::open(node_, node_.get_disk(),
+                                         {.memory_bytes = options_.memory_bytes,
+                                          .capacity_bytes = options_.capacity_bytes,
+                                          .segment_bytes = options_.segment_bytes,
+                                          .scrub_interval = options_.scrub_interval,
+                                          .on_change = [this](ContainerId) { ++change_count_; },
+                                          .on_drain = [] {}}));
+    RETURN_IF_ERROR(store);
+    store_ = *std::move(store);
+    return {};
+  }
+
+  // Only an injected I/O error may prevent a start.
+  void open_store() {
+    for (Status status = try_open(); !status.is_ok(); status = try_open()) {
+      if (status.code() != ErrorCode::kIoError) abort_on_missing_value(status);
+    }
+  }
+
+  simulation::Simulation& simulation_;
+  simulation::SimulatedNode& node_;
+  const TestOptions options_;
+  size_t change_count_ = 0;
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace epochstore::storage::testing

@@ -1,0 +1,182 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "storage/test_store.h"
+
+namespace epochstore::storage::testing {
+
+// Generates records of every kind over few objects and keys, so that they collide, and compares
+// views with the model.
+class Workload {
+ public:
+  explicit Workload(simulation::Simulation& simulation)
+      : simulation_(simulation),
+        random_(simulation.get_random()),
+        element_bytes_(random_.pick_value<uint32_t>({1, 4, 40})),
+        chunk_bytes_(kChunkLength * kChunkLength * element_bytes_),
+        tombstone_probability_(random_.pick_value({0.0, 0.05, 0.3})),
+        array_probability_(random_.pick_value({0.1, 0.5, 0.9})) {}
+
+  OwnedRecord generate_record() {
+    const bool is_array = random_.generate_bool(array_probability_);
+    OwnedRecord record{.object = get_object(is_array, random_.generate_below(kObjectCount))};
+    const bool is_tombstone = random_.generate_bool(tombstone_probability_);
+    if (is_tombstone && random_.generate_bool(0.1)) {
+      record.kind = RecordKind::kEraseObject;
+    } else if (is_array && is_tombstone && random_.generate_bool(0.3)) {
+      record.kind = RecordKind::kTruncate;
+      const auto generate_length = [&] { return random_.generate_between(0, 2 * kChunkLength); };
+      record.region = encode_truncation({generate_length(), generate_length()},
+                                        {kChunkLength, kChunkLength}, element_bytes_);
+    } else if (is_array) {
+      record.kind = is_tombstone ? RecordKind::kPunch : RecordKind::kWrite;
+      record.key = get_chunk_key(random_.generate_below(kChunkCount));
+      if (recent_runs_.empty() || random_.generate_bool(0.7)) recent_runs_ = generate_runs();
+      record.region = encode_region(recent_runs_);
+      if (!is_tombstone) record.payload = generate_bytes(random_, count_bytes(recent_runs_));
+    } else {
+      record.kind = is_tombstone
+                        ? random_.pick_value({RecordKind::kDeleteKey, RecordKind::kEraseKey})
+                        : RecordKind::kPut;
+      record.key = get_value_key(random_.generate_below(kKeyCount));
+      if (record.kind != RecordKind::kDeleteKey) {
+        record.payload = generate_bytes(random_, random_.pick_value<size_t>({0, 9, 300, 20'000}));
+      }
+    }
+    return record;
+  }
+
+  // A wrong answer fails the test. Returns the first read error.
+  Status check_view(View& view, const GroupModel& model, EpochNumber epoch) {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      const auto values = model.list_values(get_object(false, index), epoch);
+      for (const auto& [key, value] : values) byte_count += value.size();
+      RETURN_IF_ERROR(check_values(view, get_object(false, index), values));
+      RETURN_IF_ERROR(check_listing(view, get_object(false, index), values));
+      for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
+        const ObjectId object = get_object(true, index);
+        const std::string key = get_chunk_key(chunk_index);
+        const auto chunk = model.read_chunk(object, key, chunk_bytes_, epoch);
+        byte_count += chunk.size() - std::ranges::count(chunk, std::optional<char>());
+        RETURN_IF_ERROR(check_chunk(view, object, key, chunk, {{0, chunk_bytes_}}));
+        RETURN_IF_ERROR(check_chunk(view, object, key, chunk, generate_runs()));
+      }
+    }
+    const Result<ViewSummary> summary = simulation_.run_task(view.compute_summary());
+    RETURN_IF_ERROR(summary);
+    EXPECT_EQ(summary->byte_count, byte_count);
+    EXPECT_EQ(summaries_.try_emplace({&model, epoch}, summary->digest).first->second,
+              summary->digest);
+    return {};
+  }
+
+ private:
+  static constexpr uint32_t kChunkLength = 24;
+  static constexpr size_t kObjectCount = 2;
+  static constexpr size_t kChunkCount = 4;
+  static constexpr size_t kKeyCount = 12;
+
+  static ObjectId get_object(bool is_array, size_t index) { return {index, is_array ? 10U : 11U}; }
+  static std::string get_chunk_key(size_t index) {
+    return encode_chunk_key(Shape{index / 2, index % 2});
+  }
+  // Includes the empty key, bytes above 127, and long keys that span index blocks.
+  static std::string get_value_key(size_t index) {
+    if (index == 0) return {};
+    return std::string(index % 4 == 0 ? 3000 : 1, index % 2 == 0 ? 'a' : '\xf0') +
+           std::to_string(index);
+  }
+
+  RunList generate_runs() {
+    RunList runs;
+    const auto generate = [&](uint32_t minimum, uint32_t maximum) {
+      return static_cast<uint32_t>(random_.generate_between(minimum, maximum));
+    };
+    if (random_.generate_bool(0.3)) {
+      for (uint32_t index = generate(0, 40); index < kChunkLength * kChunkLength;
+           index += generate(1, 12)) {
+        append_run(runs, index * element_bytes_, element_bytes_);
+      }
+      return runs;
+    }
+    if (random_.generate_bool(0.1)) return {{0, chunk_bytes_}};
+    const uint32_t column = generate(0, kChunkLength - 1);
+    const uint32_t column_count = generate(1, kChunkLength - column);
+    const uint32_t first_row = generate(0, kChunkLength - 1);
+    const uint32_t last_row = generate(first_row, kChunkLength - 1);
+    for (uint32_t row = first_row; row <= last_row; ++row) {
+      append_run(runs, (row * kChunkLength + column) * element_bytes_,
+                 column_count * element_bytes_);
+    }
+    return runs;
+  }
+
+  Status check_chunk(View& view, const ObjectId& object, const std::string& key,
+                     const std::vector<std::optional<char>>& chunk, const RunList& runs) {
+    const std::string fill_value = generate_bytes(random_, element_bytes_);
+    std::string expected;
+    for (const Run& run : runs) {
+      for (uint32_t offset = run.offset; offset < run.get_end(); ++offset) {
+        expected.push_back(chunk[offset].value_or(fill_value[offset % element_bytes_]));
+      }
+    }
+    const Result<Buffer> data =
+        simulation_.run_task(view.read_chunk(object, key, runs, fill_value));
+    RETURN_IF_ERROR(data);
+    EXPECT_TRUE(data->view() == expected) << "a chunk of object " << object.high << " differs";
+    return {};
+  }
+
+  Status check_values(View& view, const ObjectId& object,
+                      const std::map<std::string, std::string>& expected) {
+    for (size_t index = 0; index < kKeyCount; ++index) {
+      const auto value = simulation_.run_task(view.get_value(object, get_value_key(index)));
+      RETURN_IF_ERROR(value);
+      const auto entry = expected.find(get_value_key(index));
+      EXPECT_TRUE(entry == expected.end() ? !*value : *value && (*value)->view() == entry->second)
+          << "key " << index << " of object " << object.high << " differs";
+      const auto size = simulation_.run_task(view.get_value_size(object, get_value_key(index)));
+      RETURN_IF_ERROR(size);
+      EXPECT_EQ(*size, entry == expected.end() ? 0 : entry->second.size());
+    }
+    return {};
+  }
+
+  Status check_listing(View& view, const ObjectId& object,
+                       const std::map<std::string, std::string>& values) {
+    ListQuery query{.object = object,
+                    .prefix = random_.pick_value<std::string>({"", "", "a", "\xf0"}),
+                    .limit = random_.pick_value<uint32_t>({1, 3, 100}),
+                    .include_values = random_.generate_bool(),
+                    .max_bytes = random_.pick_value<size_t>({1, 5000, 1'000'000})};
+    std::vector<KeyValuePair> expected;
+    for (const auto& [key, value] : values) {
+      if (key.starts_with(query.prefix))
+        expected.push_back({key, query.include_values ? value : ""});
+    }
+    std::vector<KeyValuePair> listed;
+    while (listed.size() <= expected.size()) {
+      const auto page = simulation_.run_task(view.list_keys(query));
+      RETURN_IF_ERROR(page);
+      EXPECT_LE(page->entries.size(), query.limit);
+      listed.insert(listed.end(), page->entries.begin(), page->entries.end());
+      if (!page->next_start_key || page->entries.empty()) break;
+      query.start_key = *page->next_start_key;
+    }
+    EXPECT_TRUE(listed == expected) << "the listing of object " << object.high << " differs";
+    return {};
+  }
+
+  simulation::Simulation& simulation_;
+  simulation::Random& random_;
+  const uint32_t element_bytes_;
+  const uint32_t chunk_bytes_;
+  const double tombstone_probability_;
+  const double array_probability_;
+  RunList recent_runs_;
+  std::map<std::pair<const GroupModel*, EpochNumber>, Digest> summaries_;
+};
+
+}  // namespace epochstore::storage::testing
