@@ -1,6 +1,7 @@
 #include "client/batch_sender.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/error.h"
 
@@ -53,7 +54,7 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
       assign_targets(pending);
     }
   }
-  for (uint32_t server = 0; server < queues_.size(); ++server) send_queued(ServerId(server));
+  send_all_queued();
   if (!tick_timer_) start_tick_timer();
 }
 
@@ -73,8 +74,68 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
     }
     if (!previous_targets.empty()) runtime_.get_metrics().increment("client_new_targets_total");
     pending->targets.push_back({server});
-    queues_[server.value].batches.push_back(pending);
   }
+  if (previous_targets.empty() && settings_.should_relay_writes) choose_relay(*pending);
+  for (const Target& target : pending->targets) {
+    if (target.delivery == Delivery::kQueued &&
+        std::ranges::count(previous_targets, target.server, &Target::server) == 0) {
+      queues_[target.server.value].batches.push_back(pending);
+    }
+  }
+}
+
+// A member that can be skipped gets its copy directly, so that no relay waits for it.
+void BatchSender::choose_relay(PendingBatch& pending) {
+  absl::InlinedVector<Target*, 3> candidates;
+  for (Target& target : pending.targets) {
+    if (!can_skip(target)) candidates.push_back(&target);
+  }
+  if (candidates.size() < 2) return;
+  const Target* const relay = candidates[relay_choice_count_++ % candidates.size()];
+  pending.relay = relay->server;
+  for (Target* const target : candidates) {
+    if (target != relay) target->delivery = Delivery::kRelayed;
+  }
+}
+
+void BatchSender::add_relays(ServerId server, const std::vector<PendingPointer>& batches,
+                             wire::WriteRequest& request) {
+  std::map<ServerId, wire::Relay> relays;
+  for (uint32_t index = 0; index < batches.size(); ++index) {
+    if (batches[index]->relay != server) continue;
+    for (const Target& target : batches[index]->targets) {
+      if (target.delivery == Delivery::kRelayed) relays[target.server].add_batch_indexes(index);
+    }
+  }
+  for (auto& [peer, relay] : relays) {
+    relay.set_server(peer.value);
+    *request.add_relays() = std::move(relay);
+  }
+}
+
+bool BatchSender::has_relay_failed(PendingBatch& pending, Time now) {
+  const auto relay = std::ranges::find(pending.targets, pending.relay, &Target::server);
+  if (relay == pending.targets.end() || can_skip(*relay)) return true;
+  const Time progress_time =
+      std::max(pending.submit_time, queues_[relay->server.value].last_response_time);
+  return now - progress_time >= settings_.lag_timeout;
+}
+
+bool BatchSender::end_relay(const PendingPointer& pending) {
+  pending->relay.reset();
+  bool has_queued = false;
+  for (Target& target : pending->targets) {
+    if (target.delivery != Delivery::kRelayed) continue;
+    runtime_.get_metrics().increment("client_relay_fallbacks_total");
+    target.delivery = Delivery::kQueued;
+    queues_[target.server.value].batches.push_back(pending);
+    has_queued = true;
+  }
+  return has_queued;
+}
+
+void BatchSender::send_all_queued() {
+  for (uint32_t server = 0; server < queues_.size(); ++server) send_queued(ServerId(server));
 }
 
 void BatchSender::send_queued(ServerId server) {
@@ -109,6 +170,7 @@ void BatchSender::request_credit(ServerId server, size_t byte_count) {
   queues_[server.value].is_awaiting_credit = true;
   wire::Message request;
   request.mutable_write_credit()->set_byte_count(byte_count);
+  request.mutable_write_credit()->set_may_relay(settings_.should_relay_writes);
   links_.get_link(server).call(
       std::move(request), {}, wire::Message::kEmpty,
       [this, server, byte_count](const Response& response) {
@@ -150,7 +212,7 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
   ++frame_count_;
   sent_byte_count_ += static_cast<double>(byte_count);
   wire::Message request;
-  request.mutable_write();
+  add_relays(server, batches, *request.mutable_write());
   links_.get_link(server).call(std::move(request), std::move(payload),
                                wire::Message::kWriteResponse,
                                [this, server, byte_count, uncredited_bytes,
@@ -173,6 +235,16 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
   }
   const wire::WriteResponse& write = response->message.write_response();
   monitor_.observe_map_version(write.map_version());
+  queues_[server.value].last_response_time = runtime_.get_time();
+  for (const wire::Relay& relay : write.acknowledged_relays()) {
+    for (const uint32_t index : relay.batch_indexes()) {
+      if (index >= batches.size()) continue;
+      Target* const target =
+          batches[index]->find_target(ServerId(relay.server()), Delivery::kRelayed);
+      if (target != nullptr) target->delivery = Delivery::kAcknowledged;
+    }
+  }
+  bool has_fallback = false;
   std::vector<const wire::Error*> refusals(batches.size());
   for (const wire::WriteResponse::Refusal& refusal : write.refusals()) {
     if (refusal.batch_index() < refusals.size()) refusals[refusal.batch_index()] = &refusal.error();
@@ -180,6 +252,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
   for (size_t index = 0; index < batches.size(); ++index) {
     Target* const target = batches[index]->find_target(server, Delivery::kSent);
     if (target == nullptr) continue;
+    if (batches[index]->relay == server) has_fallback |= end_relay(batches[index]);
     if (refusals[index] != nullptr) {
       target->was_unavailable = true;
       record_failure(server, batches[index], decode_error(*refusals[index]));
@@ -188,12 +261,14 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
       evaluate_batch(*batches[index]);
     }
   }
+  if (has_fallback) send_all_queued();
   send_queued(server);
 }
 
 void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
                                  const Status& error) {
   Target& target = *std::ranges::find(pending->targets, server, &Target::server);
+  if (pending->relay == server) end_relay(pending);
   if (is_retryable(error.code())) {
     runtime_.get_metrics().increment("client_batch_retries_total");
     target.delivery = Delivery::kQueued;
@@ -269,6 +344,7 @@ void BatchSender::handle_tick() {
   const Time now = runtime_.get_time();
   for (auto position = pending_.begin(); position != pending_.end();) {
     const PendingPointer pending = *position++;
+    if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
     check_deadlines(*pending, now);
   }
   for (uint32_t index = 0; index < queues_.size(); ++index) {

@@ -35,7 +35,8 @@ class BatchSender {
   void apply_map_change();
 
  private:
-  enum class Delivery : uint8_t { kQueued, kSent, kAcknowledged, kRefused };
+  // kRelayed: the batch's relay is to pass it on.
+  enum class Delivery : uint8_t { kQueued, kRelayed, kSent, kAcknowledged, kRefused };
   struct Target {
     ServerId server;
     Delivery delivery = Delivery::kQueued;
@@ -48,6 +49,7 @@ class BatchSender {
   struct PendingBatch {
     OutgoingBatch batch;
     absl::InlinedVector<Target, 3> targets;
+    std::optional<ServerId> relay;  // Set while any target is kRelayed.
     Time submit_time;
     std::optional<Time> quorum_time;
     std::unique_ptr<Status> last_error;
@@ -65,9 +67,11 @@ class BatchSender {
     size_t uncredited_bytes = 0;
     bool is_awaiting_credit = false;
     Time lagging_until;
+    Time last_response_time;
   };
 
   void assign_targets(const PendingPointer& pending);
+  void send_all_queued();
   void send_queued(ServerId server);
   // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
   size_t measure_queue(ServerId server, size_t max_bytes);
@@ -78,6 +82,13 @@ class BatchSender {
                              const Response& response);
   void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
   void fail_queued(ServerId server, const Status& error);
+
+  void choose_relay(PendingBatch& pending);
+  static void add_relays(ServerId server, const std::vector<PendingPointer>& batches,
+                         wire::WriteRequest& request);
+  bool has_relay_failed(PendingBatch& pending, Time now);
+  // Queues the batch for the targets that its relay did not reach. Returns whether there are any.
+  bool end_relay(const PendingPointer& pending);
 
   bool is_unreachable(const Target& target);
   bool can_skip(const Target& target);
@@ -96,6 +107,7 @@ class BatchSender {
   PendingList pending_;              // In order of submission.
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerPool links_;
+  uint64_t relay_choice_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;
   double& sent_byte_count_;

@@ -19,7 +19,7 @@ constexpr int64_t kMaxQuantity = int64_t{1} << 60;
 
 struct SettingField {
   std::string_view name;
-  std::variant<Milliseconds Settings::*, uint64_t Settings::*> member;
+  std::variant<Milliseconds Settings::*, uint64_t Settings::*, bool Settings::*> member;
   int64_t minimum;
 };
 
@@ -34,10 +34,12 @@ constexpr auto kFields = std::to_array<SettingField>({
     {"server_memory_bytes", &Settings::server_memory_bytes, 1 << 20},
     {"server_capacity_bytes", &Settings::server_capacity_bytes, 0},
     {"segment_bytes", &Settings::segment_bytes, 4096},
+    {"relay_writes", &Settings::should_relay_writes, 0},
 });
 
 int64_t get_number(Milliseconds value) { return value.count(); }
 int64_t get_number(uint64_t value) { return static_cast<int64_t>(value); }
+void set_number(bool& field, int64_t value) { field = value != 0; }
 void set_number(Milliseconds& field, int64_t value) { field = Milliseconds(value); }
 void set_number(uint64_t& field, int64_t value) { field = static_cast<uint64_t>(value); }
 
@@ -59,7 +61,8 @@ Status set_setting(Settings& settings, std::string_view name, int64_t value) {
   for (const SettingField& field : kFields) {
     known_names.push_back(field.name);
     if (field.name != name) continue;
-    const int64_t maximum = name.ends_with("_ms") ? kMaxMilliseconds : kMaxQuantity;
+    int64_t maximum = name.ends_with("_ms") ? kMaxMilliseconds : kMaxQuantity;
+    if (std::holds_alternative<bool Settings::*>(field.member)) maximum = 1;
     if (value < field.minimum || value > maximum) {
       return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected {} to {}", name, value,
                         field.minimum, maximum);

@@ -30,6 +30,12 @@ struct Settings {
   uint64_t server_memory_bytes = uint64_t{512} << 20;
   uint64_t server_capacity_bytes = 0;  // 0: the whole file system.
   uint64_t segment_bytes = uint64_t{256} << 20;
+
+  // Clients send one copy of each batch, and its receiver relays the other two. That cuts the bytes
+  // on client links to a third. It is off because servers then also send two bytes per user byte,
+  // and writes take another hop. Turn it on if client links limit the write rate. See
+  // journal/relayed-writes.md.
+  bool should_relay_writes = false;
 };
 
 struct ServerLocation {

@@ -88,6 +88,12 @@ const ContainerState* ClusterState::find_container(ContainerId container) const 
   return found == containers_.end() ? nullptr : &found->second;
 }
 
+bool ClusterState::is_peer(GroupId group, ServerId server) const {
+  return server != self_ && is_member(group) &&
+         std::ranges::count(map_.groups(static_cast<int>(group.value)).members(), server.value,
+                            &wire::Member::server) != 0;
+}
+
 bool ClusterState::is_deleted(ContainerId container) const {
   return !containers_.contains(container) &&
          (container.value < next_container_at_complete_directive_ ||

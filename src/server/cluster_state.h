@@ -53,6 +53,7 @@ class ClusterState {
   const ContainerState* find_container(ContainerId container) const;
   bool is_deleted(ContainerId container) const;
   bool is_member(GroupId group) const { return assignments_.contains(group); }
+  bool is_peer(GroupId group, ServerId server) const;
   // Whether this server must keep `replica`.
   bool is_assigned(ReplicaId replica) const {
     return is_member(replica.group) && !is_deleted(replica.container);

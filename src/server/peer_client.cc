@@ -5,7 +5,7 @@
 namespace epochstore::server {
 
 Completion<Response> PeerClient::call_peer(ServerId server, wire::Message request,
-                                           FailurePolicy policy) {
+                                           FailurePolicy policy, BufferList payload) {
   Completion<Response> completion;
   if (server.value >= static_cast<uint32_t>(context_.cluster.get_map().servers_size())) {
     completion.make_callback()(
@@ -15,11 +15,13 @@ Completion<Response> PeerClient::call_peer(ServerId server, wire::Message reques
   Peer& peer = connect_peer(server);
   peer.last_call_time = context_.runtime.get_time();
   const uint64_t call_id = next_call_id_++;
-  peer.calls[call_id] = {policy, peer.last_call_time + context_.limits.peer_timeout,
-                         completion.make_callback()};
-  peer.channel->call(std::move(request), {}, [this, server, call_id](Response response) {
-    finish_call(server, call_id, std::move(response));
-  });
+  const Duration timeout = policy == FailurePolicy::kSkipIfLagging ? context_.settings.lag_timeout
+                                                                   : context_.limits.peer_timeout;
+  peer.calls[call_id] = {policy, peer.last_call_time + timeout, completion.make_callback()};
+  peer.channel->call(std::move(request), std::move(payload),
+                     [this, server, call_id](Response response) {
+                       finish_call(server, call_id, std::move(response));
+                     });
   return completion;
 }
 
@@ -34,7 +36,7 @@ void PeerClient::check_timeouts() {
                             (is_silent && context_.cluster.is_suspected(server));
     for (auto call = peer.calls.begin(); call != peer.calls.end();) {
       if (has_failed || now >= call->second.deadline ||
-          (is_silent && call->second.policy == FailurePolicy::kFailFast)) {
+          (is_silent && call->second.policy != FailurePolicy::kTolerateStall)) {
         expired_calls.push_back(std::move(call->second.on_response));
         call = peer.calls.erase(call);
       } else {

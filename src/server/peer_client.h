@@ -16,12 +16,15 @@ class PeerClient {
     kFailFast,
     // Tolerates silence up to lag_timeout, unless the coordinator suspects the peer too.
     kTolerateStall,
+    // Like kFailFast, and fails after lag_timeout even if the peer answers pings.
+    kSkipIfLagging,
   };
 
   explicit PeerClient(ServerContext& context) : context_(context) {}
 
   // The request is sent even if the result is dropped.
-  Completion<Response> call_peer(ServerId server, wire::Message request, FailurePolicy policy);
+  Completion<Response> call_peer(ServerId server, wire::Message request, FailurePolicy policy,
+                                 BufferList payload = {});
   // Called every heartbeat_interval.
   void check_timeouts();
 

@@ -25,7 +25,7 @@ void RequestRouter::stop_listening() {
 }
 
 void RequestRouter::handle_tick() {
-  credit_.expire_grants();
+  writes_.expire_credit();
   replication_.expire_transfers();
 }
 
@@ -45,7 +45,7 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
 
 void RequestRouter::close_connection(uint64_t connection_id) {
   connections_.extract(connection_id).mapped()->channel.reset();
-  credit_.remove_connection(connection_id);
+  writes_.remove_connection(connection_id);
   replication_.remove_connection(connection_id);
 }
 

@@ -15,11 +15,11 @@ namespace epochstore::server {
 // service.
 class RequestRouter {
  public:
-  RequestRouter(ServerContext& context, std::function<wire::NodeStatus()> get_node_status)
+  RequestRouter(ServerContext& context, PeerClient& peers,
+                std::function<wire::NodeStatus()> get_node_status)
       : context_(context),
         get_node_status_(std::move(get_node_status)),
-        credit_(context),
-        writes_(context, credit_),
+        writes_(context, peers),
         reads_(context),
         replication_(context) {}
 
@@ -27,7 +27,7 @@ class RequestRouter {
   // Also closes every connection.
   void stop_listening();
 
-  void handle_drain() { credit_.admit_waiters(); }
+  void handle_drain() { writes_.handle_drain(); }
   // Called every heartbeat_interval.
   void handle_tick();
   size_t get_connection_count() const { return connections_.size(); }
@@ -41,7 +41,6 @@ class RequestRouter {
 
   ServerContext& context_;
   std::function<wire::NodeStatus()> get_node_status_;
-  WriteCredit credit_;
   WriteService writes_;
   ReadService reads_;
   ReplicationService replication_;

@@ -21,7 +21,7 @@ class ServerCore {
         peers_(context_),
         reconciler_(context_, peers_, [this](ContainerId id) { schedule_update(id); }),
         sealer_(context_, peers_, reconciler_.get_catch_up(), [this] { schedule_report(); }),
-        router_(context_, [this] { return get_node_status(); }) {}
+        router_(context_, peers_, [this] { return get_node_status(); }) {}
 
   Status start_serving() {
     RETURN_IF_ERROR(router_.start_listening(options_.listen_address));

@@ -56,11 +56,11 @@ void WriteCredit::admit_waiters() {
 }
 
 void WriteCredit::expire_grants() {
-  // Credit that keeps the disk idle while others wait is reclaimed sooner.
-  const bool is_starving_disk = !queue_.empty() && context_.store.get_buffered_bytes() == 0;
+  // Credit that keeps the buffer empty while others wait is reclaimed sooner.
+  const bool is_starving = !queue_.empty() && get_buffered_bytes_() == 0;
   const Time cutoff =
       context_.runtime.get_time() -
-      (is_starving_disk ? context_.settings.heartbeat_interval : context_.settings.suspect_timeout);
+      (is_starving ? context_.settings.heartbeat_interval : context_.settings.suspect_timeout);
   for (auto& [connection_id, account] : accounts_) {
     while (!account.grants.empty() && account.grants.front().time <= cutoff) {
       context_.increment_metric("write_credit_expirations_total");
@@ -75,11 +75,9 @@ void WriteCredit::expire_grants() {
 }
 
 bool WriteCredit::has_capacity(size_t byte_count) const {
-  const size_t buffered_bytes = context_.store.get_buffered_bytes();
-  const size_t budget_bytes = context_.limits.write_bytes;
   // The second case admits a request above the budget, one at a time.
-  return buffered_bytes + granted_bytes_ + byte_count <= budget_bytes ||
-         (granted_bytes_ == 0 && buffered_bytes <= budget_bytes / 2);
+  return get_buffered_bytes_() + granted_bytes_ + byte_count <= context_.limits.write_bytes ||
+         (granted_bytes_ == 0 && !is_congested());
 }
 
 void WriteCredit::add_grant(uint64_t connection_id, size_t byte_count) {

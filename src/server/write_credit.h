@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 
@@ -7,11 +8,12 @@
 
 namespace epochstore::server {
 
-// Grants write credit in FIFO order, so that unused credit plus the store's buffered bytes stay
+// Grants write credit in FIFO order, so that unused credit plus the buffered bytes stay
 // within Limits::write_bytes.
 class WriteCredit {
  public:
-  explicit WriteCredit(ServerContext& context) : context_(context) {}
+  WriteCredit(ServerContext& context, std::function<size_t()> get_buffered_bytes)
+      : context_(context), get_buffered_bytes_(std::move(get_buffered_bytes)) {}
 
   // The result is false if the connection closed first. A `byte_count` of 0 only waits its turn.
   Completion<bool> acquire_credit(uint64_t connection_id, size_t byte_count);
@@ -19,6 +21,8 @@ class WriteCredit {
   bool try_acquire_credit(uint64_t connection_id, size_t byte_count);
   // Returns whether the connection's credit covered `byte_count`.
   bool consume_credit(uint64_t connection_id, size_t byte_count);
+  // Whether a write without credit must wait its turn before it is acknowledged.
+  bool is_congested() const { return get_buffered_bytes_() > context_.limits.write_bytes / 2; }
   void remove_connection(uint64_t connection_id);
 
   void admit_waiters();
@@ -43,6 +47,7 @@ class WriteCredit {
   void add_grant(uint64_t connection_id, size_t byte_count);
 
   ServerContext& context_;
+  std::function<size_t()> get_buffered_bytes_;
   std::map<uint64_t, Account> accounts_;  // By connection id; idle ones are removed.
   std::map<uint64_t, uint64_t> queue_;    // From ticket to connection id.
   uint64_t next_ticket_ = 0;

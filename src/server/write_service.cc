@@ -6,20 +6,27 @@ namespace epochstore::server {
 
 Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection,
                                                const wire::WriteRequest& request, Buffer payload) {
-  const bool had_credit = credit_.consume_credit(connection.id, payload.size());
+  const bool had_credit = store_credit_.consume_credit(connection.id, payload.size());
+  relay_credit_.consume_credit(connection.id, payload.size());
   Reply reply;
   wire::WriteResponse& response = *reply.message.mutable_write_response();
-  const Status status = append_batches(connection.principal, std::move(payload), response);
-  credit_.admit_waiters();  // Refused and duplicate batches occupy no buffer.
-  CO_RETURN_IF_ERROR(status);
+  const auto batches = append_batches(connection.principal, request, payload, response);
+  store_credit_.admit_waiters();  // Refused and duplicate batches occupy no buffer.
+  if (batches.is_ok() && !request.relays().empty()) {
+    relaying_bytes_ += payload.size();
+    co_await relay_.relay_batches(request, *batches, response);
+    relaying_bytes_ -= payload.size();
+  }
+  relay_credit_.admit_waiters();
+  CO_RETURN_IF_ERROR(batches);
 
   // A delayed acknowledgement is the only backpressure on writes without credit.
-  if (!had_credit && context_.store.get_buffered_bytes() > context_.limits.write_bytes / 2 &&
-      !co_await credit_.acquire_credit(connection.id, 0)) {
+  if (connection.is_closed() || (!had_credit && store_credit_.is_congested() &&
+                                 !co_await store_credit_.acquire_credit(connection.id, 0))) {
     co_return make_closed_error();
   }
   if (request.next_credit_bytes() <= kMaxFramePayloadBytes &&
-      credit_.try_acquire_credit(connection.id, request.next_credit_bytes())) {
+      store_credit_.try_acquire_credit(connection.id, request.next_credit_bytes())) {
     response.set_granted_credit_bytes(request.next_credit_bytes());
   }
   response.set_map_version(context_.cluster.get_map().version());
@@ -32,7 +39,9 @@ Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
     co_return make_error(ErrorCode::kLimitExceeded, "credit byte_count is {}; the limit is {}",
                          request.byte_count(), kMaxFramePayloadBytes);
   }
-  if (!co_await credit_.acquire_credit(connection.id, request.byte_count())) {
+  if ((request.may_relay() &&
+       !co_await relay_credit_.acquire_credit(connection.id, request.byte_count())) ||
+      !co_await store_credit_.acquire_credit(connection.id, request.byte_count())) {
     co_return make_closed_error();
   }
   Reply reply;
@@ -40,13 +49,26 @@ Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
   co_return reply;
 }
 
-Status WriteService::append_batches(const Principal& principal, Buffer payload,
-                                    wire::WriteResponse& response) {
-  const Result<std::vector<Batch>> batches = decode_batches(payload);
+void WriteService::expire_credit() {
+  store_credit_.expire_grants();
+  relay_credit_.expire_grants();
+}
+
+void WriteService::remove_connection(uint64_t connection_id) {
+  store_credit_.remove_connection(connection_id);
+  relay_credit_.remove_connection(connection_id);
+}
+
+Result<std::vector<Batch>> WriteService::append_batches(const Principal& principal,
+                                                        const wire::WriteRequest& request,
+                                                        const Buffer& payload,
+                                                        wire::WriteResponse& response) {
+  Result<std::vector<Batch>> batches = decode_batches(payload);
   if (!batches.is_ok()) {
     context_.increment_metric("corrupt_writes_total");
     return batches.status();
   }
+  RETURN_IF_ERROR(WriteRelay::validate_relays(request, batches->size()));
   context_.client_write_bytes += payload.size();
   context_.increment_metric("client_write_bytes_total", payload.size());
 
@@ -59,7 +81,7 @@ Status WriteService::append_batches(const Principal& principal, Buffer payload,
     refusal.set_batch_index(index);
     *refusal.mutable_error() = encode_error(status);
   }
-  return {};
+  return batches;
 }
 
 Status WriteService::append_batch(const Principal& principal, const Batch& batch,

@@ -1,34 +1,49 @@
 #pragma once
 
 #include <map>
-#include <tuple>
 #include <vector>
 
 #include "server/inbound_connection.h"
 #include "server/write_credit.h"
+#include "server/write_relay.h"
 
 namespace epochstore::server {
 
 // Accepts clients' batches. The caller has checked that the principal may write.
 class WriteService {
  public:
-  WriteService(ServerContext& context, WriteCredit& credit) : context_(context), credit_(credit) {}
+  WriteService(ServerContext& context, PeerClient& peers)
+      : context_(context),
+        relay_(context, peers),
+        store_credit_(context, [&context] { return context.store.get_buffered_bytes(); }),
+        relay_credit_(context, [this] { return relaying_bytes_; }) {}
 
   Task<Result<Reply>> handle_write(InboundConnection& connection, const wire::WriteRequest& request,
                                    Buffer payload);
   Task<Result<Reply>> handle_credit(InboundConnection& connection,
                                     const wire::WriteCreditRequest& request);
 
+  void handle_drain() { store_credit_.admit_waiters(); }
+  // Called every heartbeat_interval.
+  void expire_credit();
+  void remove_connection(uint64_t connection_id);
+
  private:
   // The pending batches of sealed epochs, listed once per request.
   using BatchListCache = std::map<std::pair<ReplicaId, EpochNumber>, std::vector<BatchKey>>;
 
-  Status append_batches(const Principal& principal, Buffer payload, wire::WriteResponse& response);
+  Result<std::vector<Batch>> append_batches(const Principal& principal,
+                                            const wire::WriteRequest& request,
+                                            const Buffer& payload, wire::WriteResponse& response);
   Status append_batch(const Principal& principal, const Batch& batch, BatchListCache& cache);
   bool has_batch(const BatchHeader& header, BatchListCache& cache) const;
 
   ServerContext& context_;
-  WriteCredit& credit_;
+  WriteRelay relay_;
+  size_t relaying_bytes_ = 0;
+  // With one budget for both, two servers that relay to each other could deadlock.
+  WriteCredit store_credit_;
+  WriteCredit relay_credit_;
 };
 
 }  // namespace epochstore::server

@@ -21,6 +21,7 @@ Settings generate_settings(Random& random) {
   settings.log_snapshot_entry_count = random.pick_value<uint64_t>({8, 40, 4096});
   settings.server_memory_bytes = random.pick_value({64 * kKibibyte, kMebibyte, 512 * kMebibyte});
   settings.segment_bytes = random.pick_value({8 * kKibibyte, 64 * kKibibyte, 256 * kMebibyte});
+  settings.should_relay_writes = random.pick_value({false, false, true});
   return settings;
 }
 
