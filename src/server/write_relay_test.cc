@@ -53,6 +53,7 @@ TEST_F(WriteRelayTest, OmitsAPeerWhoseDiskLags) {
   disk_options.min_latency = disk_options.max_latency = 1h;
   const std::string value(1'000'000, 'x');
   write_to_servers({2}, make_put(1, "fills the write budget", value));
+  simulation.run_for(200ms);
   const Batch batch = make_put(1, "key", value);
   EXPECT_EQ(relay_batches({{1, {0}}, {2, {0}}}, {batch.bytes}), (BatchIndexes{{1, {0}}}));
 }
