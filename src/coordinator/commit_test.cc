@@ -39,6 +39,24 @@ TEST_F(CommitTest, HealthyClusterCommitsThreeCopiesAndDropsDigests) {
   EXPECT_EQ(sum_metric("repair_orders_total"), 0);
 }
 
+TEST_F(CommitTest, SealsWhileTheLastFinishIsBeingLogged) {
+  for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
+  expect_success(make_finish(1, 0));
+  const uint32_t leader = find_leader();
+  for (simulation::SimulatedNode* node : nodes_) {
+    if (node != nodes_[leader]) node->pause();
+  }
+  wire::Message forged = make_finish(1, 1);
+  forged.mutable_finish_epoch()->mutable_ranks(0)->set_session(999);
+  const auto refused = start_call(*client_, forged);
+  simulation_.run_for(20ms);
+  EXPECT_EQ(servers_[0]->container.seals_size(), 0);
+  const auto finish = start_call(*client_, make_finish(1, 1));
+  simulation_.run_for(20ms);
+  EXPECT_EQ(servers_[0]->container.seals_size(), 1);
+  EXPECT_FALSE(finish.await_ready());
+}
+
 TEST_F(CommitTest, WaitsForALiveThirdReplica) {
   servers_[2]->reports_seals = false;
   expect_success(make_finish(1, 0, write_epoch(1)));
