@@ -269,7 +269,14 @@ Task<Status> CatchUp::install_transfer(ReplicaId replica,
                          transfer.log_index());
   }
   if (!context_.cluster.is_assigned(replica)) co_return make_removed_error(replica);
-  CO_RETURN_IF_ERROR(co_await target.install());
+  for (Status status = co_await target.install(); !status.is_ok();) {
+    const storage::ReplicaState state = context_.store.get_replica_state(replica);
+    if (state.is_damaged || state.installed_through != transfer.through_epoch()) co_return status;
+    // It is visible but not durable. The replica must not certify, so the job keeps running.
+    context_.increment_metric("transfer_flush_retries_total");
+    co_await context_.runtime.sleep_for(context_.settings.heartbeat_interval);
+    status = co_await context_.store.flush_all();
+  }
   ++context_.progress_counter;
   context_.increment_metric(transfer.after_epoch() == 0 ? "full_transfers_total"
                                                         : "incremental_transfers_total");

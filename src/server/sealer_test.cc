@@ -134,6 +134,24 @@ TEST_F(SealerTest, CertificateWaitsUntilTheTransferIsDurable) {
   EXPECT_EQ(read_value(2, 1, "key"), "first");
 }
 
+TEST(SealerFaultTest, CertificateWaitsForATransferWhoseLastSyncFailed) {
+  double retry_count = 0;
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    ServerFixture cluster(seed);
+    auto& disk_options = cluster.get_node(2).get_disk().get_options();
+    disk_options.sync_failure_probability = 0.4;
+    cluster.commit_put(1, "key", "first", {0, 1});
+    cluster.seal_epoch(2);
+    ASSERT_TRUE(cluster.wait_for_certificate(2, 2)) << seed;
+    for (const uint32_t server : ServerFixture::kMembers) cluster.crash_server(server);
+    disk_options.sync_failure_probability = 0;
+    cluster.start_server(2);
+    EXPECT_EQ(cluster.read_value(2, 1, "key"), "first") << seed;
+    retry_count += cluster.get_metric(2, "transfer_flush_retries_total");
+  }
+  EXPECT_GT(retry_count, 0);
+}
+
 TEST_F(SealerTest, FindsAConflictInARepairedBatch) {
   write_to_servers({0, 1}, make_declaration(1, 0, 10));
   write_to_servers({1}, make_declaration(1, 1, 20));
