@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Installs what is missing, builds and runs the tests. A failed stage does not stop the later ones.
-# Usage: test.sh [STAGE...]    Stages: release, asan, tsan, fuzz, lint. The default is all.
+# Usage: test.sh [STAGE...]    Stages: release, bindings, asan, tsan, fuzz, lint. Default: all.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly all_stages=(release asan tsan fuzz lint)
+readonly all_stages=(release bindings asan tsan fuzz lint)
 readonly fuzz_seconds=${EPOCHSTORE_FUZZ_SECONDS:-15}
 # Many tests start a cluster of several processes.
 readonly test_job_count=$((($(nproc) + 3) / 4))
@@ -31,6 +31,10 @@ run_fuzzers() {
 run_stage() {
   case $1 in
     release) run_tests release ;;
+    bindings)
+      scripts/build.sh --tests &&
+        scripts/python.sh -m pytest --quiet --numprocesses "$test_job_count" --dist worksteal
+      ;;
     asan | tsan) run_tests "$1" --label-exclude release_only ;;
     fuzz) run_fuzzers ;;
     lint) scripts/lint.sh ;;

@@ -227,7 +227,9 @@ contains
       call check_minimum('epoch', [epoch], 1, code)
       number = epoch
     end if
-    if (code == epochstore_ok) code = c_create_named_snapshot(self%handle, to_c_string(name), number)
+    if (code == epochstore_ok) then
+      code = c_create_named_snapshot(self%handle, to_c_string(name), number)
+    end if
     call finish_call(code, status)
   end subroutine
 

@@ -119,7 +119,7 @@ def test_invalid_index_raises_index_error(container, index):
         container.acquire_snapshot().open_array("array")[index]
 
 
-@pytest.mark.parametrize("dtype", "i1 i2 i4 i8 u1 u2 u4 u8 f2 f4 f8 c8 c16 bool S5 >f8 >i2".split())
+@pytest.mark.parametrize("dtype", [*"bhilBHILefdFD?", "S5", ">f8", ">i2"])
 def test_dtype_round_trip(container, dtype):
     write_array(container, VALUES.astype(dtype))
     expected = VALUES.astype(np.dtype(dtype).newbyteorder("="))

@@ -82,7 +82,8 @@ def test_exit_releases_pins_and_aborts_open_epochs(container):
         def hold_handles(snapshot, epoch):
             while True:
                 container.get_committed_epoch()
-        handles = container.acquire_snapshot(), container.open_epoch(2, run_id="run", writer_count=2)
+        epoch = container.open_epoch(2, run_id="run", writer_count=2)
+        handles = container.acquire_snapshot(), epoch
         threading.Thread(target=hold_handles, args=handles, daemon=True).start()
         threading.Thread(target=container.wait_for_epoch, args=[9], daemon=True).start()
         time.sleep(0.2)

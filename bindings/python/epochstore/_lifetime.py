@@ -15,20 +15,25 @@ class Handle(Protocol):
     def _reset_after_fork(self) -> None: ...
 
 
-_handles: weakref.WeakSet[Handle] = weakref.WeakSet()
+# Unlike a WeakSet, this can be listed atomically while daemon threads add to it.
+_handles: weakref.WeakKeyDictionary[Handle, None] = weakref.WeakKeyDictionary()
 
 
 def register_handle(handle: Handle) -> None:
-    _handles.add(handle)
+    _handles[handle] = None
+
+
+def _list_handles() -> list[Handle]:
+    return [handle for reference in _handles.keyrefs() if (handle := reference()) is not None]
 
 
 def _close_handles() -> None:
-    for handle in list(_handles):
+    for handle in _list_handles():
         handle._close_at_exit()
 
 
 def _disown_handles() -> None:
-    for handle in list(_handles):
+    for handle in _list_handles():
         handle._reset_after_fork()
     _handles.clear()
 
