@@ -268,8 +268,8 @@ TEST_F(CommitTest, IsolatedLeaderAnswersNoRead) {
     simulation_.get_network().block_link(nodes_[leader]->get_host(), node->get_host());
     simulation_.get_network().block_link(node->get_host(), nodes_[leader]->get_host());
   }
-  EXPECT_THAT(call_coordinator(*channel, read), HasCode(ErrorCode::kNotLeader));
-  EXPECT_THAT(simulation_.run_task(std::move(held)), HasCode(ErrorCode::kNotLeader));
+  EXPECT_THAT(call_coordinator(*channel, read), has_code(ErrorCode::kNotLeader));
+  EXPECT_THAT(simulation_.run_task(std::move(held)), has_code(ErrorCode::kNotLeader));
   EXPECT_EQ(commit_epoch(1), 3);
 }
 
@@ -317,8 +317,8 @@ TEST_F(CommitTest, RevocationAndDeletionEndHeldRequests) {
   simulation_.run_for(1s);
   expect_success(parse_text("revoke_credential <credential: 1>"));
   expect_success(parse_text("delete_container <container: 2>"));
-  EXPECT_THAT(simulation_.run_task(std::move(revoked)), HasCode(ErrorCode::kPermissionDenied));
-  EXPECT_THAT(simulation_.run_task(std::move(deleted)), HasCode(ErrorCode::kNotFound));
+  EXPECT_THAT(simulation_.run_task(std::move(revoked)), has_code(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(simulation_.run_task(std::move(deleted)), has_code(ErrorCode::kNotFound));
 }
 
 }  // namespace

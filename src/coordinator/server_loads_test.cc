@@ -49,7 +49,7 @@ TEST(InitialMapTest, SpreadsPeersOfAThousandServers) {
 }
 
 TEST(InitialMapTest, RefusesTwoFailureDomains) {
-  EXPECT_THAT(make_initial_map(make_cluster(6, 8, 2)), HasCode(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(make_initial_map(make_cluster(6, 8, 2)), has_code(ErrorCode::kInvalidArgument));
 }
 
 }  // namespace

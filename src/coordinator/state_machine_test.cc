@@ -41,7 +41,7 @@ class StateMachineTest : public ::testing::Test {
 
   void expect_refusal(const stored::Command& command, ErrorCode code) {
     const std::string before = state_.save_snapshot();
-    EXPECT_THAT(apply_command(command), HasCode(code)) << command.ShortDebugString();
+    EXPECT_THAT(apply_command(command), has_code(code)) << command.ShortDebugString();
     EXPECT_TRUE(state_.save_snapshot() == before) << command.ShortDebugString();
   }
   void expect_refusal(const wire::Message& request, ErrorCode code,
@@ -207,13 +207,13 @@ TEST_F(StateMachineTest, AbortReachesDependentsButNotIndependentEpochs) {
   EXPECT_EQ(get_state(4), EpochInfo::ABORTED);
   EXPECT_THAT(get_container().describe_epoch(4).detail(), HasSubstr("epoch 2"));
   EXPECT_THAT(apply_command(make_commit(3)), is_ok());
-  EXPECT_THAT(apply_request(make_join(5, 0, 2, {4})), HasCode(kEpochAborted));
+  EXPECT_THAT(apply_request(make_join(5, 0, 2, {4})), has_code(kEpochAborted));
   EXPECT_EQ(get_state(5), EpochInfo::ABORTED);
 }
 
 TEST_F(StateMachineTest, CommitRechecksDependencies) {
   seal_epoch(2, {1});
-  EXPECT_THAT(apply_command(make_commit(2)), HasCode(kEpochAborted));
+  EXPECT_THAT(apply_command(make_commit(2)), has_code(kEpochAborted));
   EXPECT_EQ(get_container().get_committed_epoch(), 0);
 }
 
@@ -249,10 +249,10 @@ TEST_F(StateMachineTest, ReplacedProcessCannotRegisterAgain) {
   EXPECT_THAT(register_server(0, 1, 1), is_ok());
   EXPECT_EQ(state_.get_membership().get_process(0).incarnation(), 1);
   EXPECT_THAT(register_server(0, 2), is_ok());
-  EXPECT_THAT(register_server(0, 1, 1), HasCode(kConflict));
+  EXPECT_THAT(register_server(0, 1, 1), has_code(kConflict));
   EXPECT_THAT(register_server(0, 1, 1, true), is_ok());
   EXPECT_EQ(state_.get_membership().get_process(0).incarnation(), 3);
-  EXPECT_THAT(register_server(4, 1), HasCode(kNotFound));
+  EXPECT_THAT(register_server(4, 1), has_code(kNotFound));
 }
 
 TEST_F(StateMachineTest, KeepsThreeFailureDomains) {
@@ -260,7 +260,7 @@ TEST_F(StateMachineTest, KeepsThreeFailureDomains) {
   expect_refusal(parse_text("set_server_state <server: 0 state: DRAINING>"), kConflict);
   expect_refusal(parse_text("set_server_state <server: 3 state: ACTIVE>"), kConflict);
   expect_refusal(parse_text("set_server_state <server: 9 state: DRAINING>"), kNotFound);
-  EXPECT_THAT(register_server(3, 2), HasCode(kNotFound));
+  EXPECT_THAT(register_server(3, 2), has_code(kNotFound));
   const wire::Message addition = parse_text("add_server <address: 'server-3' failure_domain: 'x'>");
   EXPECT_EQ(apply_request(addition)->add_server_response().server(), 4);
   EXPECT_EQ(apply_request(addition)->add_server_response().server(), 4);
@@ -349,7 +349,7 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
   expect_success(make_release(11, 0));
   expect_success(parse_text("delete_container <container: 1>"));
   EXPECT_THAT(state_.authorize_request(analyst, parse_text("get_cluster_map <>")),
-              HasCode(kNotFound));
+              has_code(kNotFound));
 }
 
 TEST_F(StateMachineTest, StateIsBoundedOverAYearOfSparseEpochs) {
@@ -395,8 +395,8 @@ TEST(StoredFormatTest, HasNoMapField) {
 }
 
 TEST_F(StateMachineTest, RefusesSnapshotsOfOtherVersions) {
-  EXPECT_THAT(StateMachine::restore_snapshot("\x08\x63"), HasCode(kVersionMismatch));
-  EXPECT_THAT(StateMachine::restore_snapshot("\xff"), HasCode(kCorruption));
+  EXPECT_THAT(StateMachine::restore_snapshot("\x08\x63"), has_code(kVersionMismatch));
+  EXPECT_THAT(StateMachine::restore_snapshot("\xff"), has_code(kCorruption));
 }
 
 // A second machine, restored from a snapshot at random points, must stay identical.

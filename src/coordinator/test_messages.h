@@ -76,11 +76,11 @@ inline ClusterDefinition make_cluster(uint32_t server_count, uint32_t group_coun
   return cluster;
 }
 
-MATCHER_P(HasCode, code, std::string(get_error_name(code))) {
+MATCHER_P(has_code, code, std::string(get_error_name(code))) {
   *result_listener << get_status(arg).to_string();
   return get_status(arg).code() == code;
 }
 
-inline auto is_ok() { return HasCode(ErrorCode::kOk); }
+inline auto is_ok() { return has_code(ErrorCode::kOk); }
 
 }  // namespace epochstore::coordinator
