@@ -27,6 +27,7 @@ def run_command(directory: Path, *arguments: str | Path) -> subprocess.Completed
     return subprocess.run(
         arguments,
         cwd=directory,
+        env={**os.environ, "RC_PARAMS": "seed=1"},  # As under ctest.
         capture_output=True,
         text=True,
         errors="replace",
@@ -104,22 +105,26 @@ def run_unit_tests(directory: Path, edits: list[Edit], job_count: int) -> str | 
     return None
 
 
+def run_checks(directory: Path, edits: list[Edit], seed_count: int, job_count: int) -> str | None:
+    failure = run_simulator(directory, seed_count, job_count)
+    return failure or run_unit_tests(directory, edits, job_count)
+
+
 def check_mutations(directory: Path, names: list[str], seed_count: int, job_count: int) -> bool:
     copy_sources(directory)
     for name in names:
         for edit in MUTATIONS[name]:
             apply_edit((directory / edit.path).read_text(), edit)
     require_success(run_command(directory, "cmake", "--preset", "release"))
-    if failure := run_simulator(directory, seed_count, job_count):
+    all_edits = [edit for name in names for edit in MUTATIONS[name]]
+    if failure := run_checks(directory, all_edits, seed_count, job_count):
         sys.exit(f"the unmodified sources fail: {failure}")
 
     print("| Safeguard removed | Caught by |\n|---|---|", flush=True)
     survivor_count = 0
     for name in names:
         with apply_mutation(directory, MUTATIONS[name]):
-            failure = run_simulator(directory, seed_count, job_count) or run_unit_tests(
-                directory, MUTATIONS[name], job_count
-            )
+            failure = run_checks(directory, MUTATIONS[name], seed_count, job_count)
         survivor_count += failure is None
         print(f"| `{name}` | {(failure or 'NOTHING').replace('|', '/')} |", flush=True)
     return survivor_count == 0

@@ -129,6 +129,10 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
       co_return co_await add_server();
     case FaultKind::kDrainServer:
       co_return co_await drain_server(pick_server());
+    case FaultKind::kAbortEpoch:
+      co_return co_await abort_epoch();
+    case FaultKind::kChangeRetention:
+      co_return co_await change_retention();
     case FaultKind::kKillClient:
     case FaultKind::kPauseClient:
     case FaultKind::kIsolateClient:
@@ -407,6 +411,43 @@ Task<> FaultInjector::remove_server(ClusterNode& server) {
     if (corrupted_server_ == &server) corrupted_server_ = nullptr;
   }
   is_changing_membership_ = false;
+}
+
+// The operator's abort races with the commit, and both must report the same outcome.
+Task<> FaultInjector::abort_epoch() {
+  History& history = environment_.history;
+  const ContainerId container = random_.pick_element(environment_.containers).id;
+  const EpochId id{container, history.get_highest_joined_epoch(container)};
+  if (id.epoch == 0) co_return;
+  const AbortingFault fault(history);
+  wire::Message request;
+  request.mutable_abort_epoch()->set_container(container.value);
+  request.mutable_abort_epoch()->set_epoch(id.epoch);
+  const Response response = co_await administrator_.call_leader(std::move(request));
+  if (!response.is_ok()) {
+    history.report_violation("the operator's abort of {}: {}", id, response.status().to_string());
+  } else if (const auto& info = response->message.epoch_info();
+             info.state() == wire::EpochInfo::COMMITTED) {
+    history.record_commit(id, info.min_copy_count());
+  } else {
+    history.record_abort(id, info.detail());
+  }
+}
+
+// An epoch that has left the retained set must not return when retain_count grows.
+Task<> FaultInjector::change_retention() {
+  wire::Message request;
+  wire::UpdateContainerRequest& update = *request.mutable_update_container();
+  update.set_container(random_.pick_element(environment_.containers).id.value);
+  const uint32_t retain_count = environment_.scenario.workload.container.retain_count.value();
+  for (const uint32_t count : {retain_count + 4, retain_count}) {
+    update.mutable_settings()->set_retain_count(count);
+    update.set_token(random_.generate());
+    if (const Response response = co_await administrator_.call_leader(request); !response.is_ok()) {
+      environment_.history.report_violation("update_container: {}", response.status().to_string());
+    }
+    co_await wait_for_fault_duration();
+  }
 }
 
 ClusterNode& FaultInjector::pick_server() {

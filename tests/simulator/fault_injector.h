@@ -60,6 +60,9 @@ class FaultInjector {
   Task<> drain_server(ClusterNode& server);
   Task<> remove_server(ClusterNode& server);
 
+  Task<> abort_epoch();
+  Task<> change_retention();
+
   ClusterNode& pick_server();
   Task<ClusterNode*> pick_coordinator();
   ClusterNode& pick_cluster_node();

@@ -58,6 +58,7 @@ Task<Status> ReaderWorkload::run_random_action(SimulatedNode& node, const Contai
     case 0:
       return read_old_epoch(node, container);
     case 1:
+      return read_until_pin_expires(node, container);
     case 2:
       return read_borrowed_epoch(node, container);
     case 3:
@@ -95,17 +96,35 @@ Task<Status> ReaderWorkload::read_old_epoch(SimulatedNode& node, const Container
   co_return co_await hold_snapshot(node, container.get_id(), **snapshot);
 }
 
-// Without a pin, a read may be refused at any time, but it must never be wrong.
 Task<Status> ReaderWorkload::read_borrowed_epoch(SimulatedNode& node, const Container& container) {
   const auto snapshot = co_await container.borrow_snapshot(pick_recent_epoch(container.get_id()));
-  Status status = snapshot.status();
+  if (is_not_retained(snapshot.status())) co_return Status();
+  CO_RETURN_IF_ERROR(snapshot);
+  co_return co_await read_without_pin(node, container.get_id(), **snapshot);
+}
+
+Task<Status> ReaderWorkload::read_until_pin_expires(SimulatedNode& node,
+                                                    const Container& container) {
+  const auto snapshot = co_await container.acquire_snapshot({.time_to_live = 100ms});
+  // A retry of the request may arrive after the expiry.
+  if (is_not_retained(snapshot.status())) co_return Status();
+  CO_RETURN_IF_ERROR(snapshot);
+  co_return co_await read_without_pin(node, container.get_id(), **snapshot);
+}
+
+// Without a pin, a read may be refused at any time, but it must never be wrong.
+Task<Status> ReaderWorkload::read_without_pin(SimulatedNode& node, ContainerId container,
+                                              const client::SnapshotReader& snapshot) {
+  SnapshotChecker checker(environment_, container, snapshot);
+  Status status;
   for (int round = 0; round < 4 && status.is_ok(); ++round) {
-    SnapshotChecker checker(environment_, container.get_id(), **snapshot);
     status = co_await checker.read_random_object();
     co_await node.sleep_for(random_.generate_duration({}, 500ms));
   }
-  if (!is_not_retained(status)) co_return status;
-  environment_.count_event("refused_unpinned_reads");
+  if (status.code() != ErrorCode::kSnapshotReleased &&
+      history_.get_committed_states(container).contains(snapshot.get_epoch()))
+    co_return status;
+  if (!status.is_ok()) environment_.count_event("refused_unpinned_reads");
   co_return Status();
 }
 

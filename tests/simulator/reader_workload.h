@@ -24,6 +24,9 @@ class ReaderWorkload {
   Task<Status> read_latest_snapshot(SimulatedNode& node, const Container& container);
   Task<Status> read_old_epoch(SimulatedNode& node, const Container& container);
   Task<Status> read_borrowed_epoch(SimulatedNode& node, const Container& container);
+  Task<Status> read_until_pin_expires(SimulatedNode& node, const Container& container);
+  Task<Status> read_without_pin(SimulatedNode& node, ContainerId container,
+                                const client::SnapshotReader& snapshot);
   Task<Status> read_named_snapshot(SimulatedNode& node, const Container& container);
   Task<Status> hold_snapshot(SimulatedNode& node, ContainerId container,
                              client::SnapshotReader& snapshot);

@@ -70,6 +70,18 @@ WorkloadOptions generate_workload(Random& random) {
   workload.pipeline_probability = random.pick_value({0.0, 0.3, 0.8});
   workload.schema_change_probability = random.pick_value({0.0, 0.15, 0.5});
   workload.rank_failure_probability = random.pick_value({0.0, 0.05, 0.2});
+  // Many keys fill several index blocks, and keep many small segments alive for tiered merges.
+  if (random.generate_bool(0.04)) {
+    const bool has_many_epochs = random.generate_bool();
+    workload.container_count = 1;
+    workload.epoch_count = has_many_epochs ? 120 : 12;
+    workload.key_count = 3000;
+    workload.max_operation_count = has_many_epochs ? 4 : 100;
+    workload.max_value_bytes = 40;
+    workload.max_epoch_interval = 100ms;
+    workload.schema_change_probability /= 10;
+  }
+  workload.has_temporary_container = random.generate_bool(0.2);
   workload.container.retain_count = random.pick_value({1, 2, 2, 5});
   workload.container.writer_timeout = 3s;
   workload.container.stall_timeout = 4s;
@@ -146,6 +158,8 @@ std::string_view get_fault_name(FaultKind kind) {
       "add_server",
       "drain_server",
       "remove_server",
+      "abort_epoch",
+      "change_retention",
       "kill_client",
       "pause_client",
       "isolate_client"};

@@ -33,6 +33,8 @@ enum class FaultKind : uint8_t {
   kAddServer,
   kDrainServer,
   kRemoveServer,
+  kAbortEpoch,
+  kChangeRetention,
   kKillClient,
   kPauseClient,
   kIsolateClient,
@@ -53,7 +55,8 @@ struct WorkloadOptions {
   Duration max_epoch_interval{};
   double pipeline_probability = 0;
   double schema_change_probability = 0;
-  double rank_failure_probability = 0;  // Per epoch.
+  double rank_failure_probability = 0;   // Per epoch.
+  bool has_temporary_container = false;  // One more, which is deleted under faults.
   ContainerOptions container;
 };
 

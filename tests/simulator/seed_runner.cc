@@ -83,6 +83,14 @@ class SeedRun {
       environment_.containers.push_back({container->get_id(), name});
       jobs_.emplace_back(environment_, faults_, environment_.containers.back());
     }
+    if (options.has_temporary_container) {
+      const auto container = co_await environment_.writers.front()->get_core().create_container(
+          "temporary", options.container);
+      CO_RETURN_IF_ERROR(container);
+      temporary_container_ = container->get_id();
+      temporary_job_.emplace(environment_, faults_,
+                             ContainerHandle{temporary_container_, "temporary"});
+    }
     co_return Status();
   }
 
@@ -97,6 +105,7 @@ class SeedRun {
     for (WriterWorkload& job : jobs_) {
       writing_tasks_->spawn(job.write_epochs(options.epoch_count, options));
     }
+    if (options.has_temporary_container) writing_tasks_->spawn(write_temporary_container());
     const Duration deadline = environment_.simulation.get_elapsed() + kMaxFaultPhaseDuration;
     while (writing_tasks_->get_task_count() != 0 &&
            environment_.simulation.get_elapsed() < deadline) {
@@ -106,6 +115,16 @@ class SeedRun {
     co_await environment_.controller.sleep_for(environment_.random.generate_duration({}, 2s));
     co_await faults_.stop();
     co_return Status();
+  }
+
+  Task<> write_temporary_container() {
+    co_await temporary_job_.value().write_epochs(3, environment_.scenario.workload);
+    wire::Message request;
+    request.mutable_delete_container()->set_container(temporary_container_.value);
+    request.mutable_delete_container()->set_token(environment_.random.generate());
+    const Response response = co_await environment_.administrator.call_leader(std::move(request));
+    if (response.is_ok()) co_return;
+    environment_.history.report_violation("delete_container: {}", response.status().to_string());
   }
 
   Task<Status> finish_writing() {
@@ -190,6 +209,8 @@ class SeedRun {
   FaultInjector faults_;
   ReaderWorkload readers_;
   std::deque<WriterWorkload> jobs_;  // One per container.
+  ContainerId temporary_container_;
+  std::optional<WriterWorkload> temporary_job_;
   std::optional<Status> phase_status_;
   std::unique_ptr<TaskScope> writing_tasks_ = std::make_unique<TaskScope>();
   std::unique_ptr<TaskScope> phase_tasks_ = std::make_unique<TaskScope>();

@@ -13,7 +13,8 @@ Task<Status> SnapshotChecker::read_random_object() {
   const std::string key = generate_key(random_, environment_.scenario.workload);
   co_return co_await list_keys(object.name, {.prefix = key.substr(0, random_.pick_value({0, 0, 2})),
                                              .start_key = random_.generate_bool(0.3) ? key : "",
-                                             .limit = random_.pick_value({2U, 5U, 1000U}),
+                                             .limit = random_.pick_value({2U, 5U, 1000U}) +
+                                                      environment_.scenario.workload.key_count / 50,
                                              .include_values = random_.generate_bool(0.7)});
 }
 
