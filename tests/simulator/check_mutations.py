@@ -47,7 +47,9 @@ def copy_sources(directory: Path) -> None:
     listing = run_command(REPOSITORY, "git", "ls-files", "-co", "--exclude-standard")
     for name in require_success(listing).splitlines():
         source, target = REPOSITORY / name, directory / name
-        if source.is_file() and not (target.exists() and target.read_bytes() == source.read_bytes()):
+        if source.is_file() and not (
+            target.exists() and target.read_bytes() == source.read_bytes()
+        ):
             target.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(source, target)
     dependencies = Path("build/dependencies")
@@ -77,7 +79,9 @@ def apply_mutation(directory: Path, edits: list[Edit]) -> Iterator[None]:
 
 
 def build_target(directory: Path, target: str, job_count: int) -> Path:
-    require_success(run_command(directory, "ninja", "-C", "build/release", f"-j{job_count}", target))
+    require_success(
+        run_command(directory, "ninja", "-C", "build/release", f"-j{job_count}", target)
+    )
     return directory / BINARY_DIRECTORY / target
 
 
@@ -100,8 +104,10 @@ def run_unit_tests(directory: Path, edits: list[Edit], job_count: int) -> str | 
         test = build_target(directory, f"{module}_test", job_count)
         result = run_command(directory, test, "--gtest_fail_fast")
         if result.returncode != 0:
-            test_names = re.findall(r"^\[ RUN +\] (\S+)", result.stdout, re.MULTILINE)
-            return f"{module}_test: {test_names[-1]}"
+            # A test that crashes is the last one started.
+            failed_names = re.findall(r"^\[ +FAILED +\] (\S+)", result.stdout, re.MULTILINE)
+            started_names = re.findall(r"^\[ RUN +\] (\S+)", result.stdout, re.MULTILINE)
+            return f"{module}_test: {(failed_names or started_names[-1:])[0]}"
     return None
 
 

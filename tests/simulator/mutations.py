@@ -14,7 +14,9 @@ _ACCEPT_ANY_INCARNATION = Edit(
     "src/coordinator/membership.cc", "processes_[server].incarnation() == incarnation;", "true;"
 )
 _SKIP_REMOVAL_WITNESSES = Edit(
-    "src/coordinator/membership.cc", "if (complete_servers.size() < kMinCopyCount) return false;", ""
+    "src/coordinator/membership.cc",
+    "if (complete_servers.size() < kMinCopyCount) return false;",
+    "",
 )
 
 MUTATIONS: dict[str, list[Edit]] = {
