@@ -47,7 +47,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--baseline", type=Path, help="another version's epochstore-bench")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--servers", type=int, default=12)
-    parser.add_argument("--osd-bytes", type=int, default=2 << 30)
+    parser.add_argument("--osd-bytes", type=int, default=3 << 30)
     parser.add_argument("--roofline-bytes", type=int, default=8 << 30)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--ceph-directory", type=Path, help="keeps Ceph's block files for reuse")

@@ -26,7 +26,7 @@ int wait_for_descendants(pid_t child, const sigset_t& signals) {
     int status = 0;
     const pid_t pid = ::waitpid(-1, &status, WNOHANG);
     if (pid < 0) return received_signal != 0 ? kSignalExitCodeBase + received_signal : exit_code;
-    if (pid == child) {
+    if (pid > 0 && pid == child) {
       exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitCodeBase + WTERMSIG(status);
       child = 0;
     }

@@ -16,7 +16,7 @@ using Piece = ObjectLayout::Piece;
 constexpr uint32_t kCopyCount = 3;
 constexpr uint64_t kKeysPerObject = 128;
 // Per process. The byte limit equals the default write buffer of an EpochStore client.
-constexpr size_t kMaxPendingOperationCount = 256;
+constexpr size_t kMaxPendingOperationCount = 32;
 constexpr size_t kMaxPendingBytes = size_t{128} << 20;
 // Messages with more sub-operations overflow 16-bit counts in the OSD protocol.
 constexpr size_t kMaxExtentCount = 1024;
