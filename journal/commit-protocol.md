@@ -66,3 +66,6 @@ The simulator found these in the first version, within 1,000 seeds.
   awaited. Also excusing servers that are down for `rebuild_delay` was tried and failed: a leader that was cut off from
   all servers aborted a healthy epoch.
 - A protobuf `map` in a command serialized in a random order, so a seed did not replay.
+
+Thirteen coordinator safeguards were then removed in turn. The unit tests caught eleven. They missed the `base_epoch`
+filter on seal reports and the withdrawal of reports when a session ends; both now have a test that fails without them.

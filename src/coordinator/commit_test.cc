@@ -123,6 +123,17 @@ TEST_F(CommitTest, RestartWithdrawsTheReportOfTheEarlierIncarnation) {
   simulation_.run_for(1s);
   servers_[1]->reports_seals = true;
   expect_undecided(1, 20s);
+  EXPECT_EQ(sum_metric("refused_decisions_total"), 0);
+}
+
+TEST_F(CommitTest, ReportForAnEarlierBaseDoesNotCertify) {
+  servers_[2]->is_full = true;
+  servers_[2]->can_transfer = false;
+  give_batches(1, {{1}, {1}, {}});
+  expect_success(make_finish(2, 0, write_epoch(2)));
+  expect_undecided(2, 1s);
+  EXPECT_EQ(finish_and_wait(1, {1}).min_copy_count(), 2);
+  EXPECT_EQ(get_epoch(2, true).min_copy_count(), 2);
 }
 
 TEST_F(CommitTest, RepairsReplicasThatEachLackABatch) {
