@@ -13,11 +13,13 @@
 
 namespace epochstore::client {
 
+struct BufferCharge;
+
 struct OutgoingBatch {
   std::shared_ptr<RankSession> rank;
   GroupId group;
   Buffer bytes;
-  size_t charged_bytes = 0;  // Its share of the write buffer.
+  std::shared_ptr<BufferCharge> charge;
 };
 
 // Delivers batches to the members of their groups, in frames that are shared by all ranks. Used on

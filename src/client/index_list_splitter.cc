@@ -1,8 +1,8 @@
 #include "client/index_list_splitter.h"
 
 #include <algorithm>
-#include <tuple>
 
+#include "client/radix_sort.h"
 #include "protocol/record.h"
 
 namespace epochstore::client {
@@ -26,7 +26,9 @@ IndexListSplitter::IndexListSplitter(const ArraySpec& spec, std::span<const uint
     while (is_contiguous && end < indexes.size() && indexes[end] == indexes[end - 1] + 1) ++end;
     while (position < end) position += add_segment(indexes[position], end - position, position);
   }
-  sort_segments();
+  sort_by_integer_key(segments_, [](const Segment& segment) {
+    return static_cast<unsigned __int128>(segment.chunk_index) << 32 | segment.run.offset;
+  });
 }
 
 uint64_t IndexListSplitter::add_segment(uint64_t index, uint64_t count, uint64_t list_position) {
@@ -54,12 +56,6 @@ uint64_t IndexListSplitter::add_segment(uint64_t index, uint64_t count, uint64_t
   segment.run.length = static_cast<uint32_t>(count * spec_.element_bytes);
   segments_.push_back(segment);
   return count;
-}
-
-void IndexListSplitter::sort_segments() {
-  std::ranges::sort(segments_, {}, [](const Segment& segment) {
-    return std::tuple(segment.chunk_index, segment.run.offset);
-  });
 }
 
 std::string IndexListSplitter::encode_key(uint64_t chunk_index) const {

@@ -7,6 +7,7 @@
 #include <queue>
 
 #include "client/context.h"
+#include "common/coding.h"
 #include "common/hash.h"
 #include "epochstore/limits.h"
 

@@ -2,6 +2,7 @@
 #include "client/rank_writer.h"
 
 #include "client/context.h"
+#include "client/rank_buffer.h"
 #include "client/selection.h"
 #include "client/validation.h"
 #include "protocol/catalog.h"

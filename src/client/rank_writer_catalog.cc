@@ -7,7 +7,9 @@
 
 #include "client/context.h"
 #include "client/object_metadata.h"
+#include "client/rank_buffer.h"
 #include "client/rank_writer.h"
+#include "common/coding.h"
 #include "protocol/catalog.h"
 #include "protocol/placement.h"
 

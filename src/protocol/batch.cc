@@ -103,6 +103,10 @@ bool RecordReader::read_next() {
   return !reader_.has_failed();
 }
 
+size_t BatchBuilder::get_max_bytes(size_t record_count, size_t field_bytes) {
+  return kMaxHeaderBytes + record_count * kMaxRecordOverheadBytes + field_bytes;
+}
+
 void BatchBuilder::reserve(size_t record_bytes) {
   if (kMaxHeaderBytes + record_bytes <= buffer_.size()) return;
   Buffer larger = Buffer::allocate(kMaxHeaderBytes + record_bytes);

@@ -65,6 +65,13 @@ class RecordReader {
 
 class BatchBuilder {
  public:
+  BatchBuilder() = default;
+  // Encodes into `storage`, as long as it has room.
+  explicit BatchBuilder(Buffer storage) : buffer_(std::move(storage)) {}
+
+  // Returns enough storage for records whose keys, regions and payloads total `field_bytes`.
+  static size_t get_max_bytes(size_t record_count, size_t field_bytes);
+
   // Appends `record`, of whose order key only `sequence` is used. Sequences must not decrease.
   void add_record(const Record& record);
   // Like add_record(), but ignores `record.payload` and returns `payload_bytes` for the caller to
