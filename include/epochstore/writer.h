@@ -61,7 +61,8 @@ class Epoch {
   Result<KeyValueWriter> require_key_value(std::string_view name);
   Result<ArrayWriter> open_array(std::string_view name);
   // Removes what earlier epochs and this rank wrote. A declaration by another rank in this epoch,
-  // or a later one by this rank, creates the object anew.
+  // or a later one by this rank, creates the object anew. Deleting an absent object is not an
+  // error, since an earlier epoch that is still undecided may create it.
   Status delete_object(std::string_view name);
 
   // An empty `object_name` means the container itself.

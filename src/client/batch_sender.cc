@@ -14,6 +14,7 @@ constexpr size_t kServerWindowBytes = 4 * kFrameBytes;
 constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
+constexpr uint64_t kHealthyScanTicks = 10;
 
 // Whether the same server can accept the batch later.
 bool is_retryable(ErrorCode code) {
@@ -339,20 +340,38 @@ void BatchSender::start_tick_timer() {
       runtime_.start_timer(Duration(settings_.heartbeat_interval) / 2, [this] { handle_tick(); });
 }
 
-void BatchSender::handle_tick() {
-  tick_timer_.reset();
+bool BatchSender::has_impaired_server() {
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    const ServerQueue& queue = queues_[index];
+    const bool has_work = !queue.batches.empty() || queue.sent_bytes != 0;
+    if (!queue.retries.empty() || (has_work && links_.get_link(ServerId(index)).is_bypassed())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void BatchSender::scan_batches() {
   const Time now = runtime_.get_time();
   for (auto position = pending_.begin(); position != pending_.end();) {
     const PendingPointer pending = *position++;
     if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
     check_deadlines(*pending, now);
   }
+  for (ServerQueue& queue : queues_) {
+    std::erase_if(queue.batches, [](const PendingPointer& pending) { return pending->is_done; });
+  }
+}
+
+void BatchSender::handle_tick() {
+  tick_timer_.reset();
+  // A scan visits every pending batch, and with healthy servers it only has to detect lag.
+  if (++tick_count_ % kHealthyScanTicks == 0 || has_impaired_server()) scan_batches();
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerId server(index);
     ServerQueue& queue = queues_[index];
     queue.batches.insert(queue.batches.begin(), queue.retries.begin(), queue.retries.end());
     queue.retries.clear();
-    std::erase_if(queue.batches, [](const PendingPointer& pending) { return pending->is_done; });
     if (queue.batches.empty()) continue;
     const ServerLink& link = links_.get_link(server);
     if (link.is_down() && !is_retryable(link.get_last_error().code())) {
@@ -374,12 +393,23 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   evaluate_batch(pending);
   if (pending.is_done || now - pending.submit_time < settings_.suspect_timeout) return;
 
-  // The batch waits for a quorum. If too few members are usable, only a new map can help.
+  // The batch waits for a quorum. If too few members are usable, a new map may help.
   const auto usable_count = std::ranges::count_if(pending.targets, [this](const Target& target) {
     return target.delivery == Delivery::kAcknowledged || !is_unreachable(target);
   });
   if (static_cast<size_t>(usable_count) >= std::min(kQuorumCount, pending.targets.size())) return;
+  if (static_cast<size_t>(std::ranges::count(pending.targets, Delivery::kRefused,
+                                             &Target::delivery)) >= kQuorumCount) {
+    complete_batch(pending, *pending.last_error);
+    return;
+  }
   monitor_.request_refresh();
+  // A replica that was full may have space now, and the coordinator does not replace it.
+  for (Target& target : pending.targets) {
+    if (target.delivery != Delivery::kRefused) continue;
+    target.delivery = Delivery::kQueued;
+    queues_[target.server.value].retries.push_back(*pending.position);
+  }
   if (now - pending.submit_time < options_.unreachable_timeout) return;
   complete_batch(
       pending,

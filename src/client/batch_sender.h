@@ -99,6 +99,8 @@ class BatchSender {
 
   void start_tick_timer();
   void handle_tick();
+  bool has_impaired_server();
+  void scan_batches();
   void check_deadlines(PendingBatch& pending, Time now);
 
   Runtime& runtime_;
@@ -110,6 +112,7 @@ class BatchSender {
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerPool links_;
   uint64_t relay_choice_count_ = 0;
+  uint64_t tick_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;
   double& sent_byte_count_;

@@ -36,9 +36,9 @@ void EpochCatalog::update_spec(std::string_view name, const std::optional<ArrayS
   declarations_[std::string(name)].array = array;
 }
 
-void EpochCatalog::remove_user(std::string_view name) {
+void EpochCatalog::record_deletion(std::string_view name, bool was_user) {
   const std::scoped_lock lock(mutex_);
-  --declarations_[std::string(name)].user_count;
+  declarations_[std::string(name)].user_count -= was_user ? 1 : 0;
 }
 
 bool EpochCatalog::claim_record(std::string identity) {

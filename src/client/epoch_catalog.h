@@ -29,7 +29,7 @@ class EpochCatalog {
   // A rank starts to use the object, changes its shape, or deletes it.
   void add_user(std::string_view name, const std::optional<ArraySpec>& array);
   void update_spec(std::string_view name, const std::optional<ArraySpec>& array);
-  void remove_user(std::string_view name);
+  void record_deletion(std::string_view name, bool was_user);
 
   // Returns true for the first caller with this `identity`. A record whose effect does not depend
   // on its rank is sent only by that caller.

@@ -75,6 +75,7 @@ class RankWriter {
   struct CatalogEntry {
     Object object;                  // Null if the object does not exist.
     std::optional<ArraySpec> base;  // See CatalogValue.
+    bool replaces_any_base = false;
     bool was_deleted = false;
   };
   // Aborts the epoch unless it is dismissed, so that part of a call never commits.
@@ -101,7 +102,7 @@ class RankWriter {
   // Returns the object as this rank sees it, or null. Declares nothing.
   Task<Result<Object>> find_object(std::string_view name);
   Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
-  CatalogEntry& declare_object(const Object& object);
+  void declare_object(const Object& object);
   void add_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> update_attribute(std::string_view object_name, Record record);

@@ -104,7 +104,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
   co_return state->exists ? make_object(name, std::move(state->array)) : nullptr;
 }
 
-RankWriter::CatalogEntry& RankWriter::declare_object(const Object& object) {
+void RankWriter::declare_object(const Object& object) {
   const auto [position, is_new] = catalog_.try_emplace(object->name);
   CatalogEntry& entry = position->second;
   if (is_new) entry.base = object->array;
@@ -113,7 +113,6 @@ RankWriter::CatalogEntry& RankWriter::declare_object(const Object& object) {
     session_->epoch->catalog.add_user(object->name, object->array);
   }
   session_->epoch->has_progress.store(true, std::memory_order_relaxed);
-  return entry;
 }
 
 Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view name,
@@ -195,20 +194,24 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
 }
 
 Task<Status> RankWriter::delete_object(std::string_view name) {
-  const Result<Object> object = co_await find_object(name);
-  CO_RETURN_IF_ERROR(object);
-  if (!*object) co_return make_missing_object_error(name, get_epoch());
+  const Result<Object> found = co_await find_object(name);
+  CO_RETURN_IF_ERROR(found);
+  if (!*found && catalog_.contains(name)) co_return Status();
+  // An earlier epoch that is still undecided can create the object, with any chunk grid. The
+  // tombstones of a key-value object go to every group.
+  const Object object = *found ? *found : make_object(name, std::nullopt);
 
   PartialUpdateGuard guard(*this);
-  CO_RETURN_IF_ERROR(co_await add_tombstones(
-      **object, {.kind = RecordKind::kEraseObject, .object = (*object)->id}));
+  CO_RETURN_IF_ERROR(
+      co_await add_tombstones(*object, {.kind = RecordKind::kEraseObject, .object = object->id}));
   buffer_->add_record(get_catalog_group(name, group_count_),
                       {.kind = RecordKind::kEraseObject, .object = get_attribute_object_id(name)});
-  CatalogEntry& entry = declare_object(*object);
-  entry.object = nullptr;
-  entry.was_deleted = true;
-  (*object)->is_deleted = true;
-  session_->epoch->catalog.remove_user(name);
+  const auto [position, is_first_use] = catalog_.try_emplace(
+      object->name, CatalogEntry{.base = object->array, .replaces_any_base = !*found});
+  position->second.object = nullptr;
+  position->second.was_deleted = true;
+  object->is_deleted = true;
+  session_->epoch->catalog.record_deletion(name, /*was_user=*/!is_first_use);
   guard.dismiss();
   co_return Status();
 }
@@ -228,6 +231,7 @@ void RankWriter::add_declarations() {
     };
     wire::CatalogValue value;
     *value.mutable_base() = encode_object_spec(entry.base);
+    value.set_replaces_any_base(entry.replaces_any_base);
     if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);
     if (!entry.object) continue;
     *value.mutable_spec() = encode_object_spec(entry.object->array);

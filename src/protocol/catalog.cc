@@ -86,6 +86,7 @@ using ObjectSpec = std::optional<ArraySpec>;
 struct CatalogChange {
   std::optional<ObjectSpec> spec;  // Empty for a deletion.
   ObjectSpec base;
+  bool replaces_any_base = false;
 };
 
 Result<CatalogChange> decode_catalog_change(std::string_view name, const std::string& encoded) {
@@ -94,7 +95,7 @@ Result<CatalogChange> decode_catalog_change(std::string_view name, const std::st
     const auto spec = decode_object_spec(value.spec());
     const auto base = decode_object_spec(value.has_base() ? value.base() : value.spec());
     if (spec.is_ok() && base.is_ok()) {
-      CatalogChange change{.base = *base};
+      CatalogChange change{.base = *base, .replaces_any_base = value.replaces_any_base()};
       if (value.has_spec()) change.spec.emplace(*spec);
       return change;
     }
@@ -223,7 +224,7 @@ Status check_catalog_updates(std::string_view name, const std::optional<std::str
 
     Result<CatalogChange> change = decode_catalog_change(name, update.value);
     RETURN_IF_ERROR(change);
-    if (committed && *committed != change->base) {
+    if (committed && !change->replaces_any_base && *committed != change->base) {
       return make_error(ErrorCode::kConflict, "rank {} used object {} as {}, but it is {}",
                         update.order.rank, quote_text(name), describe_object_spec(change->base),
                         describe_object_spec(*committed));

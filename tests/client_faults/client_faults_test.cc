@@ -146,6 +146,16 @@ TEST_F(ClientFaultsTest, FullReplicasAbortWithNoSpace) {
   EXPECT_THAT(status.message(), HasSubstr("no_space"));
 }
 
+TEST_F(ClientFaultsTest, RefusedBatchIsRetriedWhileTheThirdReplicaIsUnreachable) {
+  start_cluster(3);
+  disconnect_from_client(*server_nodes_[0]);
+  uint64_t& capacity_bytes = server_nodes_[1]->get_disk().get_options().capacity_bytes;
+  const uint64_t original_bytes = std::exchange(capacity_bytes, 1 << 20);
+  const auto timer = client_node_.start_timer(10s, [&] { capacity_bytes = original_bytes; });
+  EXPECT_EQ(commit_array(1).status().to_string(), "ok");
+  EXPECT_GT(get_counter("client_batch_refusals_total"), 0);
+}
+
 TEST_F(ClientFaultsTest, UnreachableQuorumAbortsWritesAndFailsReads) {
   start_cluster(3, /*unreachable_timeout=*/20s);
   ASSERT_TRUE(commit_array(1).is_ok());
@@ -165,7 +175,7 @@ TEST_F(ClientFaultsTest, CommitWhoseReplyWasLostReportsItsOutcomeLater) {
   ASSERT_TRUE(write_array(*writer).is_ok());
   disconnect_from_client(coordinator_node_);
   EXPECT_EQ(run(writer->commit()).status().code(), ErrorCode::kTimeout);
-  simulation_.reconnect_node(client_node_);
+  simulation_.get_network().unblock_link(coordinator_node_.get_host(), client_node_.get_host());
   EXPECT_TRUE(run(writer->commit()).is_ok());
   EXPECT_TRUE(verify_array().is_ok());
 }

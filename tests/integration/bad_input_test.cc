@@ -30,7 +30,6 @@ TEST_F(BadInputTest, RefusedWritesChangeNothing) {
   EXPECT_ERROR(epoch.require_array("new", {.shape = {1}, .chunk_shape = {1 << 30}}), kLimitExceeded,
                "chunk_shape");
   EXPECT_ERROR(epoch.open_array("new"), kNotFound, "\"new\"");
-  EXPECT_ERROR(epoch.delete_object("new"), kNotFound, "\"new\"");
   EXPECT_ERROR(epoch.set_attribute("new", "units", {}), kNotFound, "\"new\"");
 
   ArrayWriter array = *epoch.open_array("array");

@@ -56,6 +56,28 @@ TEST_F(LifecycleTest, DestroyedHandleAbortsAndWritersLearnTheReason) {
   EXPECT_EQ(*container_->get_next_epoch(), 2);
 }
 
+TEST_F(LifecycleTest, DeletionErasesWhatAnUndecidedEpochOfAnotherClientCreates) {
+  Epoch creator = *connect().open_container("test")->open_epoch(1, {"run"});
+  for (const char* name : {"deleted", "replaced"}) {
+    ASSERT_OK(creator.require_array(name, {DataType::kInt32, {3}, {1}})
+                  ->write(Hyperslab{{0}, {3}}, make_view(std::vector{1, 2, 3})));
+    ASSERT_OK(creator.set_attribute(name, "units", {.bytes = "m"}));
+  }
+  Epoch deleter = open_epoch(2);
+  for (const char* name : {"deleted", "replaced", "absent", "absent"}) {
+    ASSERT_OK(deleter.delete_object(name));
+  }
+  ASSERT_OK(deleter.require_array("replaced", {DataType::kInt32, {4}, {1}}));
+  const auto decision = deleter.commit_async();
+  ASSERT_OK(creator.commit());
+  ASSERT_OK(decision.get());
+
+  const Snapshot snapshot = *container_->acquire_snapshot();
+  EXPECT_EQ(snapshot.list_objects()->entries.size(), 1);
+  EXPECT_EQ(*read_array<int32_t>(snapshot, "replaced"), std::vector<int32_t>(4));
+  EXPECT_THAT(*snapshot.get_attributes("replaced"), testing::IsEmpty());
+}
+
 TEST_F(LifecycleTest, WriterOfDeletedObjectFails) {
   Epoch epoch = open_epoch(1);
   KeyValueWriter deleted = *epoch.require_key_value("values");
