@@ -14,7 +14,8 @@ Report = dict[str, Any]
 def plot_timeline(reports: list[Report], epoch_margin: int) -> Figure:
     """One panel per report: the servers' write rate, the commits and the fault."""
     figure = Figure(figsize=(9, 2.6 * len(reports)), layout="constrained")
-    for axes, report in zip(figure.subplots(len(reports), squeeze=False)[:, 0], reports):
+    panels = figure.subplots(len(reports), squeeze=False)[:, 0]
+    for axes, report in zip(panels, reports, strict=True):
         samples = [{"time": 0, "written_bytes": 0}, *report["timeline"]]
         rates = [
             (after["written_bytes"] - before["written_bytes"]) / (after["time"] - before["time"])
@@ -59,7 +60,7 @@ def plot_scaling(reports: list[Report], axis: str) -> Figure:
 
     reports = sorted(reports, key=get_size)
     figure = Figure(figsize=(11, 6), layout="constrained")
-    for axes, title in zip(figure.subplots(2, 3).flat, list_values(reports[0])):
+    for axes, title in zip(figure.subplots(2, 3).flat, list_values(reports[0]), strict=True):
         for pattern in sorted({report["pattern"] for report in reports}):
             runs = [report for report in reports if report["pattern"] == pattern]
             values = [list_values(report)[title] for report in runs]

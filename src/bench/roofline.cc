@@ -1,10 +1,11 @@
 #include "bench/roofline.h"
 
 #include <fcntl.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cerrno>
 #include <future>
 #include <limits>
@@ -99,33 +100,52 @@ Result<std::vector<ScopedDescriptor>> connect_hosts(const RooflineOptions& optio
   return sockets;
 }
 
+// The kernel's counters exclude bytes that still wait in a send buffer.
+Status record_network_rates(const std::vector<ScopedDescriptor>& sockets, double seconds,
+                            Json& report) {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  for (const ScopedDescriptor& socket : sockets) {
+    tcp_info counters{};
+    socklen_t length = sizeof(counters);
+    if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &counters, &length) != 0) {
+      return make_system_error(errno, "read TCP_INFO");
+    }
+    sent_bytes += counters.tcpi_bytes_acked;
+    received_bytes += counters.tcpi_bytes_received;
+  }
+  report["network_send_bytes_per_second"] = static_cast<double>(sent_bytes) / seconds;
+  report["network_receive_bytes_per_second"] = static_cast<double>(received_bytes) / seconds;
+  return {};
+}
+
 Status measure_network(const RooflineOptions& options, Json& report) {
   const auto sockets = connect_hosts(options);
   RETURN_IF_ERROR(sockets);
   const std::string payload(kTransferBytes, 'x');
-  const double end_time = get_time() + options.network_seconds;
-  std::atomic<uint64_t> received_bytes = 0;
+  const double start_time = get_time();
+  const double end_time = start_time + options.network_seconds;
   const auto send_until_end = [&](const ScopedDescriptor& socket) {
     while (get_time() < end_time) RETURN_IF_ERROR(send_bytes(socket, payload));
     ::shutdown(socket.get(), SHUT_WR);
     return Status();
   };
   const auto receive_until_closed = [&](const ScopedDescriptor& socket) {
-    // Small, so that the partly filled buffers of many slow connections hardly count.
-    std::string buffer(kTransferBytes / 4, '\0');
+    std::string buffer(kTransferBytes, '\0');
     while (true) {
       const Status status = receive_bytes(socket, buffer, end_time + options.timeout_seconds);
       if (!status.is_ok()) return status.code() == ErrorCode::kUnavailable ? Status() : status;
-      if (get_time() < end_time) received_bytes += buffer.size();
     }
   };
-  RETURN_IF_ERROR(run_concurrently(2 * sockets->size(), [&](size_t index) {
-    const ScopedDescriptor& socket = (*sockets)[index / 2];
+  const auto run_task = [&](size_t index) {
+    if (index == 0) {
+      sleep_seconds(end_time - get_time());
+      return record_network_rates(*sockets, get_time() - start_time, report);
+    }
+    const ScopedDescriptor& socket = (*sockets)[(index - 1) / 2];
     return index % 2 == 0 ? send_until_end(socket) : receive_until_closed(socket);
-  }));
-  report["network_receive_bytes_per_second"] =
-      static_cast<double>(received_bytes) / options.network_seconds;
-  return {};
+  };
+  return run_concurrently(2 * sockets->size() + 1, run_task).status();
 }
 
 }  // namespace
@@ -145,8 +165,9 @@ Result<Json> measure_roofline(const RooflineOptions& options,
   if (options.disk_bytes != 0) RETURN_IF_ERROR(measure_disk(options, directory, report));
   const double unlimited = std::numeric_limits<double>::infinity();
   report["roofline_bytes_per_second"] =
-      std::min(report.value("disk_write_bytes_per_second", unlimited),
-               report.value("network_receive_bytes_per_second", unlimited)) /
+      std::min({report.value("disk_write_bytes_per_second", unlimited),
+                report.value("network_send_bytes_per_second", unlimited),
+                report.value("network_receive_bytes_per_second", unlimited)}) /
       kCopyCount;
   return report;
 }

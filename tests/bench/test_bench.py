@@ -148,9 +148,8 @@ class DriverTest(BenchTestCase):
             for index in range(3)
         ]
         for report in map(self.wait_for_report, hosts):
-            limit = min(
-                report["disk_write_bytes_per_second"], report["network_receive_bytes_per_second"]
-            )
+            names = ("disk_write", "network_send", "network_receive")
+            limit = min(report[f"{name}_bytes_per_second"] for name in names)
             self.assertGreater(limit, 0)
             self.assertEqual(report["roofline_bytes_per_second"], limit / 3)
 
