@@ -95,7 +95,7 @@ class HistoryChecker:
 
     def find_committed_epochs(self) -> dict[int, Event]:
         """Maps each epoch that any client saw as committed to the evidence."""
-        committed = {}
+        committed: dict[int, Event] = {}
         for read in self.successes["read"]:
             if read.get("object") == "log":
                 committed |= {int(key.split("/")[1]): read for key, _ in read["result"]}
@@ -131,7 +131,8 @@ class HistoryChecker:
                 problem = f"epoch {epoch} is both aborted and committed"
                 yield make_violation(ATOMICITY, self.aborted[epoch], problem)
             finished = {(event["process"], event["first_rank"]) for event in finishes[epoch]}
-            joined_ranks, finished_ranks = [], []
+            joined_ranks: list[int] = []
+            finished_ranks: list[int] = []
             for write in self.writes[epoch]:
                 ranks = range(write["first_rank"], write["first_rank"] + len(write["operations"]))
                 joined_ranks += ranks

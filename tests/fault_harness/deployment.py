@@ -107,8 +107,8 @@ class Deployment:
         for role in NODE_ROLES:
             for index, node in enumerate(config[f"{role}s"]):
                 host = self.network.addresses.index(node["address"].split(":")[0])
-                arguments = [role, "--config", self.config_path, "--id", index]
-                command = self.make_command(host, "epochstore", *arguments)
+                flags = [f"--config={self.config_path}", f"--id={index}"]
+                command = self.make_command(host, "epochstore", role, *flags)
                 data_directory = self.directory / node["data_directory"]
                 self.start_process(
                     Process(role, index, host, self.log_directory, command, data_directory)
