@@ -68,7 +68,6 @@ class Benchmark {
     CO_RETURN_IF_ERROR(co_await measure_reads("first_read", 1));
     CO_RETURN_IF_ERROR(co_await measure_reads("cold_reads", options_.read_count));
     CO_RETURN_IF_ERROR(co_await measure_reads("warm_reads", options_.read_count));
-    store_.reset();
     co_return Status();
   }
 

@@ -28,7 +28,7 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
     queue_[index].versions.push_back(version);
   }
   if (queue_.size() != first_index) {
-    blocks_.insert(blocks_.end(), key.blocks.begin(), key.blocks.end());
+    for (const Buffer& block : key.blocks) blocks_.try_emplace(block.data(), block);
   }
 }
 
@@ -45,7 +45,8 @@ Task<Status> Compactor::write_assembled_record(const Output& output) {
   const bool is_write = record.kind == RecordKind::kWrite;
   const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
   const Buffer payload = Buffer::allocate(is_write ? count_bytes(runs) : 0);
-  CO_RETURN_IF_ERROR(co_await read_parts(reader_, parts, runs, payload.data()));
+  CO_RETURN_IF_ERROR(
+      co_await read_parts(reader_, parts, runs, payload.data(), AccessPattern::kLookup));
   const std::string region = encode_region(runs);
   record.region = region;
   record.payload = payload.view();
@@ -64,7 +65,8 @@ Task<Status> Compactor::copy_queued_versions() {
   for (const Output& output : queue_) {
     if (is_verbatim(output)) entries.push_back(output.versions.front().entry);
   }
-  const Result<BufferList> payloads = co_await read_whole_payloads(reader_, entries);
+  const Result<BufferList> payloads =
+      co_await read_whole_payloads(reader_, entries, AccessPattern::kScan);
   CO_RETURN_IF_ERROR(payloads);
 
   size_t index = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 
 #include "storage/liveness.h"
 #include "storage/segment_writer.h"
@@ -39,7 +40,7 @@ class Compactor {
   const std::set<uint64_t> input_ids_;
   RecordSink sink_;
   std::vector<Output> queue_;
-  BufferList blocks_;
+  std::unordered_map<const char*, Buffer> blocks_;  // Keeps them alive; never iterated.
   size_t queued_bytes_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,6 +36,10 @@ struct Entry {
   const Segment* segment = nullptr;
 };
 
+inline bool erases_object(RecordKind kind) {
+  return kind == RecordKind::kEraseObject || kind == RecordKind::kTruncate;
+}
+
 // The space that a version is taken to occupy, for deciding what to compact.
 inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes) {
   return sort_key.size() - kObjectPrefixBytes + 16 + payload_bytes;
@@ -56,7 +61,7 @@ class IndexBuilder {
 
  private:
   struct Slot {
-    uint64_t key_prefix = 0;  // Decides most comparisons without touching the arena.
+    uint64_t sort_word = 0;  // Lets the sort compare slots without touching the arena.
     size_t offset = 0;
     uint32_t key_bytes = 0;
     uint32_t body_bytes = 0;
@@ -65,17 +70,22 @@ class IndexBuilder {
     return {&arena_[slot.offset], slot.key_bytes};
   }
 
+  uint64_t get_order_word(const Slot& slot) const;
+  void sort_slots(std::span<Slot> slots, size_t depth);
+
   std::string arena_;
   std::vector<Slot> slots_;
   uint64_t payload_bytes_ = 0;
   uint64_t cost_bytes_ = 0;
+  bool has_object_erasers_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};
 };
 
 class BlockDecoder {
  public:
-  BlockDecoder() : BlockDecoder(std::string_view()) {}
-  explicit BlockDecoder(std::string_view block) : reader_(block) {}
+  BlockDecoder() = default;
+  // Starts at or shortly before the first entry whose key is not below `start_key`.
+  BlockDecoder(std::string_view block, std::string_view start_key);
 
   // Returns false at the end of the block, or if it is malformed.
   bool read_next();
@@ -84,7 +94,7 @@ class BlockDecoder {
   const Entry& get_entry() const { return entry_; }
 
  private:
-  ByteReader reader_;
+  ByteReader reader_{{}};
   std::string key_;
   Entry entry_;
 };

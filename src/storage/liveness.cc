@@ -8,7 +8,7 @@ namespace epochstore::storage {
 
 LivenessScan::LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
                            std::vector<EpochNumber> views)
-    : cursor_(reader, segments, {make_group_prefix(group), make_group_prefix(group)}),
+    : cursor_(reader, segments, make_group_scan(group)),
       views_(std::move(views)),
       held_bytes_(views_.size()) {}
 
@@ -87,13 +87,13 @@ bool LivenessScan::hides_older_version(const Entry& tombstone, const RunList& ru
 }
 
 // Adds the versions that first appear in the view, and charges what it hides to the view before.
-void LivenessScan::evaluate_view(int view_index, LiveKey& key,
-                                 std::map<const Entry*, uint64_t>& visible_bytes) {
+void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key) {
   const EpochNumber epoch = views_[view_index];
-  std::map<const Entry*, uint64_t> current_bytes;
+  previous_visible_bytes_.swap(visible_bytes_);
+  visible_bytes_.assign(versions_.entries.size(), 0);
   const auto add_visible = [&](const Entry& entry, uint64_t payload_bytes, const RunList& runs,
                                bool is_whole) {
-    current_bytes[&entry] = payload_bytes;
+    visible_bytes_[&entry - versions_.entries.data()] = payload_bytes;
     if (get_view_index(entry.order.epoch) != view_index) return;
     LiveVersion version{entry, is_whole ? RunList() : runs, payload_bytes, view_index};
     if (entry.kind == RecordKind::kPunch || entry.kind == RecordKind::kDeleteKey) {
@@ -107,16 +107,14 @@ void LivenessScan::evaluate_view(int view_index, LiveKey& key,
     add_visible(*entry, entry->payload_bytes, {}, true);
   }
   for (const VisiblePart& part :
-       find_visible_parts(versions_, object_versions_, epoch, get_enclosing_runs(versions_))) {
+       find_visible_parts(versions_, object_versions_, epoch, enclosing_runs)) {
     add_visible(*part.entry, part.entry->kind == RecordKind::kWrite ? count_bytes(part.runs) : 0,
                 part.runs, part.runs == part.entry_runs);
   }
-  for (const auto& [entry, byte_count] : visible_bytes) {
-    const auto current = current_bytes.find(entry);
-    held_bytes_[view_index - 1] +=
-        byte_count - (current != current_bytes.end() ? current->second : 0);
+  for (size_t index = 0; index < previous_visible_bytes_.size(); ++index) {
+    if (previous_visible_bytes_[index] == 0) continue;
+    held_bytes_[view_index - 1] += previous_visible_bytes_[index] - visible_bytes_[index];
   }
-  visible_bytes = std::move(current_bytes);
 }
 
 void LivenessScan::evaluate_key(LiveKey& key) {
@@ -153,9 +151,12 @@ void LivenessScan::evaluate_key(LiveKey& key) {
     }
   }
 
-  std::map<const Entry*, uint64_t> visible_bytes;
-  for (const int view_index : list_changing_views()) evaluate_view(view_index, key, visible_bytes);
-  for (const auto& [entry, byte_count] : visible_bytes) held_bytes_.back() += byte_count;
+  const std::vector<int> view_indexes = list_changing_views();
+  if (view_indexes.empty()) return;
+  const RunList enclosing_runs = get_enclosing_runs(versions_);
+  visible_bytes_.clear();
+  for (const int view_index : view_indexes) evaluate_view(view_index, enclosing_runs, key);
+  for (const uint64_t byte_count : visible_bytes_) held_bytes_.back() += byte_count;
 }
 
 }  // namespace epochstore::storage

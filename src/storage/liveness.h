@@ -50,7 +50,7 @@ class LivenessScan {
   int get_view_index(EpochNumber epoch) const;
   std::vector<int> list_changing_views() const;
   void evaluate_key(LiveKey& key);
-  void evaluate_view(int view_index, LiveKey& key, std::map<const Entry*, uint64_t>& visible_bytes);
+  void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);
   bool hides_older_version(const Entry& tombstone, const RunList& runs) const;
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
   void finish_object(LiveKey& key);
@@ -61,6 +61,9 @@ class LivenessScan {
   bool has_unevaluated_key_ = false;
   KeyVersions object_versions_;
   std::vector<bool> is_eraser_needed_;  // Parallel to object_versions_.entries.
+  // Parallel to versions_.entries, for the view being evaluated and the one before it.
+  std::vector<uint64_t> visible_bytes_;
+  std::vector<uint64_t> previous_visible_bytes_;
   bool has_live_tombstones_ = false;
   uint64_t entry_count_ = 0;
   std::map<uint64_t, EpochNumber> tombstone_epochs_;

@@ -9,7 +9,7 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr uint32_t kStorageVersion = 2;
+constexpr uint32_t kStorageVersion = 3;
 constexpr size_t kChecksumBytes = 8;
 constexpr size_t kHeaderBytes = 24;
 // Version 1 kept a single file, which a start must not mistake for an empty directory.

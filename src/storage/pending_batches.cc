@@ -5,6 +5,13 @@
 #include "common/error.h"
 
 namespace epochstore::storage {
+namespace {
+
+constexpr uint64_t kMaxWindowBytes = uint64_t{12} << 20;
+// Bounds what slow writers leave for the flush at seal.
+constexpr auto kWindowDelay = std::chrono::milliseconds(250);
+
+}  // namespace
 
 const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
                                                         EpochNumber epoch) const {
@@ -14,15 +21,19 @@ const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
   return group != position->second.groups.end() ? &group->second : nullptr;
 }
 
-bool PendingBatches::has_batch(ReplicaId replica, EpochNumber epoch, const BatchKey& key) const {
-  const Group* const group = find_group(replica, epoch);
-  return group != nullptr && group->batches.contains(key);
+BatchLocation* PendingBatches::find_batch(ReplicaId replica, EpochNumber epoch,
+                                          const BatchKey& key) {
+  const auto position = epochs_.find({replica.container, epoch});
+  if (position == epochs_.end()) return nullptr;
+  const auto group = position->second.groups.find(replica.group);
+  return group != position->second.groups.end() ? group->second.batches.find_batch(key) : nullptr;
 }
 
-void PendingBatches::add_batch(const std::shared_ptr<Segment>& segment, BatchSummary summary) {
+// `group` already has the batch's key.
+void PendingBatches::add_batch(Group& group, const std::shared_ptr<Segment>& segment,
+                               BatchSummary summary) {
   const disk::SegmentInfo& info = segment->info;
-  Group& group = epochs_[{ContainerId(info.container()), info.batch_epoch()}].groups[summary.group];
-  group.batches[summary.key] = {info.id(), summary.offset, summary.size};
+  *group.batches.find_batch(summary.key) = {summary.key, info.id(), summary.offset, summary.size};
   Part& part = group.parts[info.id()];
   if (!part.segment) {
     part.segment = segment;
@@ -40,23 +51,50 @@ Status PendingBatches::append_batch(const Batch& batch) {
     return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
                       header.epoch, installed_through);
   }
-  if (has_batch({header.container, header.group}, header.epoch, header.key)) return {};
-  if (batch.bytes.size() > context_.get_available_bytes()) {
+  if (find_batch({header.container, header.group}, header.epoch, header.key) != nullptr) return {};
+  if (batch.bytes.size() + window_.get_memory_bytes() > context_.get_available_bytes()) {
     context_.count_event("storage_no_space_total");
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
                       batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes());
   }
 
+  context_.last_append_time = context_.runtime.get_time();
+  epochs_[{header.container, header.epoch}].groups[header.group].batches.insert_batch({header.key});
+  if (batch.bytes.size() > BatchWindow::kMaxBatchBytes) {
+    write_batch(batch);
+    return {};
+  }
+  window_.add_batch(batch);
+  if (window_.get_memory_bytes() >= std::min(kMaxWindowBytes, context_.options.memory_bytes / 16)) {
+    write_window();
+  } else if (!window_timer_) {
+    window_timer_ = context_.runtime.start_timer(kWindowDelay, [this] { write_window(); });
+  }
+  return {};
+}
+
+void PendingBatches::write_window() {
+  window_timer_.reset();
+  for (const Batch& batch : window_.take_batches()) {
+    const BatchHeader& header = batch.header;
+    // The batch may have been discarded meanwhile, and even appended again.
+    const BatchLocation* const location =
+        find_batch({header.container, header.group}, header.epoch, header.key);
+    if (location != nullptr && location->segment_id == 0) write_batch(batch);
+  }
+}
+
+void PendingBatches::write_batch(const Batch& batch) {
+  const BatchHeader& header = batch.header;
   const EpochKey key{header.container, header.epoch};
-  Epoch& epoch = epochs_[key];
+  Epoch& epoch = epochs_.at(key);
   if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
   if (!epoch.writer) {
     epoch.writer = std::make_unique<SegmentWriter>(context_, header.container, header.epoch);
   }
-  add_batch(epoch.writer->get_segment(), epoch.writer->add_batch(batch));
+  add_batch(epoch.groups.at(header.group), epoch.writer->get_segment(),
+            epoch.writer->add_batch(batch));
   if (epoch.writer->is_full()) close_segment(key, epoch);
-  context_.last_append_time = context_.runtime.get_time();
-  return {};
 }
 
 void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segment,
@@ -65,10 +103,12 @@ void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segme
   for (BatchSummary& summary : summaries) {
     const ReplicaId replica{ContainerId(segment->info.container()), summary.group};
     if (epoch <= table_.get_replica(replica).state.installed_through ||
-        has_batch(replica, epoch, summary.key)) {
+        find_batch(replica, epoch, summary.key) != nullptr) {
       continue;
     }
-    add_batch(segment, std::move(summary));
+    Group& group = epochs_[{replica.container, epoch}].groups[replica.group];
+    group.batches.insert_batch({summary.key});
+    add_batch(group, segment, std::move(summary));
     context_.count_event("storage_recovered_batches_total");
   }
   if (segment->pending_group_count != 0) table_.list_pending_segment(segment);
@@ -81,11 +121,10 @@ void PendingBatches::forget_segment(Segment& segment) {
   if (epoch == epochs_.end()) return;
   const uint64_t segment_id = segment.info.id();
   for (auto& [id, group] : epoch->second.groups) {
-    group.parts.erase(segment_id);
-    std::erase_if(group.batches,
-                  [&](const auto& batch) { return batch.second.segment_id == segment_id; });
+    if (group.parts.erase(segment_id) != 0) group.batches.erase_segment(segment_id);
   }
-  std::erase_if(epoch->second.groups, [](const auto& group) { return group.second.parts.empty(); });
+  std::erase_if(epoch->second.groups,
+                [](const auto& group) { return group.second.batches.get_all().empty(); });
   if (epoch->second.groups.empty()) epochs_.erase(epoch);
   table_.report_change(container);
 }
@@ -113,6 +152,7 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
 }
 
 Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch) {
+  write_window();
   const EpochKey key{container, epoch};
   if (const auto position = epochs_.find(key);
       position != epochs_.end() && position->second.writer) {
@@ -170,8 +210,9 @@ std::set<ReplicaId> PendingBatches::list_replicas() const {
 std::vector<BatchKey> PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch) const {
   std::vector<BatchKey> keys;
   if (const Group* const group = find_group(replica, epoch)) {
-    for (const auto& [key, location] : group->batches) keys.push_back(key);
+    for (const BatchLocation& location : group->batches.get_all()) keys.push_back(location.key);
   }
+  std::ranges::sort(keys);
   return keys;
 }
 
@@ -184,8 +225,9 @@ Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNu
   std::vector<Completion<Result<Buffer>>> reads;
   size_t total_bytes = 0;
   for (const BatchKey& key : keys) {
-    if (group == nullptr || !group->batches.contains(key)) break;
-    const BatchLocation& location = group->batches.at(key);
+    const BatchLocation* const found = find_batch(replica, epoch, key);
+    if (found == nullptr || found->segment_id == 0) break;
+    const BatchLocation& location = *found;
     total_bytes += std::max<size_t>(location.size, kDiskBlockBytes);
     segments.push_back(group->parts.at(location.segment_id).segment);
     if (!segments.back()->is_durable || (!reads.empty() && total_bytes > max_bytes)) break;

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <list>
 #include <map>
 
+#include "storage/batch_locations.h"
+#include "storage/batch_window.h"
 #include "storage/replica_table.h"
 #include "storage/segment_writer.h"
 
@@ -36,11 +37,6 @@ class PendingBatches {
   void discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last);
 
  private:
-  struct BatchLocation {
-    uint64_t segment_id = 0;
-    uint64_t offset = 0;
-    uint32_t size = 0;
-  };
   // One group's batches in one segment.
   struct Part {
     std::shared_ptr<Segment> segment;
@@ -48,7 +44,7 @@ class PendingBatches {
     std::vector<std::pair<std::string, CatalogUpdate>> catalog_updates;
   };
   struct Group {
-    std::map<BatchKey, BatchLocation> batches;
+    BatchLocations batches;
     std::map<uint64_t, Part> parts;  // By segment id.
   };
   struct Epoch {
@@ -58,8 +54,10 @@ class PendingBatches {
   using EpochKey = std::pair<ContainerId, EpochNumber>;
 
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
-  bool has_batch(ReplicaId replica, EpochNumber epoch, const BatchKey& key) const;
-  void add_batch(const std::shared_ptr<Segment>& segment, BatchSummary summary);
+  BatchLocation* find_batch(ReplicaId replica, EpochNumber epoch, const BatchKey& key);
+  void write_batch(const Batch& batch);
+  void write_window();
+  void add_batch(Group& group, const std::shared_ptr<Segment>& segment, BatchSummary summary);
   // Forgets the batches in a segment that could not be made durable, or is damaged.
   void forget_segment(Segment& segment);
   void close_segment(const EpochKey& key, Epoch& epoch);
@@ -70,6 +68,8 @@ class PendingBatches {
   std::map<EpochKey, Epoch> epochs_;
   // The segments being finished, each with the calls of flush_epoch() that wait for it.
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
+  BatchWindow window_;
+  std::unique_ptr<Timer> window_timer_;
   TaskScope tasks_;
 };
 

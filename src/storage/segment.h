@@ -45,7 +45,7 @@ struct StoreContext {
 };
 
 // One immutable file. It is deleted after its last reference has gone.
-class Segment {
+class Segment : public std::enable_shared_from_this<Segment> {
  public:
   Segment(StoreContext& context, disk::SegmentInfo segment_info);
   Segment(const Segment&) = delete;

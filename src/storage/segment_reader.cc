@@ -1,7 +1,6 @@
 #include "storage/segment_reader.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "common/error.h"
 
@@ -10,22 +9,68 @@ namespace {
 
 constexpr uint64_t kMaxGapBytes = uint64_t{16} << 10;
 constexpr uint64_t kMaxCoalescedBytes = uint64_t{1} << 20;
+constexpr size_t kMaxConcurrentReadCount = 32;
 constexpr int kMaxReadAttemptCount = 3;
-constexpr size_t kCacheItemOverheadBytes = 256;
+// A lookup reads a small extent as part of a cached page. Pages overlap by the size of the largest
+// such extent, so that one page always contains it.
+constexpr uint64_t kMaxSmallExtentBytes = kDiskBlockBytes;
+constexpr uint64_t kPageStepBytes = uint64_t{32} << 10;
 
-// Bytes [begin, end) of a segment's file.
+// Bytes [begin, end) of a segment's file, which hold whole checksummed pieces of one range.
 struct Extent {
   const Segment* segment = nullptr;
   uint64_t begin = 0;
   uint64_t end = 0;
+  size_t range_index = 0;
+
+  bool is_small() const { return end - begin <= kMaxSmallExtentBytes; }
 };
 
-// Widens `range` to whole checksummed pieces.
-Extent get_extent(const PayloadRange& range) {
-  const Entry& entry = *range.entry;
-  return {entry.segment, entry.payload_offset + range.begin / kPieceBytes * kPieceBytes,
-          entry.payload_offset +
-              std::min<uint64_t>(round_up(range.end, kPieceBytes), entry.payload_bytes)};
+struct DiskRead {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  bool is_page = false;
+  std::span<const Extent> extents;
+};
+
+std::vector<Extent> list_extents(std::span<const PayloadRange> ranges) {
+  std::vector<Extent> extents;
+  extents.reserve(ranges.size());
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const auto [entry, begin, end] = ranges[index];
+    if (begin == end) continue;
+    const uint64_t piece_end = std::min<uint64_t>(round_up(end, kPieceBytes), entry->payload_bytes);
+    extents.push_back({entry->segment, entry->payload_offset + begin / kPieceBytes * kPieceBytes,
+                       entry->payload_offset + piece_end, index});
+  }
+  std::ranges::sort(extents, [](const Extent& left, const Extent& right) {
+    if (left.segment != right.segment) return left.segment->info.id() < right.segment->info.id();
+    return std::pair(left.begin, left.range_index) < std::pair(right.begin, right.range_index);
+  });
+  return extents;
+}
+
+std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern) {
+  std::vector<DiskRead> reads;
+  for (const Extent& extent : extents) {
+    DiskRead* const last = !reads.empty() && reads.back().extents[0].segment == extent.segment
+                               ? &reads.back()
+                               : nullptr;
+    if (last != nullptr && (last->is_page ? extent.end <= last->end
+                                          : extent.begin <= last->end + kMaxGapBytes &&
+                                                extent.end - last->begin <= kMaxCoalescedBytes)) {
+      last->end = std::max(last->end, extent.end);
+      last->extents = {last->extents.data(), last->extents.size() + 1};
+    } else if (pattern == AccessPattern::kLookup && extent.is_small() &&
+               extent.end <= extent.segment->get_size()) {
+      const uint64_t begin = extent.begin / kPageStepBytes * kPageStepBytes;
+      const uint64_t end = begin + kPageStepBytes + kMaxSmallExtentBytes;
+      reads.push_back({begin, std::min(end, extent.segment->get_size()), true, {&extent, 1}});
+    } else {
+      reads.push_back({extent.begin, extent.end, false, {&extent, 1}});
+    }
+  }
+  return reads;
 }
 
 bool has_valid_checksums(const PayloadRange& range, std::string_view pieces) {
@@ -41,37 +86,19 @@ bool has_valid_checksums(const PayloadRange& range, std::string_view pieces) {
 
 }  // namespace
 
-const SegmentReader::CacheItem* SegmentReader::find_item(const CacheKey& key) {
-  const auto position = positions_.find(key);
-  if (position == positions_.end()) return nullptr;
-  items_.splice(items_.end(), items_, position->second);
-  return &*position->second;
-}
+struct SegmentReader::PayloadPlan {
+  std::span<const PayloadRange> ranges;
+  std::span<const DiskRead> remaining_reads;
+  BufferList payloads;
+  // Small payloads are copied here, so that they do not keep far larger reads in memory.
+  Buffer small_payloads;
+  size_t small_payload_bytes = 0;
+};
 
-void SegmentReader::add_item(CacheItem item) {
-  if (positions_.contains(item.key)) return;
-  item.memory_bytes += kCacheItemOverheadBytes;
-  memory_bytes_ += item.memory_bytes;
-  positions_[item.key] = items_.insert(items_.end(), item);
-  while (memory_bytes_ > context_.options.memory_bytes / 4 * 3) {
-    remove_item(positions_.find(items_.front().key));
-  }
-  context_.runtime.get_metrics().set_gauge("storage_index_memory_bytes",
-                                           static_cast<double>(memory_bytes_));
-}
-
-SegmentReader::CacheIndex::iterator SegmentReader::remove_item(CacheIndex::iterator position) {
-  memory_bytes_ -= position->second->memory_bytes;
-  items_.erase(position->second);
-  return positions_.erase(position);
-}
-
-void SegmentReader::forget_segment(uint64_t segment_id) {
-  auto position = positions_.lower_bound({segment_id, 0});
-  while (position != positions_.end() && position->first.first == segment_id) {
-    position = remove_item(position);
-  }
-}
+SegmentReader::SegmentReader(StoreContext& context)
+    : context_(context),
+      cache_(context.options.memory_bytes / 4 * 3,
+             context.runtime.get_metrics().get_series("storage_index_memory_bytes")) {}
 
 Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
                                         std::string_view cause) const {
@@ -82,7 +109,9 @@ Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
 
 Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_t offset,
                                                  size_t size) {
-  if (size == 0) co_return Buffer();
+  if (size > segment.get_size() || offset > segment.get_size() - size) {
+    co_return report_corruption(segment, offset, "the file is missing or truncated");
+  }
   Result<Buffer> data = co_await context_.disk.read_file(segment.get_name(), offset, size);
   for (int attempt_count = 1;
        data.status().code() == ErrorCode::kIoError && attempt_count < kMaxReadAttemptCount;
@@ -95,96 +124,147 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
   co_return data;
 }
 
+Task<Result<CacheValue>> SegmentReader::read_value(const Segment& segment, CacheRequest request) {
+  const Result<Buffer> data = co_await read_exactly(segment, request.offset, request.size);
+  CO_RETURN_IF_ERROR(data);
+  if (request.kind == CacheKind::kPayloadPage) co_return CacheValue{.bytes = *data};
+  if (compute_hash64(data->view()) != request.checksum) {
+    co_return report_corruption(segment, request.offset, "index checksum mismatch");
+  }
+  if (request.kind == CacheKind::kIndexBlock) {
+    // The copy sheds the alignment padding of the disk buffer.
+    co_return CacheValue{.bytes = Buffer::copy_from(data->view())};
+  }
+  auto directory = std::make_shared<disk::Directory>();
+  if (!directory->ParseFromArray(data->data(), static_cast<int>(data->size()))) {
+    co_return report_corruption(segment, request.offset, "malformed directory");
+  }
+  co_return CacheValue{.directory = std::move(directory)};
+}
+
+Task<> SegmentReader::fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request) {
+  constexpr size_t kDirectoryBytesPerBlock = 192;
+  const Result<CacheValue> value = co_await read_value(*segment, request);
+  const CacheKey key{segment->info.id(), request.offset, request.kind};
+  if (value.is_ok()) {
+    const size_t block_count = value->directory ? value->directory->blocks_size() : 0;
+    cache_.insert_value(key, *value, request.size + block_count * kDirectoryBytesPerBlock);
+  }
+  auto waiters = waiters_.extract(key);
+  for (Callback<Result<CacheValue>>& waiter : waiters.mapped()) waiter(value);
+}
+
+Task<Result<CacheValue>> SegmentReader::load_value(const Segment& segment, CacheRequest request) {
+  const CacheKey key{segment.info.id(), request.offset, request.kind};
+  if (const CacheValue* const value = cache_.find_value(key)) co_return *value;
+  Completion<Result<CacheValue>> completion;
+  const auto [waiters, is_first] = waiters_.try_emplace(key);
+  waiters->second.emplace_back(completion.make_callback());
+  if (is_first) tasks_.spawn(fill_cache(segment.shared_from_this(), request));
+  co_return co_await completion;
+}
+
 std::shared_ptr<const disk::Directory> SegmentReader::find_cached_directory(
     const Segment& segment) {
-  const CacheItem* const item = find_item({segment.info.id(), segment.info.directory_offset()});
-  return item != nullptr ? item->directory : nullptr;
+  const CacheValue* const value =
+      cache_.find_value({segment.info.id(), segment.info.directory_offset()});
+  return value != nullptr ? value->directory : nullptr;
 }
 
 Task<Result<std::shared_ptr<const disk::Directory>>> SegmentReader::load_directory(
     const Segment& segment) {
-  if (auto cached = find_cached_directory(segment)) co_return cached;
   const disk::SegmentInfo& info = segment.info;
-  const Result<Buffer> data =
-      co_await read_exactly(segment, info.directory_offset(), info.directory_size());
-  CO_RETURN_IF_ERROR(data);
-  auto directory = std::make_shared<disk::Directory>();
-  if (compute_hash64(data->view()) != info.directory_checksum() ||
-      !directory->ParseFromArray(data->data(), static_cast<int>(data->size()))) {
-    co_return report_corruption(segment, info.directory_offset(), "directory checksum mismatch");
-  }
-  add_item({{info.id(), info.directory_offset()},
-            data->size() + directory->blocks().size() * kCacheItemOverheadBytes,
-            directory});
-  co_return std::shared_ptr<const disk::Directory>(std::move(directory));
+  const Result<CacheValue> value =
+      co_await load_value(segment, {CacheKind::kDirectory, info.directory_offset(),
+                                    info.directory_size(), info.directory_checksum()});
+  CO_RETURN_IF_ERROR(value);
+  co_return value->directory;
 }
 
 Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
                                                const disk::Directory::Block& block) {
-  const CacheKey key{segment.info.id(), segment.info.index_offset() + block.offset()};
-  if (const CacheItem* const item = find_item(key)) co_return item->block;
-  const Result<Buffer> data = co_await read_exactly(segment, key.second, block.size());
+  const Result<CacheValue> value = co_await load_value(
+      segment, {CacheKind::kIndexBlock, segment.info.index_offset() + block.offset(), block.size(),
+                block.checksum()});
+  CO_RETURN_IF_ERROR(value);
+  co_return value->bytes;
+}
+
+Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
+                                                    const disk::Directory& directory,
+                                                    int first_index, int end_index) {
+  const uint64_t offset = segment.info.index_offset() + directory.blocks(first_index).offset();
+  size_t size = 0;
+  for (int index = first_index; index < end_index; ++index) size += directory.blocks(index).size();
+  const Result<Buffer> data = co_await read_exactly(segment, offset, size);
   CO_RETURN_IF_ERROR(data);
-  if (compute_hash64(data->view()) != block.checksum()) {
-    co_return report_corruption(segment, key.second, "index block checksum mismatch");
+  BufferList blocks;
+  size_t block_offset = 0;
+  for (int index = first_index; index < end_index; ++index) {
+    blocks.push_back(data->slice(block_offset, directory.blocks(index).size()));
+    if (compute_hash64(blocks.back().view()) != directory.blocks(index).checksum()) {
+      co_return report_corruption(segment, offset + block_offset, "index checksum mismatch");
+    }
+    block_offset += blocks.back().size();
   }
-  // The copy sheds the alignment padding of the disk buffer.
-  const Buffer copy = Buffer::copy_from(data->view());
-  add_item({key, copy.size(), nullptr, copy});
-  co_return copy;
+  co_return blocks;
 }
 
-Task<Result<BufferList>> SegmentReader::read_payloads(std::vector<PayloadRange> ranges) {
-  std::vector<size_t> order(ranges.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](size_t index) {
-    const Extent extent = get_extent(ranges[index]);
-    return std::tuple(extent.segment->info.id(), extent.begin, index);
-  });
-
-  std::vector<Extent> reads;
-  std::vector<size_t> read_indexes(ranges.size());
-  for (const size_t index : order) {
-    const Extent extent = get_extent(ranges[index]);
-    if (reads.empty() || reads.back().segment != extent.segment ||
-        extent.begin > reads.back().end + kMaxGapBytes ||
-        extent.end - reads.back().begin > kMaxCoalescedBytes) {
-      reads.push_back(extent);
-    }
-    reads.back().end = std::max(reads.back().end, extent.end);
-    read_indexes[index] = reads.size() - 1;
-  }
-
-  std::vector<Task<Result<Buffer>>> tasks;
-  tasks.reserve(reads.size());
-  for (const Extent& read : reads) {
-    tasks.push_back(read_exactly(*read.segment, read.begin, read.end - read.begin));
-  }
-  const std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(tasks));
-
-  BufferList payloads;
-  payloads.reserve(ranges.size());
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const Result<Buffer>& data = results[read_indexes[index]];
+// Several of these share one plan.
+Task<Status> SegmentReader::run_reads(PayloadPlan& plan) {
+  while (!plan.remaining_reads.empty()) {
+    const DiskRead& read = plan.remaining_reads.front();
+    plan.remaining_reads = plan.remaining_reads.subspan(1);
+    const Segment& segment = *read.extents[0].segment;
+    const CacheRequest request{CacheKind::kPayloadPage, read.begin, read.end - read.begin};
+    const Result<CacheValue> data =
+        co_await (read.is_page ? load_value(segment, request) : read_value(segment, request));
     CO_RETURN_IF_ERROR(data);
-    const PayloadRange& range = ranges[index];
-    const Extent extent = get_extent(range);
-    const Buffer pieces =
-        data->slice(extent.begin - reads[read_indexes[index]].begin, extent.end - extent.begin);
-    if (!has_valid_checksums(range, pieces.view())) {
-      co_return report_corruption(*extent.segment, extent.begin, "payload checksum mismatch");
+    for (const Extent& extent : read.extents) {
+      const PayloadRange& range = plan.ranges[extent.range_index];
+      const size_t offset = extent.begin - read.begin;
+      if (!has_valid_checksums(range,
+                               data->bytes.view().substr(offset, extent.end - extent.begin))) {
+        co_return report_corruption(segment, extent.begin, "payload checksum mismatch");
+      }
+      const size_t payload_offset = offset + range.begin % kPieceBytes;
+      const size_t size = range.end - range.begin;
+      Buffer& payload = plan.payloads[extent.range_index];
+      if (extent.is_small()) {
+        payload = plan.small_payloads.slice(plan.small_payload_bytes, size);
+        std::copy_n(data->bytes.data() + payload_offset, size, payload.data());
+        plan.small_payload_bytes += size;
+      } else {
+        payload = data->bytes.slice(payload_offset, size);
+      }
     }
-    payloads.push_back(pieces.slice(range.begin % kPieceBytes, range.end - range.begin));
   }
-  co_return payloads;
+  co_return Status();
 }
 
-Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader,
-                                             std::span<const Entry> entries) {
+Task<Result<BufferList>> SegmentReader::read_payloads(std::vector<PayloadRange> ranges,
+                                                      AccessPattern pattern) {
+  const std::vector<Extent> extents = list_extents(ranges);
+  const std::vector<DiskRead> reads = coalesce_extents(extents, pattern);
+  size_t small_bytes = 0;
+  for (const Extent& extent : extents)
+    small_bytes += extent.is_small() ? extent.end - extent.begin : 0;
+  PayloadPlan plan{ranges, reads, BufferList(ranges.size()), Buffer::allocate(small_bytes)};
+  std::vector<Task<Status>> tasks;
+  while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
+    tasks.push_back(run_reads(plan));
+  }
+  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
+  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
+  co_return std::move(plan.payloads);
+}
+
+Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                             AccessPattern pattern) {
   std::vector<PayloadRange> ranges;
   ranges.reserve(entries.size());
   for (const Entry& entry : entries) ranges.push_back({&entry, 0, entry.payload_bytes});
-  return reader.read_payloads(std::move(ranges));
+  return reader.read_payloads(std::move(ranges), pattern);
 }
 
 }  // namespace epochstore::storage

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <memory>
 #include <span>
 
 #include "storage/index_format.h"
 #include "storage/segment.h"
+#include "storage/segment_cache.h"
 
 namespace epochstore::storage {
 
@@ -17,49 +17,58 @@ struct PayloadRange {
   uint32_t end = 0;
 };
 
-// Verified reads from finished segments, with a bounded cache of their indexes. Any failure to
-// read is kCorruption.
+enum class AccessPattern : uint8_t {
+  kLookup,  // Index blocks and small payloads go through the cache.
+  kScan,    // Reads ahead and leaves the cache to the lookups.
+};
+
+// Verified reads from finished segments, with a bounded cache. Any failure to read is kCorruption.
 class SegmentReader {
  public:
-  explicit SegmentReader(StoreContext& context) : context_(context) {}
+  explicit SegmentReader(StoreContext& context);
 
   std::shared_ptr<const disk::Directory> find_cached_directory(const Segment& segment);
   Task<Result<std::shared_ptr<const disk::Directory>>> load_directory(const Segment& segment);
   Task<Result<Buffer>> load_block(const Segment& segment, const disk::Directory::Block& block);
+  // Reads the blocks [first_index, end_index) with one request, past the cache.
+  Task<Result<BufferList>> read_blocks(const Segment& segment, const disk::Directory& directory,
+                                       int first_index, int end_index);
   // Returns one buffer per range. Nearby ranges share a disk read, and the reads run concurrently.
-  Task<Result<BufferList>> read_payloads(std::vector<PayloadRange> ranges);
+  Task<Result<BufferList>> read_payloads(std::vector<PayloadRange> ranges, AccessPattern pattern);
 
-  // Frees the cached index of a deleted segment.
-  void forget_segment(uint64_t segment_id);
+  void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
 
  private:
-  using CacheKey = std::pair<uint64_t /*segment id*/, uint64_t /*offset*/>;
-  struct CacheItem {
-    CacheKey key;
-    size_t memory_bytes = 0;
-    std::shared_ptr<const disk::Directory> directory;
-    Buffer block;
+  struct CacheRequest {
+    CacheKind kind = CacheKind::kDirectory;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    uint64_t checksum = 0;  // A payload page has none: its pieces are verified at each use.
   };
-  using CacheIndex = std::map<CacheKey, std::list<CacheItem>::iterator>;
+  struct PayloadPlan;
 
-  const CacheItem* find_item(const CacheKey& key);
-  void add_item(CacheItem item);
-  CacheIndex::iterator remove_item(CacheIndex::iterator position);
+  Task<Result<CacheValue>> load_value(const Segment& segment, CacheRequest request);
+  Task<> fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request);
+  Task<Result<CacheValue>> read_value(const Segment& segment, CacheRequest request);
+  Task<Status> run_reads(PayloadPlan& plan);
   Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size);
   Status report_corruption(const Segment& segment, uint64_t offset, std::string_view cause) const;
 
   StoreContext& context_;
-  std::list<CacheItem> items_;  // Least recently used first.
-  CacheIndex positions_;
-  size_t memory_bytes_ = 0;
+  SegmentCache cache_;
+  // Concurrent misses on one value share one read.
+  std::map<CacheKey, std::vector<Callback<Result<CacheValue>>>> waiters_;
+  TaskScope tasks_;
 };
 
-Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries);
+Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                             AccessPattern pattern);
 
-// A scan reads payloads in steps of about kScanReadBytes, counted by get_read_cost().
-inline constexpr size_t kScanReadBytes = size_t{4} << 20;
+// A scan reads payloads in steps of about kScanReadBytes, counted by get_read_cost(): the memory
+// that an entry takes during the step.
+inline constexpr size_t kScanReadBytes = size_t{8} << 20;
 inline size_t get_read_cost(const Entry& entry) {
-  return entry.payload_bytes + entry.region.size() + kDiskBlockBytes / 4;
+  return entry.payload_bytes + entry.region.size() + 256;
 }
 
 }  // namespace epochstore::storage

@@ -148,6 +148,10 @@ class SegmentStore final : public Store {
   Task<> verify_replica(ReplicaId id) {
     const uint64_t generation = table_.get_replica(id).generation;
     const bool was_damaged = table_.get_replica(id).state.is_damaged;
+    // A cached index would hide damage on the disk.
+    for (const auto& segment : table_.get_replica(id).segments) {
+      reader_.forget_segment(segment->info.id());
+    }
     const std::unique_ptr<Export> source = open_export(id, 0);
     while (true) {
       const Result<Buffer> part = co_await source->read_part(kScrubPartBytes);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/task.h"
+#include "epochstore/limits.h"
 #include "protocol/batch.h"
 #include "protocol/catalog.h"
 #include "protocol/digest.h"
@@ -73,7 +74,9 @@ class View {
   // Returns the data of `runs`, with the repeated `fill_value` where nothing is visible.
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
-  virtual Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key) = 0;
+  // Fails with kLimitExceeded, reading no payload, if the value is larger than `max_bytes`.
+  virtual Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key,
+                                                        size_t max_bytes = kMaxValueBytes) = 0;
   // Reads no payload. 0 for an absent key.
   virtual Task<Result<size_t>> get_value_size(ObjectId object, std::string key) = 0;
   virtual Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) = 0;

@@ -72,6 +72,31 @@ TEST_F(StoreTest, DiscardedBatchStaysInvisibleWhenItsEpochIsInstalled) {
   EXPECT_EQ(get_value(store_, 1), "committed");
 }
 
+TEST_F(StoreTest, RefusesValueAboveMaxBytes) {
+  commit_value(1, "value");
+  const std::shared_ptr<View> view = store_->open_view(kReplica, 1);
+  EXPECT_EQ(simulation_.run_task(view->get_value(kObject, "key", 4)).status().code(),
+            ErrorCode::kLimitExceeded);
+  EXPECT_TRUE(simulation_.run_task(view->get_value(kObject, "key", 5)).is_ok());
+}
+
+TEST_F(StoreTest, StoresSmallBatchesOfOneGroupTogether) {
+  constexpr uint32_t kGroupCount = 50;
+  std::vector<Batch> first_group_batches;
+  for (uint32_t rank = 0; rank < 100; ++rank) {
+    for (uint32_t group = 0; group < kGroupCount; ++group) {
+      const Batch batch = make_put_batch({kContainer, GroupId(group)}, 1, rank,
+                                         std::to_string(rank), std::string(200, 'x'));
+      ASSERT_TRUE(store_->append_batch(batch).is_ok());
+      if (group == 0) first_group_batches.push_back(batch);
+    }
+  }
+  ASSERT_TRUE(store_.commit_batches(kReplica, 1, first_group_batches).is_ok());
+  const std::shared_ptr<View> view = store_->open_view(kReplica, 1);
+  EXPECT_EQ(simulation_.run_task(view->compute_summary())->byte_count, 20'000U);
+  EXPECT_LT(store_.get_disk().get_read_bytes(), 100'000U);
+}
+
 TEST_F(StoreTest, FailedSyncForgetsBatches) {
   const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
   store_.get_disk().get_options().sync_failure_probability = 1;

@@ -34,8 +34,7 @@ class ReplicaExport final : public Export {
         source_(std::move(source)),
         range_(choose_range(source_.replica, after_epoch)),
         segments_(select_segments(source_.replica, range_.after_epoch)),
-        cursor_(source_.reader, segments_,
-                {make_group_prefix(source_.id.group), make_group_prefix(source_.id.group)}) {}
+        cursor_(source_.reader, segments_, make_group_scan(source_.id.group)) {}
 
   TransferRange get_range() const override { return range_; }
 
@@ -82,7 +81,8 @@ class ReplicaExport final : public Export {
     }
     if (entries.empty()) co_return Buffer();
 
-    const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, entries);
+    const Result<BufferList> payloads =
+        co_await read_whole_payloads(source_.reader, entries, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
     const Buffer part = Buffer::allocate(max_encoded_bytes);
     char* output = part.data() + kChecksumBytes;

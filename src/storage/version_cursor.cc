@@ -5,6 +5,12 @@
 #include "common/error.h"
 
 namespace epochstore::storage {
+namespace {
+
+constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
+constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
+
+}  // namespace
 
 VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
                              EpochNumber max_epoch)
@@ -33,6 +39,38 @@ bool VersionCursor::is_in_range(std::string_view key) const {
   return range_.is_single_key ? key == range_.start_key : key.starts_with(range_.prefix);
 }
 
+// A scan still takes its first and last block from the cache: the scans of other groups share them.
+Task<Status> VersionCursor::load_next_block(Source& source) {
+  const disk::Directory& directory = *source.directory;
+  const int block_index = source.next_block_index++;
+  if (range_.pattern == AccessPattern::kScan && !source.block.empty() &&
+      source.prefetched_blocks.empty()) {
+    const size_t max_bytes = std::min(kMaxReadAheadBytes, kTotalReadAheadBytes / sources_.size());
+    int end_index = block_index;
+    for (size_t bytes = 0; bytes < max_bytes && end_index < directory.blocks_size() &&
+                           is_in_range(directory.blocks(end_index).last_key());) {
+      bytes += directory.blocks(end_index++).size();
+    }
+    if (end_index != block_index) {
+      const Result<BufferList> blocks =
+          co_await reader_.read_blocks(*source.segment, directory, block_index, end_index);
+      CO_RETURN_IF_ERROR(blocks);
+      source.prefetched_blocks.assign(blocks->rbegin(), blocks->rend());
+    }
+  }
+  if (source.prefetched_blocks.empty()) {
+    Result<Buffer> block =
+        co_await reader_.load_block(*source.segment, directory.blocks(block_index));
+    CO_RETURN_IF_ERROR(block);
+    source.block = *std::move(block);
+  } else {
+    source.block = std::move(source.prefetched_blocks.back());
+    source.prefetched_blocks.pop_back();
+  }
+  source.decoder = BlockDecoder(source.block.view(), range_.start_key);
+  co_return Status();
+}
+
 Task<Result<bool>> VersionCursor::advance_source(Source& source) {
   while (true) {
     while (source.decoder.read_next()) {
@@ -44,11 +82,7 @@ Task<Result<bool>> VersionCursor::advance_source(Source& source) {
                            source.segment->get_name());
     }
     if (source.next_block_index == source.directory->blocks_size()) co_return false;
-    Result<Buffer> block = co_await reader_.load_block(
-        *source.segment, source.directory->blocks(source.next_block_index++));
-    CO_RETURN_IF_ERROR(block);
-    source.block = *std::move(block);
-    source.decoder = BlockDecoder(source.block.view());
+    CO_RETURN_IF_ERROR(co_await load_next_block(source));
   }
 }
 
@@ -61,7 +95,7 @@ Task<Status> VersionCursor::open_source(Source& source) {
   }
   const Result<bool> has_entry = co_await advance_source(source);
   CO_RETURN_IF_ERROR(has_entry);
-  if (*has_entry) push_source(source);
+  if (*has_entry) heap_.push_back(&source);
   co_return Status();
 }
 
@@ -71,23 +105,28 @@ Task<Status> VersionCursor::open_sources() {
   for (Source& source : sources_) tasks.push_back(open_source(source));
   const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
   for (const Status& status : results) CO_RETURN_IF_ERROR(status);
+  std::ranges::make_heap(heap_, is_after);
   co_return Status();
 }
 
+// Equal keys come in descending order if the blocks have them so.
 bool VersionCursor::is_after(const Source* left, const Source* right) {
-  return left->decoder.get_key() > right->decoder.get_key();
+  const int comparison = left->decoder.get_key().compare(right->decoder.get_key());
+  return comparison != 0 ? comparison > 0
+                         : left->decoder.get_entry().order < right->decoder.get_entry().order;
 }
 
-void VersionCursor::push_source(Source& source) {
-  heap_.push_back(&source);
-  std::ranges::push_heap(heap_, is_after);
-}
-
-VersionCursor::Source& VersionCursor::pop_source() {
-  std::ranges::pop_heap(heap_, is_after);
-  Source& source = *heap_.back();
-  heap_.pop_back();
-  return source;
+// Sifts the top down after it has advanced.
+void VersionCursor::restore_heap(bool is_top_exhausted) {
+  if (is_top_exhausted) {
+    heap_.front() = heap_.back();
+    heap_.pop_back();
+  }
+  for (size_t parent = 0, child = 1; child < heap_.size(); parent = child, child = 2 * child + 1) {
+    if (child + 1 < heap_.size() && is_after(heap_[child], heap_[child + 1])) ++child;
+    if (!is_after(heap_[parent], heap_[child])) break;
+    std::swap(heap_[parent], heap_[child]);
+  }
 }
 
 Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
@@ -96,7 +135,7 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   versions.blocks.clear();
   while (!heap_.empty() &&
          (versions.entries.empty() || heap_.front()->decoder.get_key() == versions.sort_key)) {
-    Source& source = pop_source();
+    Source& source = *heap_.front();
     if (source.decoder.get_entry().order.epoch <= max_epoch_) {
       if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
       versions.entries.push_back(source.decoder.get_entry());
@@ -106,17 +145,20 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
       }
     }
     if (source.decoder.read_next()) {
-      if (is_in_range(source.decoder.get_key())) push_source(source);
+      restore_heap(!is_in_range(source.decoder.get_key()));
       continue;
     }
     const Result<bool> has_entry = co_await advance_source(source);
     CO_RETURN_IF_ERROR(has_entry);
-    if (*has_entry) push_source(source);
+    restore_heap(!*has_entry);
   }
   // A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
-  std::ranges::sort(versions.entries, std::greater(), [](const Entry& entry) {
+  const auto get_precedence = [](const Entry& entry) {
     return std::tuple(entry.order, entry.segment->info.id(), entry.payload_offset);
-  });
+  };
+  if (!std::ranges::is_sorted(versions.entries, std::greater(), get_precedence)) {
+    std::ranges::sort(versions.entries, std::greater(), get_precedence);
+  }
   co_return !versions.entries.empty();
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "storage/segment_reader.h"
 
 namespace epochstore::storage {
@@ -22,9 +20,14 @@ struct KeyRange {
   std::string prefix;
   std::string start_key;  // Inclusive; not below `prefix`.
   bool is_single_key = false;
+  AccessPattern pattern = AccessPattern::kLookup;
 };
 
-// Merges the indexes of several segments in sort key order, holding one block of each.
+inline KeyRange make_group_scan(GroupId group) {
+  return {make_group_prefix(group), make_group_prefix(group), false, AccessPattern::kScan};
+}
+
+// Merges the indexes of several segments in sort key order, holding few blocks of each.
 class VersionCursor {
  public:
   // Skips versions above `max_epoch`. The caller keeps `segments` alive.
@@ -40,18 +43,19 @@ class VersionCursor {
     std::shared_ptr<const disk::Directory> directory;
     int next_block_index = 0;
     Buffer block;
+    BufferList prefetched_blocks;  // In reverse order.
     BlockDecoder decoder;
   };
 
   // Returns whether the segment can have a key in the range.
   bool select_first_block(Source& source) const;
+  Task<Status> load_next_block(Source& source);
   Task<Status> open_source(Source& source);
   Task<Status> open_sources();
   // Moves to the next entry in the range. Returns false if there is none.
   Task<Result<bool>> advance_source(Source& source);
   bool is_in_range(std::string_view key) const;
-  void push_source(Source& source);
-  Source& pop_source();
+  void restore_heap(bool is_top_exhausted);
   static bool is_after(const Source* left, const Source* right);
 
   SegmentReader& reader_;

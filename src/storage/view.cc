@@ -31,8 +31,9 @@ class ReplicaView final : public View {
     return source_.watch_for_damage(
         read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
   }
-  Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key) override {
-    return source_.watch_for_damage(read_value(object, std::move(key)));
+  Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key,
+                                                size_t max_bytes) override {
+    return source_.watch_for_damage(read_value(object, std::move(key), max_bytes));
   }
   Task<Result<size_t>> get_value_size(ObjectId object, std::string key) override {
     return source_.watch_for_damage(read_value_size(object, std::move(key)));
@@ -50,9 +51,16 @@ class ReplicaView final : public View {
                          make_sort_key(source_.id.group, object, key), epoch_);
   }
 
+  // Most objects have no erasing record in any segment, which spares a lookup.
+  Task<Result<KeyVersions>> find_object_erasers(const ObjectId& object) {
+    const auto has_erasers = [](const auto& segment) { return segment->info.has_object_erasers(); };
+    if (std::ranges::none_of(source_.replica.segments, has_erasers)) co_return KeyVersions();
+    co_return co_await find_key(object, {});
+  }
+
   Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
                                  std::string fill_value) {
-    const Result<KeyVersions> object_versions = co_await find_key(object, {});
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     const Result<KeyVersions> versions = co_await find_key(object, key);
     CO_RETURN_IF_ERROR(versions);
@@ -65,7 +73,8 @@ class ReplicaView final : public View {
       if (part.entry->kind == RecordKind::kWrite) written_bytes += count_bytes(part.runs);
     }
     if (written_bytes != output.size()) fill_with_pattern(output, fill_value);
-    CO_RETURN_IF_ERROR(co_await read_parts(source_.reader, parts, runs, output.data()));
+    CO_RETURN_IF_ERROR(
+        co_await read_parts(source_.reader, parts, runs, output.data(), AccessPattern::kLookup));
     co_return output;
   }
 
@@ -77,7 +86,7 @@ class ReplicaView final : public View {
   // The result points into `versions`.
   Task<Result<const Entry*>> look_up_put(const ObjectId& object, std::string_view key,
                                          KeyVersions& versions) {
-    const Result<KeyVersions> object_versions = co_await find_key(object, {});
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     Result<KeyVersions> found = co_await find_key(object, key);
     CO_RETURN_IF_ERROR(found);
@@ -92,19 +101,25 @@ class ReplicaView final : public View {
     co_return size_t{*entry != nullptr ? (*entry)->payload_bytes : 0};
   }
 
-  Task<Result<std::optional<Buffer>>> read_value(ObjectId object, std::string key) {
+  Task<Result<std::optional<Buffer>>> read_value(ObjectId object, std::string key,
+                                                 size_t max_bytes) {
     KeyVersions versions;
     const Result<const Entry*> put = co_await look_up_put(object, key, versions);
     CO_RETURN_IF_ERROR(put);
     const Entry* const entry = *put;
     if (entry == nullptr) co_return std::optional<Buffer>();
-    const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, {entry, 1});
+    if (entry->payload_bytes > max_bytes) {
+      co_return make_error(ErrorCode::kLimitExceeded, "the value has {} bytes; max_bytes is {}",
+                           entry->payload_bytes, max_bytes);
+    }
+    const Result<BufferList> payloads =
+        co_await read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(payloads);
     co_return std::optional(payloads->front());
   }
 
   Task<Result<Page<KeyValuePair>>> read_page(ListQuery query) {
-    const Result<KeyVersions> object_versions = co_await find_key(query.object, {});
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(query.object);
     CO_RETURN_IF_ERROR(object_versions);
     const GroupId group = source_.id.group;
     VersionCursor cursor(
@@ -136,7 +151,8 @@ class ReplicaView final : public View {
       blocks.insert(blocks.end(), versions.blocks.begin(), versions.blocks.end());
     }
 
-    const Result<BufferList> values = co_await read_whole_payloads(source_.reader, puts);
+    const Result<BufferList> values =
+        co_await read_whole_payloads(source_.reader, puts, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(values);
     for (size_t index = 0; index < values->size(); ++index) {
       page.entries[index].value = (*values)[index].view();
@@ -151,7 +167,8 @@ class ReplicaView final : public View {
     const RunList runs = unite_written_runs(parts);
     if (runs.empty()) co_return Status();
     const Buffer data = Buffer::allocate(count_bytes(runs));
-    CO_RETURN_IF_ERROR(co_await read_parts(source_.reader, parts, runs, data.data()));
+    CO_RETURN_IF_ERROR(
+        co_await read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
     add_to_summary(versions.sort_key + encode_region(runs), data, summary);
     co_return Status();
   }
@@ -161,7 +178,8 @@ class ReplicaView final : public View {
     std::vector<Entry> puts;
     puts.reserve(values.size());
     for (const KeyVersions& value : values) puts.push_back(value.entries.front());
-    const Result<BufferList> payloads = co_await read_whole_payloads(source_.reader, puts);
+    const Result<BufferList> payloads =
+        co_await read_whole_payloads(source_.reader, puts, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
     for (size_t index = 0; index < values.size(); ++index) {
       add_to_summary(values[index].sort_key, (*payloads)[index], summary);
@@ -176,8 +194,8 @@ class ReplicaView final : public View {
   }
 
   Task<Result<ViewSummary>> read_everything() {
-    const std::string prefix = make_group_prefix(source_.id.group);
-    VersionCursor cursor(source_.reader, source_.replica.segments, {prefix, prefix}, epoch_);
+    VersionCursor cursor(source_.reader, source_.replica.segments,
+                         make_group_scan(source_.id.group), epoch_);
     ViewSummary summary;
     KeyVersions versions;
     KeyVersions object_versions;

@@ -153,9 +153,12 @@ std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
     }
     VisiblePart part{&entry, get_runs(entry)};
     std::optional<RunList> kept_runs;
+    std::string_view last_truncation;  // Every rank may have sent the same one.
     for (const Entry& eraser : object_versions.entries) {
+      if (eraser.order.epoch < entry.order.epoch) break;
       if (eraser.kind == RecordKind::kTruncate && eraser.order.epoch <= epoch &&
-          is_erased_by(entry.order, eraser.order)) {
+          is_erased_by(entry.order, eraser.order) &&
+          std::exchange(last_truncation, eraser.region) != eraser.region) {
         kept_runs = intersect_runs(kept_runs ? *kept_runs : part.entry_runs,
                                    get_kept_runs(eraser.region, versions.get_key()));
       }
@@ -199,7 +202,7 @@ void track_object(const KeyVersions& versions, KeyVersions& object_versions) {
 }
 
 Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
-                        const RunList& output_runs, char* output) {
+                        const RunList& output_runs, char* output, AccessPattern pattern) {
   struct Copy {
     uint32_t range_index = 0;
     uint32_t range_offset = 0;
@@ -211,6 +214,11 @@ Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> part
   DataOffsets output_offsets(output_runs);
   for (const VisiblePart& part : parts) {
     if (part.entry->kind != RecordKind::kWrite) continue;
+    if (count_bytes(part.entry_runs) != part.entry->payload_bytes) {
+      co_return make_error(ErrorCode::kCorruption,
+                           "{} has a write whose region and payload differ in size",
+                           part.entry->segment->get_name());
+    }
     DataOffsets payload_offsets(part.entry_runs);
     for (const Run& run : part.runs) {
       const uint32_t begin = payload_offsets.get_data_offset(run.offset);
@@ -224,7 +232,7 @@ Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> part
     }
   }
 
-  const Result<BufferList> payloads = co_await reader.read_payloads(std::move(ranges));
+  const Result<BufferList> payloads = co_await reader.read_payloads(std::move(ranges), pattern);
   CO_RETURN_IF_ERROR(payloads);
   for (const Copy& copy : copies) {
     std::copy_n((*payloads)[copy.range_index].data() + copy.range_offset, copy.length,

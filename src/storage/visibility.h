@@ -14,9 +14,7 @@ inline bool is_chunk_update(const Entry& entry) {
 inline bool is_key_update(const Entry& entry) {
   return entry.kind == RecordKind::kPut || entry.kind == RecordKind::kDeleteKey;
 }
-inline bool is_object_eraser(const Entry& entry) {
-  return entry.kind == RecordKind::kEraseObject || entry.kind == RecordKind::kTruncate;
-}
+inline bool is_object_eraser(const Entry& entry) { return erases_object(entry.kind); }
 
 // Regions were validated when they were written, and are checksummed since.
 RunList get_runs(const Entry& entry);
@@ -52,6 +50,6 @@ void track_object(const KeyVersions& versions, KeyVersions& object_versions);
 // Reads the visible bytes of the kWrite `parts` into `output`, which holds the data of
 // `output_runs`.
 Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
-                        const RunList& output_runs, char* output);
+                        const RunList& output_runs, char* output, AccessPattern pattern);
 
 }  // namespace epochstore::storage
