@@ -44,7 +44,7 @@ Status write_epoch(Session& session, const PutArguments& arguments,
       *number, {.run_id = fmt::format("put-{:016x}", session.generate_token())});
   RETURN_IF_ERROR(epoch);
   Status status = arguments.replaces_object ? epoch->delete_object(arguments.object) : Status();
-  if (status.is_ok() || status.code() == ErrorCode::kNotFound) status = write(*epoch);
+  if (status.is_ok()) status = write(*epoch);
   if (!status.is_ok()) {
     std::ignore = epoch->abort(status.message());
     return status;
