@@ -46,3 +46,6 @@ With scripted servers in the simulated runtime (`membership_test.cc`):
   groups after every commit.
 - **A dead process's registration** can be applied after its successor's, and would lock the live process out. The
   conflict is reported only if the leader has had a report from the newer incarnation.
+- **An outage is not a loss.** The fault harness stopped 400 servers one by one over more than its 20 s
+  `rebuild_delay`, and the leader added 1,275 learners in one change, on servers that were about to stop too. Time in
+  which most servers are down no longer counts. Stopping fewer than half of them still starts a rebuild.

@@ -26,6 +26,8 @@ class Planner {
         oldest_open_version_ = std::min(oldest_open_version_, epoch.get_open_map_version());
       }
     }
+    can_unblock_commits_ = oldest_open_version_ != kNoOpenEpoch &&
+                           (!monitor.is_majority_down() || has_live_member_in_every_group());
   }
 
   MembershipPlan make_plan(bool may_rebalance) {
@@ -73,25 +75,26 @@ class Planner {
 
   void classify_servers() {
     const Settings& settings = context_.settings;
-    size_t active_count = 0;
-    for (uint32_t server = 0; server < membership_.get_server_count(); ++server) {
-      active_count += !membership_.is_retired(server);
-    }
-    // If most servers seem down, the leader's own network is the likelier fault.
-    const bool is_majority_down = 2 * monitor_.get_suspected_servers().size() > active_count;
     const Duration down_timeout =
-        is_majority_down ? settings.lag_timeout : settings.suspect_timeout;
+        monitor_.is_majority_down() ? settings.lag_timeout : settings.suspect_timeout;
     for (uint32_t id = 0; id < membership_.get_server_count(); ++id) {
-      const Duration down_duration = monitor_.get_down_duration(id);
       Server& server = servers_.emplace_back();
       server.is_up = monitor_.is_up(id);
-      server.is_lost = down_duration > settings.rebuild_delay;
-      server.is_down = down_duration >= down_timeout || server.is_lost;
+      server.is_lost = monitor_.is_lost(id);
+      server.is_down = monitor_.get_down_duration(id) >= down_timeout || server.is_lost;
       server.is_leaving =
           server.is_lost || membership_.get_server(id).state() != wire::ServerEntry::ACTIVE;
       has_missing_server_ |=
           !server.is_up && !server.is_leaving && !membership_.get_groups_of(id).empty();
     }
+  }
+
+  bool has_live_member_in_every_group() const {
+    return std::ranges::all_of(membership_.get_map().groups(), [this](const auto& group) {
+      return std::ranges::any_of(group.members(), [this](const wire::Member& member) {
+        return servers_[member.server()].is_up;
+      });
+    });
   }
 
   bool is_settled(uint32_t group) const {
@@ -150,7 +153,7 @@ class Planner {
     for (const wire::Member& member : entry.members()) {
       if (!servers_[member.server()].is_down) peers.push_back(member.server());
     }
-    const bool blocks_commit = peers.size() == 1 && oldest_open_version_ != kNoOpenEpoch;
+    const bool blocks_commit = peers.size() == 1 && can_unblock_commits_;
     if (!blocks_commit) {
       if (kept.size() == kReplicaCount) return false;
       peers.clear();
@@ -221,6 +224,7 @@ class Planner {
   std::vector<Server> servers_;
   std::vector<uint32_t> domains_;
   bool has_missing_server_ = false;
+  bool can_unblock_commits_ = false;  // By a learner in each group that has one live member.
   uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
   MembershipPlan plan_;
 };

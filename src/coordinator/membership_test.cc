@@ -83,6 +83,20 @@ TEST_F(MembershipTest, LeaderChangeAndSlowStartMoveNothing) {
   EXPECT_EQ(get_map().version(), 1);
 }
 
+TEST_F(MembershipTest, OutageOfMostServersMovesNothing) {
+  start_cluster(12, 60);
+  const Batches batches = write_epoch(1);
+  for (uint32_t server = 0; server < 9; ++server) servers_[server]->stop_process();
+  simulation_.run_for(5s);
+  expect_success(make_finish(1, 0, batches));
+  simulation_.run_for(3 * cluster_.settings.rebuild_delay);
+  for (uint32_t server = 1; server < 9; ++server) servers_[server]->start_process();
+  simulation_.run_for(cluster_.settings.rebuild_delay - 5s);
+  EXPECT_EQ(get_map().version(), 1);
+  expect_three_domains_with_epoch(1);
+  EXPECT_EQ(list_loads()[0], 0);
+}
+
 TEST_F(MembershipTest, AddedServerTakesItsShareWithNoNeedlessMove) {
   start_cluster(5, 40);
   EXPECT_EQ(commit_epoch(1), 3);

@@ -26,11 +26,21 @@ void ServerMonitor::handle_container_deletion(uint64_t container) {
 
 void ServerMonitor::handle_tick() {
   suspected_servers_.clear();
+  size_t active_count = 0;
+  size_t down_count = 0;
   for (uint32_t server = 0; server < servers_.size(); ++server) {
-    if (is_suspected(server) && !context_.get_membership().is_retired(server)) {
-      suspected_servers_.push_back(server);
+    const Membership& membership = context_.get_membership();
+    if (membership.is_retired(server)) continue;
+    if (is_suspected(server)) suspected_servers_.push_back(server);
+    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
+        membership.get_groups_of(server).empty()) {
+      continue;
     }
+    ++active_count;
+    down_count += is_suspected(server);
   }
+  is_majority_down_ = 2 * down_count > active_count;
+  if (is_majority_down_) outage_end_time_ = context_.get_time();
   const std::chrono::duration<double> window = context_.get_time() - window_start_time_;
   if (window < kTransferRateWindow) return;
   transfer_bytes_per_second_ =
@@ -135,6 +145,12 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
       !servers_[server].was_seen && now - first_contact_time_ < context_.settings.lag_timeout;
   if (may_be_starting || !is_suspected(server)) return {};
   return now - servers_[server].contact_time;
+}
+
+bool ServerMonitor::is_lost(uint32_t server) const {
+  return !is_majority_down_ &&
+         std::min(get_down_duration(server), context_.get_time() - outage_end_time_) >
+             context_.settings.rebuild_delay;
 }
 
 bool ServerMonitor::has_reported_incarnation(uint32_t server) const {
@@ -251,8 +267,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       auto& server = *status.mutable_servers(member.server());
-      is_moving |= server.entry().state() != wire::ServerEntry::ACTIVE ||
-                   get_down_duration(member.server()) > context_.settings.rebuild_delay;
+      is_moving |= server.entry().state() != wire::ServerEntry::ACTIVE || is_lost(member.server());
       if (!lagging_members[group][index]) {
         ++complete_count;
       } else {

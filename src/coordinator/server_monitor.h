@@ -35,6 +35,10 @@ class ServerMonitor {
   bool is_up(uint32_t server) const;
   // Zero unless it is suspected, and while it may still be starting.
   Duration get_down_duration(uint32_t server) const;
+  // It has been down for rebuild_delay, not counting an outage of most servers.
+  bool is_lost(uint32_t server) const;
+  // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
+  bool is_majority_down() const { return is_majority_down_; }
   Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
   bool has_reported_incarnation(uint32_t server) const;
   // As of the last tick.
@@ -93,6 +97,8 @@ class ServerMonitor {
   std::vector<Server> servers_;
   std::vector<uint32_t> suspected_servers_;
   Duration first_contact_time_{};  // The latest first contact of any server.
+  bool is_majority_down_ = false;
+  Duration outage_end_time_{};
   uint64_t window_transferred_bytes_ = 0;
   Duration window_start_time_{};
   double transfer_bytes_per_second_ = 0;
