@@ -1,6 +1,5 @@
 """Writes xarray datasets into epochs, and imports and exports NetCDF files."""
 
-import contextlib
 import importlib.util
 import os
 from collections.abc import Hashable, Iterator, Mapping
@@ -10,7 +9,7 @@ import numpy as np
 import xarray
 from xarray import conventions
 
-from .errors import InvalidArgumentError, NotFoundError
+from .errors import InvalidArgumentError
 from .reader import Snapshot
 from .writer import Epoch
 from .xarray_backend import EpochStoreBackendEntrypoint
@@ -90,8 +89,7 @@ def _encode_strings(name: str, variable: xarray.Variable) -> xarray.Variable:
 
 def _write_variable(epoch: Epoch, name: str, variable: xarray.Variable) -> None:
     # Deletion also removes attributes such as scale_factor, which would change the new values.
-    with contextlib.suppress(NotFoundError):
-        epoch.delete_object(name)
+    epoch.delete_object(name)
     array = epoch.require_array(
         name,
         variable.shape,
