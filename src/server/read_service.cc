@@ -11,8 +11,9 @@ namespace {
 constexpr size_t kMaxResponseBytes = size_t{128} << 20;
 constexpr size_t kMaxReadItemCount = size_t{1} << 20;
 constexpr size_t kMaxConcurrentItemCount = 256;
-// The size of a value is unknown until it has been read, so concurrency starts low.
-constexpr size_t kFirstConcurrentValueCount = 8;
+// A request is admitted on the assumption that no value is larger. One that is costs a second
+// lookup.
+constexpr size_t kSmallValueBytes = size_t{16} << 10;
 constexpr size_t kMinItemBytes = kDiskBlockBytes;
 constexpr size_t kMaxListEntryCount = size_t{1} << 16;
 constexpr size_t kMaxListKeyBytes = size_t{16} << 20;
@@ -53,6 +54,14 @@ Status validate_list(const wire::ListRequest& request) {
   RETURN_IF_ERROR(check_key_size("prefix", request.prefix(), kMaxKeyBytes));
   // The successor of a key of the maximum size is one byte longer.
   return check_key_size("start_key", request.start_key(), kMaxKeyBytes + 1);
+}
+
+size_t estimate_item_bytes(size_t region_size) {
+  return region_size == 0 ? kSmallValueBytes : std::max(region_size, kMinItemBytes);
+}
+
+bool is_large_value(const Result<Buffer>& result) {
+  return !result.is_ok() && result.status().code() == ErrorCode::kLimitExceeded;
 }
 
 // Appends an item unless the response is full, and returns whether it did.
@@ -125,7 +134,7 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   std::vector<uint32_t> groups;
   for (const auto& item : request.items()) groups.push_back(item.group());
   size_t estimated_bytes = 0;
-  for (const size_t size : *region_sizes) estimated_bytes += std::max(size, kMinItemBytes);
+  for (const size_t size : *region_sizes) estimated_bytes += estimate_item_bytes(size);
 
   const Result<ReadScope> scope =
       co_await admit_request(connection, request.view(), std::move(groups), estimated_bytes);
@@ -139,43 +148,71 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
   const size_t window_bytes = context_.limits.read_bytes / 4;
   Reply reply;
   size_t total_bytes = 0;
-  size_t value_bytes = 0;
-  size_t estimated_value_bytes = window_bytes / kFirstConcurrentValueCount;
-  size_t max_value_bytes = 0;
+  std::optional<Semaphore::Permit> large_value_permit;
   bool has_space = true;
-  for (size_t index = 0; has_space && index < region_sizes.size() && value_bytes < window_bytes;) {
-    const size_t first_index = index;
+  for (int index = 0; has_space && index < request.items_size();) {
+    const int first_index = index;
     std::vector<Task<Result<Buffer>>> reads;
-    for (size_t bytes = 0; index < region_sizes.size() && bytes < window_bytes &&
+    for (size_t bytes = 0; index < request.items_size() && bytes < window_bytes &&
                            reads.size() < kMaxConcurrentItemCount;
          ++index) {
-      const int item_index = static_cast<int>(index);
-      bytes += region_sizes[index] != 0 ? region_sizes[index] : estimated_value_bytes;
-      reads.push_back(
-          read_item(request, item_index, scope.views.at(request.items(item_index).group())));
+      bytes += estimate_item_bytes(region_sizes[static_cast<size_t>(index)]);
+      reads.push_back(read_item(request, index, scope, kSmallValueBytes));
     }
     std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(reads));
-    for (size_t offset = 0; has_space && offset < results.size(); ++offset) {
-      if (region_sizes[first_index + offset] == 0 && results[offset].is_ok()) {
-        value_bytes += results[offset]->size();
-        max_value_bytes = std::max(max_value_bytes, results[offset]->size());
-      }
-      has_space = append_item(std::move(results[offset]), total_bytes, reply);
+    if (std::ranges::any_of(results, is_large_value)) {
+      large_value_permit.emplace(co_await read_large_values(request, first_index, scope, results));
     }
-    estimated_value_bytes = std::max(max_value_bytes, estimated_value_bytes / 8);
+    for (Result<Buffer>& result : results) {
+      has_space = has_space && append_item(std::move(result), total_bytes, reply);
+    }
+    has_space = has_space && !large_value_permit && total_bytes < context_.limits.read_bytes;
   }
   reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
   context_.increment_metric("client_read_bytes_total", total_bytes);
   co_return reply;
 }
 
+Task<Semaphore::Permit> ReadService::read_large_values(const wire::ReadRequest& request,
+                                                       int first_index, const ReadScope& scope,
+                                                       std::vector<Result<Buffer>>& results) {
+  std::vector<size_t> offsets;
+  std::vector<Task<Result<Buffer>>> reads;
+  size_t total_bytes = 0;
+  for (size_t offset = 0; offset < results.size(); ++offset) {
+    if (!is_large_value(results[offset])) continue;
+    const int index = first_index + static_cast<int>(offset);
+    const auto& item = request.items(index);
+    const Result<size_t> size =
+        co_await (*scope.views.at(item.group()))
+            ->get_value_size({request.object_high(), request.object_low()}, item.key());
+    if (!size.is_ok()) {
+      results[offset] = convert_store_error(size.status());
+    } else if (total_bytes != 0 && total_bytes + *size > context_.limits.read_bytes / 4) {
+      results.erase(results.begin() + static_cast<ptrdiff_t>(offset), results.end());
+    } else {
+      total_bytes += *size;
+      offsets.push_back(offset);
+      reads.push_back(read_item(request, index, scope, *size));
+    }
+  }
+  auto permit = co_await large_value_memory_.acquire_permit(total_bytes);
+  std::vector<Result<Buffer>> values = co_await wait_for_all(std::move(reads));
+  for (size_t index = 0; index < values.size(); ++index) {
+    results[offsets[index]] = std::move(values[index]);
+  }
+  co_return permit;
+}
+
 Task<Result<Buffer>> ReadService::read_item(const wire::ReadRequest& request, int index,
-                                            const ViewResult& view) {
-  CO_RETURN_IF_ERROR(view);
+                                            const ReadScope& scope, size_t max_value_bytes) {
   const auto& item = request.items(index);
+  const ViewResult& view = scope.views.at(item.group());
+  CO_RETURN_IF_ERROR(view);
   const ObjectId object{request.object_high(), request.object_low()};
   if (item.region().empty()) {
-    Result<std::optional<Buffer>> value = co_await (*view)->get_value(object, item.key());
+    Result<std::optional<Buffer>> value =
+        co_await (*view)->get_value(object, item.key(), max_value_bytes);
     if (!value.is_ok()) co_return convert_store_error(value.status());
     if (!value->has_value()) co_return Status(ErrorCode::kNotFound, "");
     co_return **std::move(value);

@@ -13,7 +13,9 @@ namespace epochstore::server {
 class ReadService {
  public:
   explicit ReadService(ServerContext& context)
-      : context_(context), memory_(context.runtime, context.limits.read_bytes) {}
+      : context_(context),
+        memory_(context.runtime, context.limits.read_bytes),
+        large_value_memory_(context.runtime, context.limits.read_bytes) {}
 
   Task<Result<Reply>> handle_read(InboundConnection& connection, const wire::ReadRequest& request);
   Task<Result<Reply>> handle_list(InboundConnection& connection, const wire::ListRequest& request);
@@ -39,10 +41,18 @@ class ReadService {
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<size_t>& region_sizes,
                          const ReadScope& scope);
   static Task<Result<Buffer>> read_item(const wire::ReadRequest& request, int index,
-                                        const ViewResult& view);
+                                        const ReadScope& scope, size_t max_value_bytes);
+  // Reads the values that `results`, which start at item `first_index`, found too large. Drops the
+  // results that do not fit the budget, but never the first.
+  Task<Semaphore::Permit> read_large_values(const wire::ReadRequest& request, int first_index,
+                                            const ReadScope& scope,
+                                            std::vector<Result<Buffer>>& results);
 
   ServerContext& context_;
   Semaphore memory_;
+  // Acquired while holding `memory_`, once the sizes are known; a second permit of the same
+  // semaphore could deadlock.
+  Semaphore large_value_memory_;
 };
 
 }  // namespace epochstore::server

@@ -106,6 +106,22 @@ TEST_F(ReadServiceTest, LargeValuesYieldANonEmptyPrefix) {
   EXPECT_EQ(response->payload.size(), item_count * value.size());
 }
 
+TEST_F(ReadServiceTest, ReadsNoLargeValueThatItDoesNotReturn) {
+  const std::string large_value(1'000'000, 'x');
+  write_to_servers(kMembers, make_put(1, "small", "value"));
+  commit_put(1, "large", large_value);
+  wire::Message request = make_get(1, "small");
+  for (const char* key : {"large", "absent", "large", "large", "small"}) {
+    *request.mutable_read()->add_items() = make_get(1, key).read().items(0);
+  }
+  simulation.run_for(5s);
+  const uint64_t initial_read_bytes = get_node(0).get_disk().get_read_bytes();
+  const Response response = call_server(0, request);
+  EXPECT_EQ(response->message.read_response().items_size(), 3);
+  EXPECT_TRUE(response->payload.view() == "value" + large_value);
+  EXPECT_LT(get_node(0).get_disk().get_read_bytes() - initial_read_bytes, 2 * large_value.size());
+}
+
 TEST_F(ReadServiceTest, ReaderThatTakesNoResponsesDoesNotBlockOthers) {
   const std::string value(100'000, 'x');
   commit_put(1, "key", value);

@@ -110,7 +110,7 @@ Status WriteService::append_batch(const Principal& principal, const Batch& batch
     return make_error(ErrorCode::kEpochClosed, "epoch {} is sealed", header.epoch);
   }
 
-  const Status status = context_.store.append_batch(batch);
+  Status status = context_.store.append_batch(batch);
   if (status.code() == ErrorCode::kIoError) return {ErrorCode::kUnavailable, status.message()};
   return status;
 }

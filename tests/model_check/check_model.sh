@@ -17,7 +17,7 @@ spin "$@" -a "$model"
 
 grep -q "errors: $expected_error_count\$" output.txt
 if ((expected_error_count == 0)); then
-  ! grep -Eq 'Search not completed|too small|out of memory' output.txt
+  if grep -Eq 'Search not completed|too small|out of memory' output.txt; then exit 1; fi
 else
   grep -q 'assertion violated' output.txt
 fi
