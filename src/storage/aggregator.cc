@@ -31,6 +31,7 @@ uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint
 void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
                                      std::vector<EpochNumber> retained_epochs) {
   ContainerState& state = containers_[container];
+  state.was_released = false;
   if (state.highest_committed_epoch == highest_committed_epoch &&
       state.retained_epochs == retained_epochs) {
     return;
@@ -45,6 +46,13 @@ void Aggregator::schedule_container(ContainerId container) {
   if (position == containers_.end()) return;
   position->second.needs_analysis = position->second.needs_compaction_check = true;
   if (!std::exchange(is_running_, true)) tasks_.spawn(run_steps());
+}
+
+void Aggregator::release_container(ContainerId container) {
+  const auto position = containers_.find(container);
+  if (position == containers_.end()) return;
+  position->second.was_released = list_replicas(container).empty();
+  schedule_container(container);
 }
 
 std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId container) const {
@@ -103,6 +111,9 @@ Task<> Aggregator::run_steps() {
         has_progress |= co_await run_step(container, state);
       }
     }
+    std::erase_if(containers_, [this](const auto& container) {
+      return container.second.was_released && list_replicas(container.first).empty();
+    });
     has_work = std::ranges::any_of(containers_, [](const auto& container) {
       return container.second.needs_analysis || container.second.needs_compaction_check;
     });

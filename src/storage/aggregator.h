@@ -18,6 +18,8 @@ class Aggregator {
                            std::vector<EpochNumber> retained_epochs);
   // Call after the container's replicas changed.
   void schedule_container(ContainerId container);
+  // Call after a drop. Forgets the container if that was its last replica.
+  void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
   bool is_idle() const { return !is_running_; }
 
@@ -28,6 +30,7 @@ class Aggregator {
     bool needs_analysis = false;
     bool needs_compaction_check = false;
     bool has_tombstones = false;
+    bool was_released = false;
     // An analysis costs in proportion to all entries, so it waits for enough new ones or for time.
     uint64_t analyzed_entry_count = 0;
     Time earliest_analysis_time;

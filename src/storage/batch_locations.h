@@ -26,12 +26,17 @@ class BatchLocations {
   void erase_segment(uint64_t segment_id);
 
  private:
-  uint32_t& find_slot(const BatchKey& key);
+  struct Slot {
+    uint32_t hash = 0;      // Spares most probes the cache miss on `locations_`.
+    uint32_t position = 0;  // One more than an index into `locations_`; 0 for a free slot.
+  };
+
+  // Returns the key's slot, or the free one in which it belongs.
+  Slot& find_slot(const BatchKey& key);
   void rebuild_slots();
 
   std::vector<BatchLocation> locations_;
-  // One more than an index into `locations_`, or 0. The size is a power of two.
-  std::vector<uint32_t> slots_ = std::vector<uint32_t>(4);
+  std::vector<Slot> slots_ = std::vector<Slot>(4);  // The size is a power of two.
 };
 
 }  // namespace epochstore::storage

@@ -106,7 +106,7 @@ Task<> ReplicaTable::run_persistence() {
       files.erase(kept.begin(), kept.end());
     }
     for (Callback<Status>& waiter : waiters) waiter(status);
-    co_await delete_files(std::move(files));
+    start_deleting(files);
     if (!status.is_ok()) co_await context_.runtime.sleep_for(kRetryDelay);
   }
   is_persisting_ = false;
@@ -147,6 +147,7 @@ Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& relea
   const uint64_t generation_limit = next_generation_;
   disk::Manifest manifest = make_manifest();
   for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
+  for (const ReleasedFile& file : deletable_files_) manifest.add_released_segments(file.segment_id);
   CO_RETURN_IF_ERROR(co_await manifest_file_.write_manifest(manifest));
 
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
@@ -161,8 +162,16 @@ Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& relea
   co_return Status();
 }
 
-Task<> ReplicaTable::delete_files(std::vector<ReleasedFile> files) {
-  for (const ReleasedFile& file : files) {
+// Deleting a checkpoint's files can take seconds, for which the manifest must not wait.
+void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
+  const bool is_running = !deletable_files_.empty();
+  deletable_files_.insert(deletable_files_.end(), files.begin(), files.end());
+  if (!is_running && !files.empty()) tasks_.spawn(run_deletions());
+}
+
+Task<> ReplicaTable::run_deletions() {
+  for (; !deletable_files_.empty(); deletable_files_.pop_front()) {
+    const ReleasedFile& file = deletable_files_.front();
     Status status = co_await context_.disk.remove_file(file.name);
     if (status.code() == ErrorCode::kNotFound) {
       // An abandoned writer's creation of the file may still be in flight.
@@ -171,8 +180,8 @@ Task<> ReplicaTable::delete_files(std::vector<ReleasedFile> files) {
     }
     context_.used_bytes -= file.size;
     if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+    if (deletable_files_.size() == 1) co_await context_.measure_space();
   }
-  if (!files.empty()) co_await context_.measure_space();
 }
 
 }  // namespace epochstore::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -46,7 +47,7 @@ class ReplicaTable {
   void release_file(ReleasedFile file);
   // Schedules StoreOptions::on_change.
   void report_change(ContainerId container);
-  bool is_idle() const { return !is_persisting_; }
+  bool is_idle() const { return !is_persisting_ && deletable_files_.empty(); }
   // Waits for the next attempt to make the changes so far durable.
   Task<Status> persist_changes();
 
@@ -55,7 +56,8 @@ class ReplicaTable {
   Task<> run_persistence();
   Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
   disk::Manifest make_manifest() const;
-  Task<> delete_files(std::vector<ReleasedFile> files);
+  void start_deleting(const std::vector<ReleasedFile>& files);
+  Task<> run_deletions();
 
   StoreContext& context_;
   ManifestFile manifest_file_{context_};
@@ -63,8 +65,9 @@ class ReplicaTable {
   std::vector<std::weak_ptr<Segment>> pending_segments_;
   uint64_t next_generation_ = 1;
   bool is_dirty_ = false;
-  bool is_persisting_ = true;  // Until start().
-  std::vector<ReleasedFile> released_files_;
+  bool is_persisting_ = true;                 // Until start().
+  std::vector<ReleasedFile> released_files_;  // Wait for the next manifest.
+  std::deque<ReleasedFile> deletable_files_;
   std::vector<Callback<Status>> waiters_;
   std::set<ContainerId> changed_containers_;
   std::unique_ptr<Timer> change_timer_;

@@ -84,7 +84,7 @@ class SegmentStore final : public Store {
   void drop_replica(ReplicaId replica) override {
     table_.drop_replica(replica);
     pending_.discard_epochs(replica, 0, ~EpochNumber{0});
-    aggregator_.schedule_container(replica.container);
+    aggregator_.release_container(replica.container);
   }
 
   std::vector<ReplicaId> list_replicas() const override {

@@ -29,7 +29,7 @@ struct ReplicaState {
   // What `installed_through` would be after a crash; it follows without being asked.
   EpochNumber durable_through = 0;
   // Installed data failed a checksum or is missing. Reads that need it fail with kCorruption, and
-  // a full import clears the flag.
+  // a full import clears the flag. So does a periodic recheck that finds no damage.
   bool is_damaged = false;
 };
 
@@ -169,7 +169,7 @@ class Store {
 
   // Lets aggregation merge the container's versions at or below `highest_committed_epoch`. It
   // preserves the views at `retained_epochs` and at each replica's `installed_through`, and does
-  // nothing for a container before the first call.
+  // nothing for a container before the first call, or after its last replica was dropped.
   virtual void set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
                                    std::vector<EpochNumber> retained_epochs) = 0;
   // Per retained epoch, the bytes visible at it and at no later one, as aggregation last found.
