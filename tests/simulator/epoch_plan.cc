@@ -59,9 +59,20 @@ class PlanGenerator {
                                        const std::optional<ObjectSpec>& current) {
     name_ = name;
     select_ranks();
-    if (!current) return create_object();
+    if (!current) {
+      // The object may exist after all, if the epoch that was to delete it aborts.
+      if (random_.generate_bool(0.2)) {
+        for (const uint32_t rank : ranks_) add_operation(rank, {.kind = Kind::kDeleteObject});
+      }
+      return create_object();
+    }
     if (!random_.generate_bool(options_.schema_change_probability)) {
-      for (const uint32_t rank : ranks_) declare_and_update(rank, *current);
+      for (const uint32_t rank : ranks_) {
+        const bool should_open = *current && random_.generate_bool(0.3);
+        add_operation(rank,
+                      {.kind = should_open ? Kind::kOpenArray : Kind::kDeclare, .spec = *current});
+        add_updates(rank, *current);
+      }
       return current;
     }
     plan_.changes_schema = true;

@@ -3,30 +3,7 @@
 #include <algorithm>
 
 namespace epochstore::simulation {
-namespace {
-
 using namespace std::chrono_literals;
-
-constexpr uint32_t kMaxServerCount = 10;
-
-// Marks the interval in which a fault may abort epochs.
-class AbortingFault {
- public:
-  explicit AbortingFault(History& history, bool is_aborting = true)
-      : history_(is_aborting ? &history : nullptr) {
-    if (history_) history_->begin_aborting_fault();
-  }
-  AbortingFault(const AbortingFault&) = delete;
-  AbortingFault& operator=(const AbortingFault&) = delete;
-  ~AbortingFault() {
-    if (history_) history_->end_aborting_fault();
-  }
-
- private:
-  History* history_;
-};
-
-}  // namespace
 
 void FaultInjector::start() {
   is_enabled_ = true;
@@ -93,6 +70,8 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
       co_return co_await pause_node(pick_server().get_node());
     case FaultKind::kIsolateServer:
       co_return co_await isolate_node(pick_server().get_node());
+    case FaultKind::kDelayCatchUp:
+      co_return co_await delay_catch_up(pick_server());
     case FaultKind::kSlowDisk:
       co_return co_await slow_disk(pick_cluster_node());
     case FaultKind::kFailDiskWrites:
@@ -184,6 +163,46 @@ Task<> FaultInjector::isolate_node(SimulatedNode& node) {
   co_await wait_for_fault_duration();
   log_fault("reconnected", node);
   environment_.simulation.reconnect_node(node);
+}
+
+// The server learns that it lags, but reaches its peers only once that knowledge is stale: by then
+// they may have merged away views that it believes to be retained.
+Task<> FaultInjector::delay_catch_up(ClusterNode& server) {
+  SimulatedNetwork& network = environment_.simulation.get_network();
+  const Host& host = server.get_node().get_host();
+  const std::vector<SimulatedNode*> nodes = list_all_nodes();
+  log_fault("hears only coordinators", server.get_node());
+  for (const SimulatedNode* node : nodes) network.block_link(node->get_host(), host);
+  for (const ClusterNode* coordinator : cluster_.list_coordinators()) {
+    network.unblock_link(coordinator->get_node().get_host(), host);
+  }
+  co_await wait_for_fault_duration();
+
+  log_fault("hears no node", server.get_node());
+  const ContainerId container = random_.pick_element(environment_.containers).id;
+  const EpochId last_known{container, environment_.history.get_observed_epoch(container)};
+  for (const SimulatedNode* node : nodes) network.block_link(node->get_host(), host);
+  co_await probe_servers(last_known, cluster_.list_servers());
+  co_await wait_for_fault_duration();
+
+  log_fault("hears only servers", server.get_node());
+  for (const ClusterNode* peer : cluster_.list_servers()) {
+    network.unblock_link(peer->get_node().get_host(), host);
+  }
+  co_await environment_.controller.sleep_for(random_.generate_duration({}, 1s));
+  co_await probe_servers(last_known, {&server});
+  log_fault("hears all nodes", server.get_node());
+  for (const SimulatedNode* node : nodes) network.unblock_link(node->get_host(), host);
+}
+
+Task<> FaultInjector::probe_servers(EpochId id, SimulatedCluster::NodeList servers) {
+  std::vector<ReplicaProber::Replica> replicas;
+  for (const ClusterNode* server : servers) {
+    for (uint32_t group = 0; group < environment_.scenario.cluster.group_count; ++group) {
+      replicas.push_back({server, group});
+    }
+  }
+  std::ignore = co_await environment_.prober.probe_replicas(id, std::move(replicas));
 }
 
 Task<> FaultInjector::block_random_links() {
@@ -367,87 +386,6 @@ Task<> FaultInjector::await_server_repair(ClusterNode& server) {
 Task<> FaultInjector::await_coordinator_recovery(ClusterNode& coordinator) {
   co_await administrator_.wait_until_ready(coordinator);
   is_coordinator_data_lost_ = false;
-}
-
-Task<> FaultInjector::add_server() {
-  const uint32_t index = cluster_.get_next_server_index();
-  if (index >= kMaxServerCount || std::exchange(is_changing_membership_, true)) co_return;
-  ClusterNode& server = cluster_.add_server();
-  wire::Message request;
-  request.mutable_add_server()->set_address(server.get_address());
-  request.mutable_add_server()->set_failure_domain(
-      fmt::format("domain-{}", random_.generate_below(index + 1)));
-  const Response response = co_await administrator_.call_leader(std::move(request));
-  if (!response.is_ok() || response->message.add_server_response().server() != index) {
-    environment_.history.report_violation("add_server did not return id {}: {}", index,
-                                          response.status().to_string());
-  }
-  server.start();
-  is_changing_membership_ = false;
-}
-
-Task<> FaultInjector::drain_server(ClusterNode& server) {
-  if (std::exchange(is_changing_membership_, true)) co_return;
-  const Status status =
-      co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::DRAINING);
-  log_fault("drains: " + status.to_string(), server.get_node());
-  co_await wait_for_fault_duration();
-  if (status.is_ok() && random_.generate_bool()) {
-    const Status reactivation =
-        co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::ACTIVE);
-    log_fault("is active again: " + reactivation.to_string(), server.get_node());
-  }
-  is_changing_membership_ = false;
-}
-
-Task<> FaultInjector::remove_server(ClusterNode& server) {
-  if (std::exchange(is_changing_membership_, true)) co_return;
-  const Status status =
-      co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::REMOVED);
-  log_fault("is removed: " + status.to_string(), server.get_node());
-  if (status.is_ok()) {
-    co_await wait_for_fault_duration();
-    server.retire();
-    if (corrupted_server_ == &server) corrupted_server_ = nullptr;
-  }
-  is_changing_membership_ = false;
-}
-
-// The operator's abort races with the commit, and both must report the same outcome.
-Task<> FaultInjector::abort_epoch() {
-  History& history = environment_.history;
-  const ContainerId container = random_.pick_element(environment_.containers).id;
-  const EpochId id{container, history.get_highest_joined_epoch(container)};
-  if (id.epoch == 0) co_return;
-  const AbortingFault fault(history);
-  wire::Message request;
-  request.mutable_abort_epoch()->set_container(container.value);
-  request.mutable_abort_epoch()->set_epoch(id.epoch);
-  const Response response = co_await administrator_.call_leader(std::move(request));
-  if (!response.is_ok()) {
-    history.report_violation("the operator's abort of {}: {}", id, response.status().to_string());
-  } else if (const auto& info = response->message.epoch_info();
-             info.state() == wire::EpochInfo::COMMITTED) {
-    history.record_commit(id, info.min_copy_count());
-  } else {
-    history.record_abort(id, info.detail());
-  }
-}
-
-// An epoch that has left the retained set must not return when retain_count grows.
-Task<> FaultInjector::change_retention() {
-  wire::Message request;
-  wire::UpdateContainerRequest& update = *request.mutable_update_container();
-  update.set_container(random_.pick_element(environment_.containers).id.value);
-  const uint32_t retain_count = environment_.scenario.workload.container.retain_count.value();
-  for (const uint32_t count : {retain_count + 4, retain_count}) {
-    update.mutable_settings()->set_retain_count(count);
-    update.set_token(random_.generate());
-    if (const Response response = co_await administrator_.call_leader(request); !response.is_ok()) {
-      environment_.history.report_violation("update_container: {}", response.status().to_string());
-    }
-    co_await wait_for_fault_duration();
-  }
 }
 
 ClusterNode& FaultInjector::pick_server() {

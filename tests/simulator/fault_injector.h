@@ -40,6 +40,8 @@ class FaultInjector {
   Task<> restart_server_gracefully(ClusterNode& server);
   Task<> pause_node(SimulatedNode& node);
   Task<> isolate_node(SimulatedNode& node);
+  Task<> delay_catch_up(ClusterNode& server);
+  Task<> probe_servers(EpochId id, SimulatedCluster::NodeList servers);
   Task<> block_random_links();
   Task<> lose_cluster_power();
   Task<> jump_clock();

@@ -1,23 +1,12 @@
 #include "simulator/final_checks.h"
 
 #include <algorithm>
+#include <set>
 
 #include "simulator/snapshot_checker.h"
 
 namespace epochstore::simulation {
 namespace {
-
-Task<Result<wire::VerifyResponse>> verify_replica(TestEnvironment& environment, EpochId id,
-                                                  uint32_t group, uint32_t server) {
-  wire::Message request;
-  request.mutable_verify()->mutable_view()->set_container(id.container.value);
-  request.mutable_verify()->mutable_view()->set_epoch(id.epoch);
-  request.mutable_verify()->set_group(group);
-  const Response response = co_await environment.administrator.call_node(
-      environment.cluster.get_server(server), std::move(request));
-  CO_RETURN_IF_ERROR(response);
-  co_return response->message.verify_response();
-}
 
 // Fails if a replica does not answer, as while it repairs damage that this check has revealed.
 Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
@@ -26,28 +15,21 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
   const Response response = co_await environment.administrator.call_leader(std::move(request));
   CO_RETURN_IF_ERROR(response);
   const wire::ClusterMap& map = response->message.cluster_map();
+  std::vector<ReplicaProber::Replica> replicas;
   for (int group = 0; group < map.groups_size(); ++group) {
-    const auto& members = map.groups(group).members();
-    std::vector<Task<Result<wire::VerifyResponse>>> calls;
     std::set<std::string> failure_domains;
-    for (const wire::Member& member : members) {
-      calls.push_back(verify_replica(environment, id, group, member.server()));
+    for (const wire::Member& member : map.groups(group).members()) {
+      replicas.push_back(
+          {&environment.cluster.get_server(member.server()), static_cast<uint32_t>(group)});
       failure_domains.insert(map.servers(static_cast<int>(member.server())).failure_domain());
     }
     if (failure_domains.size() < 3) {
       co_return make_error(ErrorCode::kUnavailable, "group {} is in {} failure domains", group,
                            failure_domains.size());
     }
-    const auto views = co_await wait_for_all(std::move(calls));
-    for (int index = 0; index < members.size(); ++index) {
-      CO_RETURN_IF_ERROR(views[index]);
-      if (views[index]->SerializeAsString() == views[0]->SerializeAsString()) continue;
-      environment.history.report_violation("servers {} and {} differ in group {} at {}",
-                                           members[0].server(), members[index].server(), group, id);
-    }
   }
   environment.count_event("replica_comparisons");
-  co_return Status();
+  co_return co_await environment.prober.probe_replicas(id, std::move(replicas));
 }
 
 }  // namespace

@@ -107,6 +107,23 @@ class History {
   uint64_t unflushed_data_loss_count_ = 0;
 };
 
+// Marks the interval in which a fault may abort epochs.
+class AbortingFault {
+ public:
+  explicit AbortingFault(History& history, bool is_aborting = true)
+      : history_(is_aborting ? &history : nullptr) {
+    if (history_) history_->begin_aborting_fault();
+  }
+  AbortingFault(const AbortingFault&) = delete;
+  AbortingFault& operator=(const AbortingFault&) = delete;
+  ~AbortingFault() {
+    if (history_) history_->end_aborting_fault();
+  }
+
+ private:
+  History* history_;
+};
+
 }  // namespace epochstore::simulation
 
 template <>

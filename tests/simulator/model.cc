@@ -34,6 +34,7 @@ void erase_elements_outside(Map& elements, const Shape& shape) {
 void add_operation(RankUpdates& updates, const Operation& operation) {
   switch (operation.kind) {
     case Kind::kDeclare:
+    case Kind::kOpenArray:
       updates.spec = operation.spec;
       break;
     case Kind::kWrite:
@@ -95,8 +96,8 @@ Result<std::shared_ptr<const ObjectState>> apply_to_object(
     bool is_first = true;
     for (const Operation& operation : operations) {
       if (operation.object != name) continue;
-      if (std::exchange(is_first, false) && base && operation.kind == Kind::kDeclare &&
-          operation.spec != base->spec) {
+      if (std::exchange(is_first, false) && base && operation.kind != Kind::kDeleteObject &&
+          !name.empty() && operation.spec != base->spec) {
         return make_error(ErrorCode::kConflict, "object {} was declared as {}, but it is {}", name,
                           describe_object_spec(operation.spec), describe_object_spec(base->spec));
       }
@@ -238,11 +239,11 @@ std::string format_value_entry(std::string_view key, std::optional<std::string_v
 }
 
 std::string describe_operation(const Operation& operation) {
-  static constexpr std::array kNames = {"declare",    "write",         "punch",
-                                        "resize",     "delete_object", "put",
-                                        "delete_key", "set_attribute", "delete_attribute"};
+  static constexpr std::array kNames = {"declare",       "open_array",      "write", "punch",
+                                        "resize",        "delete_object",   "put",   "delete_key",
+                                        "set_attribute", "delete_attribute"};
   std::string argument = operation.key;
-  if (operation.kind == Kind::kDeclare || operation.kind == Kind::kResize) {
+  if (operation.spec || operation.kind == Kind::kDeclare) {
     argument = describe_object_spec(operation.spec);
   } else if (operation.kind == Kind::kWrite || operation.kind == Kind::kPunch) {
     argument = describe_selection(operation.selection);

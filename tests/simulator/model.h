@@ -19,10 +19,11 @@ using Coordinates = std::vector<uint64_t>;
 // One call of the writer API.
 struct Operation {
   enum class Kind : uint8_t {
-    kDeclare,  // `spec`
-    kWrite,    // `selection`, `data`
-    kPunch,    // `selection`
-    kResize,   // `spec` has the new shape.
+    kDeclare,    // `spec`
+    kOpenArray,  // Fails unless the array exists with `spec`; then equal to kDeclare.
+    kWrite,      // `selection`, `data`
+    kPunch,      // `selection`
+    kResize,     // `spec` has the new shape.
     kDeleteObject,
     kPut,              // `key`, `data`
     kDeleteKey,        // `key`

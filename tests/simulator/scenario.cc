@@ -136,33 +136,20 @@ std::string describe_scenario(const Scenario& scenario) {
 
 std::string_view get_fault_name(FaultKind kind) {
   static constexpr std::array<std::string_view, kFaultKindCount> kNames = {
-      "crash_server",
-      "restart_server_gracefully",
-      "pause_server",
-      "isolate_server",
-      "slow_disk",
-      "fail_disk_writes",
-      "fill_disks",
-      "empty_server_disk",
-      "roll_back_server_disk",
-      "flip_bits",
-      "fail_disk_reads",
-      "crash_coordinator",
-      "pause_coordinator",
-      "isolate_coordinator",
-      "roll_back_coordinator_disk",
-      "lose_cluster_power",
-      "block_links",
-      "reset_connections",
-      "jump_clock",
-      "add_server",
-      "drain_server",
-      "remove_server",
-      "abort_epoch",
-      "change_retention",
-      "kill_client",
-      "pause_client",
-      "isolate_client"};
+      "crash_server",        "restart_server_gracefully",
+      "pause_server",        "isolate_server",
+      "delay_catch_up",      "slow_disk",
+      "fail_disk_writes",    "fill_disks",
+      "empty_server_disk",   "roll_back_server_disk",
+      "flip_bits",           "fail_disk_reads",
+      "crash_coordinator",   "pause_coordinator",
+      "isolate_coordinator", "roll_back_coordinator_disk",
+      "lose_cluster_power",  "block_links",
+      "reset_connections",   "jump_clock",
+      "add_server",          "drain_server",
+      "remove_server",       "abort_epoch",
+      "change_retention",    "kill_client",
+      "pause_client",        "isolate_client"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

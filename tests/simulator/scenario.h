@@ -15,6 +15,7 @@ enum class FaultKind : uint8_t {
   kRestartServerGracefully,
   kPauseServer,
   kIsolateServer,
+  kDelayCatchUp,
   kSlowDisk,
   kFailDiskWrites,
   kFillDisks,

@@ -6,6 +6,7 @@
 #include "simulator/administrator.h"
 #include "simulator/client_process.h"
 #include "simulator/history.h"
+#include "simulator/replica_prober.h"
 #include "simulator/scenario.h"
 #include "simulator/simulated_cluster.h"
 
@@ -22,7 +23,8 @@ struct TestEnvironment {
         controller(owner.add_node("controller")),
         history(controller),
         cluster(owner, scenario, history, controller),
-        administrator(controller, scenario.cluster, cluster) {}
+        administrator(controller, scenario.cluster, cluster),
+        prober(administrator, history) {}
 
   void count_event(std::string_view name) const {
     controller.get_metrics().increment(fmt::format("simulator_{}_total", name));
@@ -35,6 +37,7 @@ struct TestEnvironment {
   History history;
   SimulatedCluster cluster;
   Administrator administrator;
+  ReplicaProber prober;
   std::vector<ContainerHandle> containers;
   ClientList writers;
   ClientList readers;

@@ -22,11 +22,14 @@ Task<> poll_until(Runtime& runtime, Condition condition) {
 
 Task<Status> declare_object(RankWriter& writer, const Operation& operation,
                             RankWriter::Object& object) {
-  const auto declared = operation.spec
-                            ? co_await writer.require_array(operation.object, *operation.spec)
-                            : co_await writer.require_key_value(operation.object);
+  const auto declared =
+      co_await (operation.kind == Kind::kOpenArray ? writer.open_array(operation.object)
+                : operation.spec ? writer.require_array(operation.object, *operation.spec)
+                                 : writer.require_key_value(operation.object));
   CO_RETURN_IF_ERROR(declared);
   object = *declared;
+  if (object->array != operation.spec)
+    co_return Status(ErrorCode::kConflict, "the array differs from the planned one");
   co_return Status();
 }
 
@@ -35,6 +38,7 @@ Task<Status> execute_operation(RankWriter& writer, const Operation& operation,
                                RankWriter::Object& object) {
   switch (operation.kind) {
     case Kind::kDeclare:
+    case Kind::kOpenArray:
       co_return co_await declare_object(writer, operation, object);
     case Kind::kWrite:
       co_return co_await writer.write(*object, operation.selection,
