@@ -20,9 +20,7 @@ class UnclaimedBytes {
         end_(runs.back().get_end()),
         remaining_bytes_(count_bytes(runs)),
         words_((end_ - begin_ + 63) / 64) {
-    for (const Run& run : runs) {
-      visit_words(run, [](uint64_t& word, uint64_t mask, uint32_t /*offset*/) { word |= mask; });
-    }
+    for (const Run& run : runs) fill_bits(run.offset, run.get_end(), kAllBits);
   }
 
   bool is_empty() const { return remaining_bytes_ == 0; }
@@ -34,30 +32,43 @@ class UnclaimedBytes {
   RunList claim_runs(const RunList& runs) {
     RunList claimed;
     for (const Run& run : runs) {
-      visit_words(run, [&](uint64_t& word, uint64_t mask, uint32_t offset) {
-        for (uint64_t bits = word & mask; bits != 0; bits &= bits + (bits & -bits)) {
-          const auto first = static_cast<uint32_t>(std::countr_zero(bits));
-          append_run(claimed, offset + first,
-                     static_cast<uint32_t>(std::countr_one(bits >> first)));
-        }
-        word &= ~mask;
-      });
+      const uint32_t end = std::min(run.get_end(), end_);
+      for (uint32_t offset = std::max(run.offset, begin_);
+           (offset = skip_bits(offset, end, 0)) < end;) {
+        const uint32_t claimed_end = skip_bits(offset, end, kAllBits);
+        if (claimed.empty()) claimed.reserve(runs.size());
+        append_run(claimed, offset, claimed_end - offset);
+        fill_bits(offset, claimed_end, 0);
+        offset = claimed_end;
+      }
     }
     remaining_bytes_ -= count_bytes(claimed);
     return claimed;
   }
 
  private:
-  template <typename Visitor>
-  void visit_words(const Run& run, Visitor visit) {
-    const uint32_t end = std::min(run.get_end(), end_);
-    for (uint32_t offset = std::max(run.offset, begin_); offset < end;) {
-      const uint32_t first = offset % 64;
-      const uint32_t count = std::min(64 - first, end - offset);
-      visit(words_[(offset - begin_) / 64], (~uint64_t{0} >> (64 - count)) << first,
-            offset - first);
-      offset += count;
+  static constexpr uint64_t kAllBits = ~uint64_t{0};
+
+  // Returns the first offset in [offset, end) whose bit differs from `pattern`, or `end`.
+  uint32_t skip_bits(uint32_t offset, uint32_t end, uint64_t pattern) const {
+    if (offset >= end) return end;
+    const size_t last_index = (end - 1 - begin_) / 64;
+    size_t index = (offset - begin_) / 64;
+    uint64_t bits = (words_[index] ^ pattern) & (kAllBits << offset % 64);
+    while (bits == 0 && index != last_index) bits = words_[++index] ^ pattern;
+    return std::min(end, begin_ + static_cast<uint32_t>(64 * index + std::countr_zero(bits)));
+  }
+
+  // The range is not empty.
+  void fill_bits(uint32_t offset, uint32_t end, uint64_t pattern) {
+    uint64_t* word = &words_[(offset - begin_) / 64];
+    uint64_t* const last_word = &words_[(end - 1 - begin_) / 64];
+    uint64_t mask = kAllBits << offset % 64;
+    if (word != last_word) {
+      *word ^= (*word ^ pattern) & std::exchange(mask, kAllBits);
+      std::fill(word + 1, last_word, pattern);
     }
+    *last_word ^= (*last_word ^ pattern) & mask & (kAllBits >> (63 - (end - 1) % 64));
   }
 
   const uint32_t begin_;
