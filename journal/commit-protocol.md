@@ -65,6 +65,8 @@ The simulator found these in the first version, within 1,000 seeds.
   epoch was open: a deadlock until `epoch_timeout` in 6 of 1,000 seeds. Removed servers that are down are no longer
   awaited. Also excusing servers that are down for `rebuild_delay` was tried and failed: a leader that was cut off from
   all servers aborted a healthy epoch.
+- "A leader that runs can judge silence." Found later, in 1 of 5,000 seeds: a leader that was cut off for 2 s kept its
+  leadership and then blamed a healthy writer. Writer timeouts now pause while no server is heard either.
 - A protobuf `map` in a command serialized in a random order, so a seed did not replay.
 
 Thirteen coordinator safeguards were then removed in turn. The unit tests caught eleven. They missed the `base_epoch`

@@ -254,6 +254,16 @@ TEST_F(WriterTimeoutTest, StallOfTheCoordinatorsIsNotSilence) {
   EXPECT_EQ(send_heartbeats(2, false).state(), EpochInfo::OPEN);
 }
 
+TEST_F(WriterTimeoutTest, LeaderThatHearsNoServerBlamesNoWriter) {
+  expect_success(make_join(1, 1, 2));
+  for (const auto& server : servers_) server->get_node().pause();
+  simulation_.run_for(20s);
+  for (const auto& server : servers_) server->get_node().resume();
+  EXPECT_EQ(send_heartbeats(2, false).state(), EpochInfo::OPEN);
+  simulation_.run_for(4s);
+  EXPECT_THAT(get_epoch(1).detail(), HasSubstr("writer_timeout"));
+}
+
 TEST_F(CommitTest, NewLeaderFinishesTheCommitWithThreeCopies) {
   for (const auto& server : servers_) server->reports_seals = false;
   expect_success(make_finish(1, 0, write_epoch(1)));

@@ -223,7 +223,7 @@ void Leader::step_down(const Status& error) {
 void Leader::handle_tick() {
   context_.clock.handle_tick();
   monitor_.handle_tick();
-  leases_.handle_tick();
+  leases_.handle_tick(monitor_.is_every_server_silent());
   if (map_version_ != 0) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());
   pruner_.propose_drops();

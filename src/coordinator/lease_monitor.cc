@@ -36,19 +36,18 @@ LeaseMonitor::LeaseMonitor(LeaderContext& context) : context_(context) {
 
 void LeaseMonitor::record_contact(const Principal& principal, uint64_t client_id) {
   const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
-  contacts_[{credential, client_id}] = {context_.get_time(),
-                                        context_.runtime.get_unix_milliseconds()};
+  contacts_[{credential, client_id}] = {get_time(), context_.runtime.get_unix_milliseconds()};
 }
 
 LeaseMonitor::Watch& LeaseMonitor::get_watch(EpochId id) {
-  const Duration now = context_.get_time();
+  const Duration now = get_time();
   return watches_.try_emplace(id, Watch{now, now}).first->second;
 }
 
 void LeaseMonitor::record_progress(EpochId id) {
   if (!context_.state.find_open_epoch(id)) return;
   Watch& watch = get_watch(id);
-  watch.progress_time = context_.get_time();
+  watch.progress_time = get_time();
   watch.lease_check_time = {};  // A new process may have a shorter lease.
 }
 
@@ -63,7 +62,7 @@ void LeaseMonitor::record_heartbeat(const Principal& principal,
     const OpenEpoch* epoch = context_.state.find_open_epoch(id);
     if (!may_write || !entry.has_progress() || !epoch) continue;
     const auto* process = find_or_null(epoch->get_processes(), heartbeat.client_id());
-    if (process && process->unfinished_count > 0) get_watch(id).progress_time = context_.get_time();
+    if (process && process->unfinished_count > 0) get_watch(id).progress_time = get_time();
   }
 }
 
@@ -81,7 +80,9 @@ void LeaseMonitor::handle_changes(const Changes& changes) {
   for (const EpochId& id : changes.decided_epochs) watches_.erase(id);
 }
 
-void LeaseMonitor::handle_tick() {
+void LeaseMonitor::handle_tick(bool is_isolated) {
+  const Duration previous_tick_time = std::exchange(tick_time_, context_.get_time());
+  if (is_isolated) isolated_duration_ += tick_time_ - previous_tick_time;
   for (const auto& [id, container] : context_.state.get_containers()) check_epochs(container);
   expire_pins();
   if (contacts_.size() + expiry_times_.size() > cleanup_entry_count_) erase_unused_entries();
@@ -94,8 +95,7 @@ void LeaseMonitor::check_epochs(const Container& container) {
   Duration progress_time{};
   for (const auto& [number, epoch] : epochs) {
     Watch& watch = get_watch({container.get_id(), number});
-    progress_time =
-        epoch.is_sealed() ? context_.get_time() : std::max(progress_time, watch.progress_time);
+    progress_time = epoch.is_sealed() ? get_time() : std::max(progress_time, watch.progress_time);
     watch.progress_time = progress_time;
   }
   for (auto entry = epochs.rbegin(); entry != epochs.rend(); ++entry) {
@@ -104,7 +104,7 @@ void LeaseMonitor::check_epochs(const Container& container) {
     if (epoch.is_sealed()) continue;
     const EpochId id{container.get_id(), number};
     Watch& watch = get_watch(id);
-    if (!is_any_rank_waiting) watch.progress_time = context_.get_time();
+    if (!is_any_rank_waiting) watch.progress_time = get_time();
     if (watch.is_abort_proposed) continue;
     std::optional<stored::AbortEpoch> abort = find_silent_writers(epoch, watch);
     if (!abort) abort = find_timeout(container.get_settings(), watch);
@@ -122,7 +122,7 @@ void LeaseMonitor::check_epochs(const Container& container) {
 
 std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(const OpenEpoch& epoch,
                                                                     Watch& watch) const {
-  const Duration now = context_.get_time();
+  const Duration now = get_time();
   if (now < watch.lease_check_time) return std::nullopt;
   watch.lease_check_time = Duration::max();
   uint64_t expired_timeout_ms = 0;
@@ -154,7 +154,7 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(const OpenEp
 
 std::optional<stored::AbortEpoch> LeaseMonitor::find_timeout(
     const wire::ContainerSettings& settings, const Watch& watch) const {
-  const Duration now = context_.get_time();
+  const Duration now = get_time();
   if (now - watch.progress_time >= milliseconds(settings.stall_timeout_ms())) {
     context_.increment_metric("stall_timeouts_total");
     return make_abort(fmt::format("stall_timeout of {} ms passed without write progress",

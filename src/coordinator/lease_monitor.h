@@ -21,7 +21,8 @@ class LeaseMonitor {
   // Starts the pin's time_to_live, if it has one.
   void record_pin(uint64_t container, const wire::PinInfo& pin);
   void handle_changes(const Changes& changes);
-  void handle_tick();
+  // While the leader `is_isolated`, the writers' silence proves nothing and their timeouts pause.
+  void handle_tick(bool is_isolated);
 
   uint64_t get_last_contact_unix_ms(const stored::Pin& pin) const;
 
@@ -40,6 +41,7 @@ class LeaseMonitor {
     bool is_abort_proposed = false;
   };
 
+  Duration get_time() const { return context_.get_time() - isolated_duration_; }
   Watch& get_watch(EpochId id);
   void check_epochs(const Container& container);
   std::optional<stored::AbortEpoch> find_silent_writers(const OpenEpoch& epoch, Watch& watch) const;
@@ -50,6 +52,8 @@ class LeaseMonitor {
   void erase_unused_entries();
 
   LeaderContext& context_;
+  Duration tick_time_{};
+  Duration isolated_duration_{};
   std::map<ClientKey, Contact> contacts_;
   std::map<EpochId, Watch> watches_;
   std::map<PinKey, Time> expiry_times_;

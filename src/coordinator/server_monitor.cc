@@ -62,7 +62,7 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
                                   absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) {
   Server& server = servers_[id];
   Session& session = *server.session;
-  server.contact_time = context_.get_time();
+  server.contact_time = report_time_ = context_.get_time();
   server.reported_incarnation = session.incarnation;
   if (std::exchange(session.progress_counter, report.progress_counter()) !=
       report.progress_counter()) {

@@ -39,6 +39,9 @@ class ServerMonitor {
   bool is_lost(uint32_t server) const;
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
   bool is_majority_down() const { return is_majority_down_; }
+  bool is_every_server_silent() const {
+    return context_.get_time() - report_time_ > 2 * context_.settings.heartbeat_interval;
+  }
   Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
   bool has_reported_incarnation(uint32_t server) const;
   // As of the last tick.
@@ -97,6 +100,7 @@ class ServerMonitor {
   std::vector<Server> servers_;
   std::vector<uint32_t> suspected_servers_;
   Duration first_contact_time_{};  // The latest first contact of any server.
+  Duration report_time_{};         // The latest of any server.
   bool is_majority_down_ = false;
   Duration outage_end_time_{};
   uint64_t window_transferred_bytes_ = 0;
