@@ -66,3 +66,13 @@ Longest gap between commits under continuous load, in simulated time, with `elec
 A restarted voter's new term deposes the leader, which was meant to campaign again at once. Under
 load it did not: it still had a log write in flight, and the library answered the timeout by drawing
 a new one. The last workaround above accounts for the whole gain.
+
+## Election timeout under overload
+
+With 400 servers on a host at load average 200, the coordinators waited on the run queue for longer than the 300 ms
+timeout: over 60 elections in two minutes with no fault, each of which made every server and client reconnect. The
+timeout now doubles when a heartbeat of an unchanged term arrives late, which proves that its sender had only stalled.
+In simulation, 600 leader stalls of 0.1 to 1 s caused 390 elections before and 27 after, 10 initial ones included
+(`RepeatedStallsCauseFewElections`); the overloaded host was not measured again. The cost is a slower failover, of up to
+8 times, within about 30 s of such a stall. Backing off after every short leadership was only reasoned about: each
+restart causes an election, so it would slow the failover after a rolling restart.

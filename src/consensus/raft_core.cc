@@ -61,7 +61,11 @@ std::vector<raft_entry> make_entries(const Entries& entries, void* batch) {
 }  // namespace
 
 RaftCore::RaftCore(Runtime& runtime, const LogOptions& options, LogState& state)
-    : runtime_(runtime), options_(options), state_(state), raft_(std::make_unique<raft>()) {
+    : runtime_(runtime),
+      options_(options),
+      state_(state),
+      raft_(std::make_unique<raft>()),
+      election_timeout_(options.election_timeout, options.voter_count) {
   const int result = raft_init(raft_.get(), nullptr, nullptr, get_raft_id(options.voter),
                                std::to_string(options.voter).c_str());
   EPOCHSTORE_CHECK(result == 0);
@@ -186,6 +190,7 @@ void RaftCore::receive_message(VoterMessage message) {
   raft_event event{.type = RAFT_RECEIVE};
   event.receive.message = &decoded;
   const bool was_leader = is_leader();
+  if (message.has_append() || message.has_append_result()) adapt_election_timeout(message);
 
   switch (message.body_case()) {
     case VoterMessage::kAppend:
@@ -233,6 +238,17 @@ void RaftCore::receive_message(VoterMessage message) {
   if (was_leader && message.has_append_result() && raft_->state == RAFT_FOLLOWER) {
     raft_->follower_state.randomized_election_timeout = 0;
   }
+}
+
+void RaftCore::adapt_election_timeout(const VoterMessage& heartbeat) {
+  const Duration previous_timeout = election_timeout_.get_timeout();
+  election_timeout_.record_heartbeat(heartbeat.sender(), heartbeat.term(), runtime_.get_time());
+  if (election_timeout_.get_timeout() == previous_timeout) return;
+  const auto timeout_ms =
+      static_cast<unsigned>(election_timeout_.get_timeout() / std::chrono::milliseconds(1));
+  raft_set_election_timeout(raft_.get(), std::max(kHeartbeatsPerElectionTimeout, timeout_ms));
+  runtime_.get_metrics().increment("raft_timeout_changes_total");
+  runtime_.log(LogLevel::kInfo, "the election timeout is now {} ms", timeout_ms);
 }
 
 void RaftCore::receive_append(raft_event& event, VoterMessage& message) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "consensus/election_timeout.h"
 #include "consensus/log_state.h"
 #include "consensus/replicated_log.h"
 
@@ -58,6 +59,7 @@ class RaftCore {
   void run_step(raft_event& event, wire::VoterMessage* source = nullptr);
   void receive_append(raft_event& event, wire::VoterMessage& message);
   bool should_accept_rejection(raft_message& message) const;
+  void adapt_election_timeout(const wire::VoterMessage& heartbeat);
   bool has_lost_leader(uint32_t candidate) const;
   void add_output_message(const raft_message& message, bool answers_stale_request);
 
@@ -65,6 +67,7 @@ class RaftCore {
   const LogOptions options_;
   LogState& state_;
   std::unique_ptr<raft> raft_;
+  ElectionTimeout election_timeout_;
   RaftOutput output_;
 };
 

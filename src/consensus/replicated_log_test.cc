@@ -234,6 +234,31 @@ TEST(ReplicatedLogTest, IgnoresMalformedMessages) {
   EXPECT_TRUE(group.commit_command());
 }
 
+// A host that is short of CPU stalls its voter often, most of all the busy leader.
+TEST(ReplicatedLogTest, RepeatedStallsCauseFewElections) {
+  double election_count = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    VoterGroup group(seed, {.voter_count = 5});
+    Random& random = group.simulation.get_random();
+    for (int stall = 0; stall < 60; ++stall) {
+      ASSERT_TRUE(group.commit_command());
+      group.simulation.run_for(random.generate_duration(100ms, 1s));
+      Voter* const leader = group.find_leader();
+      if (!leader) continue;
+      leader->get_node().pause();
+      group.simulation.run_for(random.generate_duration(100ms, 1s));
+      leader->get_node().resume();
+    }
+    election_count += group.simulation.sum_metrics()["raft_elections_total"];
+
+    group.simulation.run_for(60s);
+    group.find_leader()->crash(CrashKind::kPowerLoss);
+    EXPECT_TRUE(group.commit_command(2s)) << "the timeout did not shorten again";
+  }
+  RecordProperty("election_count", static_cast<int>(election_count));
+  EXPECT_LT(election_count, 120);
+}
+
 // Returns the longest simulated time between two commits in the second after `inject_fault`.
 Duration measure_commit_gap(uint64_t seed, uint32_t voter_count,
                             const std::function<void(VoterGroup&, Voter& leader)>& inject_fault) {
