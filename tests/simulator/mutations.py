@@ -36,9 +36,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "manifest_sync": [
         Edit(
-            "src/storage/replica_table.cc",
-            "CO_RETURN_IF_ERROR(co_await disk.sync_file(kTemporaryName));",
-            "",
+            "src/storage/manifest_file.cc",
+            "0, file)); CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name));",
+            "0, file));",
         )
     ],
     "digest_comparison_at_commit": [
@@ -150,7 +150,11 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("src/storage/liveness.cc", "is_eraser_needed_[index], key", "false, key")
     ],
     "block_checksum": [
-        Edit("src/storage/segment_reader.cc", "!has_valid_checksums(range, pieces.view())", "false")
+        Edit(
+            "src/storage/segment_reader.cc",
+            "!has_valid_checksums(range,",
+            "false && has_valid_checksums(range,",
+        )
     ],
     "read_response_checksum": [
         Edit(
