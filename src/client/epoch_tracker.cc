@@ -43,6 +43,21 @@ Result<CommitResult> decode_outcome(EpochNumber epoch, const Response& response)
   return make_error(ErrorCode::kTimeout, "the outcome of epoch {} is no longer recorded", epoch);
 }
 
+// The dependency is not cleared here: a retry loop would then commit on the base that vanished.
+Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks) {
+  if (error.code() != ErrorCode::kEpochAborted) return error;
+  for (const auto& rank : ranks) {
+    for (const auto& dependency : rank->dependencies) {
+      if (!dependency->outcome || dependency->outcome->is_ok()) continue;
+      return make_error(error.code(),
+                        "{}; rank {} has not observed the outcome of epoch {}: wait for the result "
+                        "of its commit, or open an independent epoch",
+                        error.message(), rank->rank, dependency->epoch);
+    }
+  }
+  return error;
+}
+
 wire::Message make_abort_request(ContainerId container, EpochNumber epoch, uint32_t rank,
                                  uint64_t session, std::string reason) {
   wire::Message request;
@@ -142,7 +157,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     join->on_result(Status());
     co_return;
   }
-  join->on_result(response.status());
+  join->on_result(explain_join_error(response.status(), join->ranks));
   if (!may_have_joined) co_return;
   runtime_.get_metrics().increment("client_abandoned_joins_total");
   const RankSession& rank = *join->ranks.front();

@@ -13,6 +13,8 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kRequestBytes = size_t{2} << 20;
+// Up to this size, saving a request is worth more than an even load.
+constexpr size_t kSharedRequestBytes = size_t{64} << 10;
 constexpr size_t kOperationWindowBytes = size_t{32} << 20;
 constexpr size_t kClientWindowBytes = size_t{96} << 20;
 // A caller with items in flight is woken once this much is ready to be copied.
@@ -144,14 +146,14 @@ void ReadScheduler::admit_items() {
 void ReadScheduler::dispatch_items(const Items& items) {
   outstanding_bytes_.resize(
       std::max(outstanding_bytes_.size(), static_cast<size_t>(monitor_.get_map().servers_size())));
-  std::map<ServerId, std::pair<Items, size_t>> requests;
+  UnsentRequests requests;
   for (const ItemPointer& item : items) {
     if (!item->operation) continue;
     if (item->operation->is_cancelled) {
       complete_item(item);
       continue;
     }
-    const std::optional<ServerId> server = choose_replica(*item);
+    const std::optional<ServerId> server = choose_replica(*item, requests);
     if (!server) {
       handle_exhausted_item(item);
       continue;
@@ -167,21 +169,26 @@ void ReadScheduler::dispatch_items(const Items& items) {
     request_items.push_back(item);
     byte_count += item->get_cost();
   }
-  for (auto& [server, request] : requests) send_request(server, std::move(request.first));
+  for (auto& [server, request] : requests) send_request(server, std::move(request.items));
 }
 
-std::optional<ServerId> ReadScheduler::choose_replica(const Item& item) {
+std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
+                                                      const UnsentRequests& requests) {
   const auto& members = monitor_.get_members(item.request.group);
   const auto member_count = static_cast<uint64_t>(members.size());
   const uint64_t rotation = runtime_.generate_random() % member_count;
   std::optional<ServerId> best_server;
-  std::tuple<bool, bool, size_t> best_rank;
+  std::tuple<bool, bool, bool, size_t> best_rank;
   for (uint64_t index = 0; index < member_count; ++index) {
     const wire::Member& member = members[static_cast<int>((index + rotation) % member_count)];
     const ServerId server(member.server());
     if (std::ranges::count(item.tried_servers, server) != 0) continue;
+    const auto request = requests.find(server);
+    const bool can_share_request =
+        request != requests.end() &&
+        request->second.byte_count + item.get_cost() <= kSharedRequestBytes;
     const std::tuple rank(links_.get_link(server).is_bypassed(), member.is_learner(),
-                          outstanding_bytes_[server.value]);
+                          !can_share_request, outstanding_bytes_[server.value]);
     if (!best_server || rank < best_rank) {
       best_server = server;
       best_rank = rank;

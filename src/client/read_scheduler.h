@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -53,13 +54,18 @@ class ReadScheduler {
   struct Request;
   using ItemPointer = std::shared_ptr<Item>;
   using Items = std::vector<ItemPointer>;
+  struct UnsentRequest {
+    Items items;
+    size_t byte_count = 0;
+  };
+  using UnsentRequests = std::map<ServerId, UnsentRequest>;
 
   // Adds `items` to `operation`, then replaces them with items that are done.
   Task<Status> exchange_items(std::shared_ptr<Operation> operation, Items& items);
   void admit_items();
   // Sends each item, all of one operation, to a replica that it has not tried.
   void dispatch_items(const Items& items);
-  std::optional<ServerId> choose_replica(const Item& item);
+  std::optional<ServerId> choose_replica(const Item& item, const UnsentRequests& requests);
   void send_request(ServerId server, Items items);
   void start_hedge_timer(Request& request, Duration delay);
   void handle_response(Request& request, const Response& response);

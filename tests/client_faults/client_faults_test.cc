@@ -199,7 +199,7 @@ TEST_F(ClientFaultsTest, ManyRanksShareTheBufferAndCoordinatorRequests) {
   EXPECT_LT(get_counter("client_write_frames_total"), kRankCount / 10);
 }
 
-TEST_F(ClientFaultsTest, ListingReceivesLittleMoreThanItReturns) {
+TEST_F(ClientFaultsTest, ListingsAndSmallReadsAreCoalesced) {
   constexpr int kKeyCount = 20'000;
   start_cluster(16);
   const auto writer = open_epoch(1);
@@ -219,6 +219,15 @@ TEST_F(ClientFaultsTest, ListingReceivesLittleMoreThanItReturns) {
   EXPECT_TRUE(listed == pairs);
   EXPECT_GE(get_counter("client_listed_entries_total"), kKeyCount);
   EXPECT_LT(get_counter("client_listed_entries_total"), 2 * kKeyCount);
+
+  // Choosing each key's replica by load alone takes more than twice as many requests.
+  const double previous_count = get_counter("client_read_requests_total");
+  for (int first = 0; first < 1600; first += 16) {
+    std::vector<std::string> keys;
+    for (int index = first; index < first + 16; ++index) keys.push_back(pairs[index].key);
+    EXPECT_EQ(*run(snapshot->get_many(object, keys)), SnapshotReader::Values(keys.size(), ""));
+  }
+  EXPECT_LT(get_counter("client_read_requests_total") - previous_count, 800);
 }
 
 }  // namespace

@@ -41,10 +41,19 @@ TEST_F(LifecycleTest, UnobservedAbortFailsDependentEpochsOnly) {
   EXPECT_ERROR(dependent.commit(), kEpochAborted, "depends on epoch 1");
   // The decision is known to the library, but the application has not seen it.
   while (!decision.wait_for(std::chrono::seconds(1))) continue;
-  EXPECT_ERROR(container_->open_epoch(3, {"run"}), kEpochAborted, "epoch 1");
+  EXPECT_ERROR(container_->open_epoch(3, {"run"}), kEpochAborted,
+               "not observed the outcome of epoch 1");
   EXPECT_ERROR(decision.get(), kEpochAborted, "model diverged");
   ASSERT_OK(commit_value(4, "key", "value"));
   ASSERT_OK(independent.commit());
+}
+
+TEST_F(LifecycleTest, CommittedIndependentEpochReplacesAnUnobservedAbort) {
+  static_cast<void>(open_rank(1, 0, 2).commit_async());
+  ASSERT_OK(open_rank(1, 1, 2).abort());
+  EXPECT_ERROR(container_->open_epoch(2, {"run"}), kEpochAborted, "epoch 1");
+  ASSERT_OK(open_epoch(3, /*independent=*/true).commit());
+  ASSERT_OK(commit_value(4, "key", "value"));
 }
 
 TEST_F(LifecycleTest, DestroyedHandleAbortsAndWritersLearnTheReason) {
