@@ -19,6 +19,7 @@ namespace epochstore::bench {
 namespace {
 
 constexpr double kCopyCount = 3;
+constexpr int kWritePassCount = 3;
 constexpr size_t kTransferBytes = size_t{256} << 10;
 
 struct alignas(4096) Block {
@@ -66,16 +67,23 @@ Status measure_disk(const RooflineOptions& options, const std::filesystem::path&
                     Json& report) {
   const uint64_t block_count =
       divide_rounding_up(options.disk_bytes, sizeof(Block) * options.thread_count);
-  const auto write_seconds = run_concurrently(options.thread_count, [&](size_t index) {
-    return write_file(directory / std::to_string(index), block_count, mix_bits(index));
-  });
-  RETURN_IF_ERROR(write_seconds);
+  // A thinly provisioned disk is much slower on blocks that it has never stored, and a store soon
+  // reuses blocks. Only the fastest pass is therefore an upper bound.
+  std::vector<double> write_seconds;
+  for (int pass = 0; pass < kWritePassCount; ++pass) {
+    const auto seconds = run_concurrently(options.thread_count, [&](size_t index) {
+      return write_file(directory / std::to_string(index), block_count, hash_numbers(index, pass));
+    });
+    RETURN_IF_ERROR(seconds);
+    write_seconds.push_back(*seconds);
+  }
   const auto read_seconds = run_concurrently(options.thread_count, [&](size_t index) {
     return read_file(directory / std::to_string(index));
   });
   RETURN_IF_ERROR(read_seconds);
   const auto byte_count = static_cast<double>(block_count * sizeof(Block) * options.thread_count);
-  report["disk_write_bytes_per_second"] = byte_count / *write_seconds;
+  report["disk_first_write_bytes_per_second"] = byte_count / write_seconds.front();
+  report["disk_write_bytes_per_second"] = byte_count / std::ranges::min(write_seconds);
   report["disk_read_bytes_per_second"] = byte_count / *read_seconds;
   return {};
 }
