@@ -7,6 +7,8 @@
 namespace epochstore::storage {
 namespace {
 
+// A restart scans the files that a power loss brings back, which matters only for large ones.
+constexpr uint64_t kMinSyncedDeletionBytes = uint64_t{1} << 20;
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -170,6 +172,7 @@ void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
 }
 
 Task<> ReplicaTable::run_deletions() {
+  uint64_t deleted_bytes = 0;
   for (; !deletable_files_.empty(); deletable_files_.pop_front()) {
     const ReleasedFile& file = deletable_files_.front();
     Status status = co_await context_.disk.remove_file(file.name);
@@ -180,7 +183,12 @@ Task<> ReplicaTable::run_deletions() {
     }
     context_.used_bytes -= file.size;
     if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
-    if (deletable_files_.size() == 1) co_await context_.measure_space();
+    deleted_bytes += file.size;
+    if (deletable_files_.size() > 1) continue;
+    if (std::exchange(deleted_bytes, 0) >= kMinSyncedDeletionBytes) {
+      std::ignore = co_await context_.disk.sync_directory();
+    }
+    co_await context_.measure_space();
   }
 }
 

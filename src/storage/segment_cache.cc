@@ -19,7 +19,7 @@ void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t me
   queue.memory_bytes += memory_bytes;
   while (directories_.memory_bytes + others_.memory_bytes > capacity_bytes_) {
     const Queue& victim =
-        directories_.memory_bytes > capacity_bytes_ / 3 * 2 ? directories_ : others_;
+        directories_.memory_bytes > capacity_bytes_ / 8 * 7 ? directories_ : others_;
     erase_item(positions_.find(victim.items.front().key));
   }
   memory_gauge_ = static_cast<double>(directories_.memory_bytes + others_.memory_bytes);

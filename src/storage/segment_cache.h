@@ -25,7 +25,7 @@ struct CacheValue {
 };
 
 // Evicts the least recently used values. Every lookup consults every segment's directory, so
-// directories may keep two thirds of the capacity against the other kinds.
+// directories may keep seven eighths of the capacity against the other kinds.
 class SegmentCache {
  public:
   SegmentCache(uint64_t capacity_bytes, double& memory_gauge)

@@ -127,12 +127,11 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
 Task<Result<CacheValue>> SegmentReader::read_value(const Segment& segment, CacheRequest request) {
   const Result<Buffer> data = co_await read_exactly(segment, request.offset, request.size);
   CO_RETURN_IF_ERROR(data);
-  if (request.kind == CacheKind::kPayloadPage) co_return CacheValue{.bytes = *data};
-  if (compute_hash64(data->view()) != request.checksum) {
+  if (request.kind != CacheKind::kPayloadPage && compute_hash64(data->view()) != request.checksum) {
     co_return report_corruption(segment, request.offset, "index checksum mismatch");
   }
-  if (request.kind == CacheKind::kIndexBlock) {
-    // The copy sheds the alignment padding of the disk buffer.
+  if (request.kind != CacheKind::kDirectory) {
+    // Long-lived aligned buffers would fragment the heap.
     co_return CacheValue{.bytes = Buffer::copy_from(data->view())};
   }
   auto directory = std::make_shared<disk::Directory>();
@@ -181,13 +180,16 @@ Task<Result<std::shared_ptr<const disk::Directory>>> SegmentReader::load_directo
   co_return value->directory;
 }
 
-Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
-                                               const disk::Directory::Block& block) {
-  const Result<CacheValue> value = co_await load_value(
-      segment, {CacheKind::kIndexBlock, segment.info.index_offset() + block.offset(), block.size(),
-                block.checksum()});
+Task<Result<Buffer>> SegmentReader::load_bytes(const Segment& segment, CacheRequest request) {
+  const Result<CacheValue> value = co_await load_value(segment, request);
   CO_RETURN_IF_ERROR(value);
   co_return value->bytes;
+}
+
+Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
+                                               const disk::Directory::Block& block) {
+  return load_bytes(segment, {CacheKind::kIndexBlock, segment.info.index_offset() + block.offset(),
+                              block.size(), block.checksum()});
 }
 
 Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
@@ -216,15 +218,16 @@ Task<Status> SegmentReader::run_reads(PayloadPlan& plan) {
     const DiskRead& read = plan.remaining_reads.front();
     plan.remaining_reads = plan.remaining_reads.subspan(1);
     const Segment& segment = *read.extents[0].segment;
-    const CacheRequest request{CacheKind::kPayloadPage, read.begin, read.end - read.begin};
-    const Result<CacheValue> data =
-        co_await (read.is_page ? load_value(segment, request) : read_value(segment, request));
+    const size_t read_bytes = read.end - read.begin;
+    const Result<Buffer> data = co_await (
+        read.is_page ? load_bytes(segment, {CacheKind::kPayloadPage, read.begin, read_bytes})
+                     : read_exactly(segment, read.begin, read_bytes));
     CO_RETURN_IF_ERROR(data);
     for (const Extent& extent : read.extents) {
       const PayloadRange& range = plan.ranges[extent.range_index];
       const size_t offset = extent.begin - read.begin;
-      if (!has_valid_checksums(range,
-                               data->bytes.view().substr(offset, extent.end - extent.begin))) {
+      const Buffer pieces = data->slice(offset, extent.end - extent.begin);
+      if (!has_valid_checksums(range, pieces.view())) {
         co_return report_corruption(segment, extent.begin, "payload checksum mismatch");
       }
       const size_t payload_offset = offset + range.begin % kPieceBytes;
@@ -232,10 +235,10 @@ Task<Status> SegmentReader::run_reads(PayloadPlan& plan) {
       Buffer& payload = plan.payloads[extent.range_index];
       if (extent.is_small()) {
         payload = plan.small_payloads.slice(plan.small_payload_bytes, size);
-        std::copy_n(data->bytes.data() + payload_offset, size, payload.data());
+        std::copy_n(data->data() + payload_offset, size, payload.data());
         plan.small_payload_bytes += size;
       } else {
-        payload = data->bytes.slice(payload_offset, size);
+        payload = data->slice(payload_offset, size);
       }
     }
   }

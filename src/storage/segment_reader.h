@@ -48,6 +48,7 @@ class SegmentReader {
   struct PayloadPlan;
 
   Task<Result<CacheValue>> load_value(const Segment& segment, CacheRequest request);
+  Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
   Task<> fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request);
   Task<Result<CacheValue>> read_value(const Segment& segment, CacheRequest request);
   Task<Status> run_reads(PayloadPlan& plan);

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMinStagingBytes = size_t{16} << 10;
 constexpr size_t kMaxStagingBytes = size_t{1} << 20;
 constexpr size_t kMaxWorkerCount = 4;
+constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
 constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
 // Staged bytes are written after this long, so that little is left for the flush at seal.
 constexpr auto kStagingDelay = std::chrono::milliseconds(100);
@@ -43,7 +44,9 @@ BatchSummary index_batch(const Batch& batch, uint64_t offset, IndexBuilder& inde
 }
 
 SegmentWriter::SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
-    : context_(context), segment_(make_segment(context, container, batch_epoch)) {
+    : context_(context),
+      segment_(make_segment(context, container, batch_epoch)),
+      write_limit_(std::min<uint64_t>(kMaxStagingBytes, context.options.segment_bytes / 4)) {
   tasks_.spawn(create_file());
 }
 
@@ -119,6 +122,23 @@ Task<> SegmentWriter::create_file() {
   is_name_durable_ = true;
 }
 
+// ext4 serializes direct writes that extend a file, so all but small files are allocated ahead of
+// their writes (journal/storage-layout.md).
+Task<> SegmentWriter::allocate_through(uint64_t end_offset) {
+  while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
+  if (end_offset <= write_limit_) co_return;
+  const uint64_t extra_bytes =
+      std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
+                context_.get_available_bytes() / 16});
+  const uint64_t limit = round_up(size_ + extra_bytes, kDiskBlockBytes);
+  is_allocating_ = has_preallocated_ = true;
+  // After a failure, the writes extend the file or report the error.
+  std::ignore = co_await context_.disk.resize_file(segment_->get_name(), limit);
+  is_allocating_ = false;
+  write_limit_ = limit;
+  record_result({});
+}
+
 Task<> SegmentWriter::run_writes() {
   ++worker_count_;
   while (!waiting_writes_.empty()) {
@@ -126,6 +146,7 @@ Task<> SegmentWriter::run_writes() {
     waiting_writes_.pop_front();
     Status status;
     if (!has_failed()) {
+      co_await allocate_through(write.offset + write.data.size());
       status = co_await context_.disk.write_file(segment_->get_name(), write.offset, write.data);
       context_.written_bytes += static_cast<double>(write.data.size());
     }
@@ -158,6 +179,9 @@ Task<Status> SegmentWriter::finish() {
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
+  if (has_preallocated_ && !has_failed()) {
+    record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
+  }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
   while (!is_name_durable_) co_await progress_.wait();
   segment_->is_durable = !has_failed();

@@ -39,6 +39,7 @@ class SegmentWriter {
   void append_bytes(std::string_view bytes);
   void submit_whole_blocks();
   Task<> create_file();
+  Task<> allocate_through(uint64_t end_offset);
   Task<> run_writes();
   void record_result(const Status& status);
 
@@ -54,6 +55,10 @@ class SegmentWriter {
   std::deque<Write> waiting_writes_;
   size_t buffered_bytes_ = 0;
   size_t worker_count_ = 0;
+  // Writes stay below this, so that no resize of the file can cut one off.
+  uint64_t write_limit_ = 0;
+  bool is_allocating_ = false;
+  bool has_preallocated_ = false;
   bool is_created_ = false;
   bool is_name_durable_ = false;
   Status status_;

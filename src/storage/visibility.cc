@@ -88,7 +88,8 @@ class DataOffsets {
 
   // `offset` is inside the runs.
   uint32_t get_data_offset(uint32_t offset) {
-    if (!contains(index_, offset) && !contains(++index_, offset)) {
+    if (!contains(index_, offset)) ++index_;
+    if (!contains(index_, offset)) {
       index_ = static_cast<size_t>(std::ranges::upper_bound(runs_, offset, {}, &Run::offset) -
                                    runs_.begin() - 1);
     }
