@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <unordered_set>
 
 #include "common/error.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 // A payload range is split at a larger gap, so that a strided read skips what it does not need.
 constexpr uint32_t kMaxRangeGapBytes = 2 * kPieceBytes;
+
+// For a smaller record, remembering its region costs more than expanding it again.
+constexpr uint32_t kMinRememberedPayloadBytes = 512;
 
 // The bytes that no newer version has supplied. A bitmap keeps the cost linear in the number of
 // runs, also when thousands of ranks interleave in one chunk.
@@ -156,10 +160,12 @@ std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
   std::vector<VisiblePart> parts;
   if (runs.empty() || versions.entries.empty()) return parts;
   UnclaimedBytes unclaimed(runs);
+  // A checkpoint repeats the regions of the one before, which then need no expansion.
+  std::unordered_set<std::string_view> claimed_regions;
   for (const Entry& entry : versions.entries) {
     if (unclaimed.is_empty()) break;
     if (entry.order.epoch > epoch || !is_chunk_update(entry) ||
-        !unclaimed.may_overlap(get_bounds(entry)) ||
+        claimed_regions.contains(entry.region) || !unclaimed.may_overlap(get_bounds(entry)) ||
         is_erased(entry, object_versions, RecordKind::kEraseObject, epoch)) {
       continue;
     }
@@ -174,6 +180,10 @@ std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
         kept_runs = intersect_runs(kept_runs ? *kept_runs : part.entry_runs,
                                    get_kept_runs(eraser.region, versions.get_key()));
       }
+    }
+    if (!kept_runs && entry.payload_bytes >= kMinRememberedPayloadBytes &&
+        entry.order.epoch != versions.entries.back().order.epoch) {
+      claimed_regions.insert(entry.region);
     }
     part.runs = unclaimed.claim_runs(kept_runs ? *kept_runs : part.entry_runs);
     if (!part.runs.empty()) parts.push_back(std::move(part));
