@@ -22,6 +22,7 @@ using wire::VoterMessage;
 
 constexpr unsigned kHeartbeatsPerElectionTimeout = 6;
 constexpr unsigned kSnapshotTimeoutFactor = 4;
+constexpr int kMaxElectionTimeoutFactor = 8;
 constexpr uint64_t kMaxTrailingEntryCount = 64;
 // The newest layout of each message; the library ignores the fields of later ones.
 constexpr unsigned char kVoteVersion = 2;
@@ -65,7 +66,8 @@ RaftCore::RaftCore(Runtime& runtime, const LogOptions& options, LogState& state)
       options_(options),
       state_(state),
       raft_(std::make_unique<raft>()),
-      election_timeout_(options.election_timeout, options.voter_count) {
+      election_timeout_(options.election_timeout, kMaxElectionTimeoutFactor),
+      last_heartbeats_(options.voter_count) {
   const int result = raft_init(raft_.get(), nullptr, nullptr, get_raft_id(options.voter),
                                std::to_string(options.voter).c_str());
   EPOCHSTORE_CHECK(result == 0);
@@ -240,9 +242,14 @@ void RaftCore::receive_message(VoterMessage message) {
   }
 }
 
+// On an overloaded host each election adds load, and the next leader stalls too.
 void RaftCore::adapt_election_timeout(const VoterMessage& heartbeat) {
   const Duration previous_timeout = election_timeout_.get_timeout();
-  election_timeout_.record_heartbeat(heartbeat.sender(), heartbeat.term(), runtime_.get_time());
+  const Duration now = runtime_.get_time().time_since_epoch();
+  const Heartbeat previous =
+      std::exchange(last_heartbeats_[heartbeat.sender()], {heartbeat.term(), now});
+  // A restart changes the term, so a gap within one term was a stall.
+  if (previous.term == heartbeat.term()) election_timeout_.record_silence(now - previous.time, now);
   if (election_timeout_.get_timeout() == previous_timeout) return;
   const auto timeout_ms =
       static_cast<unsigned>(election_timeout_.get_timeout() / std::chrono::milliseconds(1));

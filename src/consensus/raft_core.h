@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "consensus/election_timeout.h"
 #include "consensus/log_state.h"
 #include "consensus/replicated_log.h"
+#include "protocol/adaptive_timeout.h"
 
 struct raft;
 struct raft_event;
@@ -54,6 +54,11 @@ class RaftCore {
   Duration get_time_to_timeout() const;
 
  private:
+  struct Heartbeat {
+    uint64_t term = 0;
+    Duration time{};
+  };
+
   uint64_t get_milliseconds() const;
   // `source` holds the entries or the snapshot that the event may add to the log.
   void run_step(raft_event& event, wire::VoterMessage* source = nullptr);
@@ -67,7 +72,8 @@ class RaftCore {
   const LogOptions options_;
   LogState& state_;
   std::unique_ptr<raft> raft_;
-  ElectionTimeout election_timeout_;
+  AdaptiveTimeout election_timeout_;
+  std::vector<Heartbeat> last_heartbeats_;  // By voter.
   RaftOutput output_;
 };
 

@@ -274,6 +274,38 @@ TEST_F(CommitTest, NewLeaderFinishesTheCommitWithThreeCopies) {
   EXPECT_EQ(get_epoch(1).min_copy_count(), 3);
 }
 
+TEST_F(CommitTest, CongestedLinksEndNoSession) {
+  const auto& leader = nodes_[find_leader()]->get_host();
+  for (int round = 0; round < 10; ++round) {
+    for (const auto& server : servers_) {
+      simulation_.get_network().block_link(leader, server->get_node().get_host());
+    }
+    simulation_.run_for(1500ms);
+    for (const auto& server : servers_) simulation_.reconnect_node(server->get_node());
+    simulation_.run_for(1s);
+  }
+  EXPECT_GT(sum_metric("leader_probes_total"), 0);
+  EXPECT_EQ(sum_metric("server_sessions_total"), 3);
+}
+
+TEST_F(CommitTest, PausedLeaderIsLeftOnceAnotherIsElected) {
+  nodes_[find_leader()]->pause();
+  const Time start_time = get_time();
+  EXPECT_EQ(commit_epoch(1), 3);
+  EXPECT_LT(get_time() - start_time, 1500ms);
+}
+
+TEST_F(CommitTest, ServerThatStallsRepeatedlyIsAwaited) {
+  for (EpochNumber epoch = 1; epoch <= 5; ++epoch) {
+    servers_[2]->get_node().pause();
+    expect_success(make_finish(epoch, 0, write_epoch(epoch)));
+    simulation_.run_for(1s);
+    servers_[2]->get_node().resume();
+    EXPECT_EQ(get_epoch(epoch, true).min_copy_count(), epoch == 1 ? 2 : 3);
+    simulation_.run_for(1s);
+  }
+}
+
 TEST_F(CommitTest, IsolatedLeaderAnswersNoRead) {
   const uint32_t leader = find_leader();
   const auto channel = connect_coordinator(leader);

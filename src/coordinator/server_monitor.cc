@@ -7,6 +7,7 @@
 namespace epochstore::coordinator {
 namespace {
 
+constexpr int kMaxSuspectTimeoutFactor = 4;
 constexpr auto kTransferRateWindow = std::chrono::seconds(1);
 
 }  // namespace
@@ -14,8 +15,10 @@ constexpr auto kTransferRateWindow = std::chrono::seconds(1);
 ServerMonitor::ServerMonitor(LeaderContext& context) : context_(context) { handle_map_change(); }
 
 void ServerMonitor::handle_map_change() {
-  servers_.resize(context_.get_membership().get_server_count(),
-                  Server{.contact_time = context_.get_time()});
+  servers_.resize(
+      context_.get_membership().get_server_count(),
+      Server{.suspect_timeout = {context_.settings.suspect_timeout, kMaxSuspectTimeoutFactor},
+             .contact_time = context_.get_time()});
 }
 
 void ServerMonitor::handle_container_deletion(uint64_t container) {
@@ -62,7 +65,9 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
                                   absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) {
   Server& server = servers_[id];
   Session& session = *server.session;
-  server.contact_time = report_time_ = context_.get_time();
+  report_time_ = context_.get_time();
+  server.suspect_timeout.record_silence(report_time_ - server.contact_time, report_time_);
+  server.contact_time = report_time_;
   server.reported_incarnation = session.incarnation;
   if (std::exchange(session.progress_counter, report.progress_counter()) !=
       report.progress_counter()) {
@@ -129,7 +134,7 @@ void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
 bool ServerMonitor::is_suspected(uint32_t id) const {
   const Server& server = servers_[id];
   const Duration silence = context_.get_time() - server.contact_time;
-  if (server.session) return silence >= context_.settings.suspect_timeout;
+  if (server.session) return silence >= server.suspect_timeout.get_timeout();
   // A server needs up to suspect_timeout to notice that the previous leader is gone.
   return server.was_seen || silence >= 2 * context_.settings.suspect_timeout;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/leader_context.h"
+#include "protocol/adaptive_timeout.h"
 
 namespace epochstore::coordinator {
 
@@ -29,7 +30,8 @@ class ServerMonitor {
                      absl::FunctionRef<void(uint64_t, uint32_t)> on_progress);
   void record_commit(const stored::CommitEpoch& commit);
 
-  // Its connection closed, or it has been silent for suspect_timeout.
+  // Its connection closed, or it has been silent for suspect_timeout; for longer if it recently
+  // outlived that.
   bool is_suspected(uint32_t server) const;
   // It has reported in its current session, and is not suspected.
   bool is_up(uint32_t server) const;
@@ -85,6 +87,7 @@ class ServerMonitor {
     uint64_t remaining_transfer_bytes = 0;
   };
   struct Server {
+    AdaptiveTimeout suspect_timeout;
     std::optional<Session> session;
     bool was_seen = false;
     uint64_t reported_incarnation = 0;

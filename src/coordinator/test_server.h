@@ -76,10 +76,8 @@ class TestServer {
 
   void send_heartbeat() {
     const Settings& settings = cluster_.settings;
-    if (is_registered_ &&
-        ++silent_count_ * settings.heartbeat_interval > settings.suspect_timeout) {
-      channel_->reconnect();
-    } else if (is_registered_) {
+    if (is_registered_) {
+      channel_->report_silence(silent_count_++ * settings.heartbeat_interval);
       send_report(true);
     }
     timer_ = node_.start_timer(settings.heartbeat_interval, [this] { send_heartbeat(); });

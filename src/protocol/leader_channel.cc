@@ -29,6 +29,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   std::vector<Time> avoid_until;
   std::unique_ptr<Channel> channel;
   Time connect_time;
+  std::map<size_t, std::unique_ptr<Channel>> probes_by_index;  // Only during a silence.
+  size_t probe_index = 0;
   uint32_t failure_count = 0;  // Since the last answer from a leader.
   Status last_failure;
   std::unique_ptr<Timer> connect_timer;
@@ -74,11 +76,58 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     if (auto call = calls.extract(id)) call.mapped().on_response(std::move(response));
   }
 
+  // Returns addresses.size() for an unknown address.
+  size_t find_index(const std::string& address) const {
+    return static_cast<size_t>(std::ranges::find(addresses, address) - addresses.begin());
+  }
+
+  // A congested link or a busy leader is silent too, and a reconnection would add to its load.
+  void handle_silence(Duration silence) {
+    constexpr int kMaxSilenceFactor = 4;
+    if (!channel || silence < settings.suspect_timeout) {
+      probes_by_index.clear();
+    } else if (silence >= kMaxSilenceFactor * settings.suspect_timeout) {
+      abandon_silent_target();
+    } else if (addresses.size() > 1) {
+      probe_next_coordinator();
+    }
+  }
+
+  void abandon_silent_target(std::optional<size_t> next_target = {}) {
+    runtime.get_metrics().increment("silent_leaders_total");
+    abandon_target(
+        make_error(ErrorCode::kUnavailable, "coordinator {} is silent", addresses[target]),
+        next_target);
+  }
+
+  void probe_next_coordinator() {
+    do {
+      probe_index = (probe_index + 1) % addresses.size();
+    } while (probe_index == target);
+    std::unique_ptr<Channel>& probe = probes_by_index[probe_index];
+    if (!probe || probe->is_closed()) {
+      probe =
+          std::make_unique<Channel>(runtime, runtime.get_network().connect(addresses[probe_index]),
+                                    settings, Channel::Handlers{});
+    }
+    runtime.get_metrics().increment("leader_probes_total");
+    wire::Message request;
+    request.mutable_heartbeat();  // Only a leader answers it, and without a log entry.
+    probe->call(std::move(request), {}, [this, index = probe_index](const Response& response) {
+      const auto self = shared_from_this();
+      const Status status = response.status();
+      if (!status.is_ok() && status.code() != ErrorCode::kNotLeader) return;
+      const size_t leader = status.is_ok() ? index : find_index(status.message());
+      if (leader < addresses.size() && leader != target && !is_avoided(leader)) {
+        abandon_silent_target(leader);
+      }
+    });
+  }
+
   void follow_hint(const std::string& leader_address) {
     last_failure =
         make_error(ErrorCode::kUnavailable, "coordinator {} is not the leader", addresses[target]);
-    const auto hint =
-        static_cast<size_t>(std::ranges::find(addresses, leader_address) - addresses.begin());
+    const size_t hint = find_index(leader_address);
     switch_target(hint < addresses.size() && !is_avoided(hint) ? hint : find_next_target());
   }
 
@@ -91,12 +140,12 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     }
   }
 
-  void abandon_target(const Status& reason) {
+  void abandon_target(const Status& reason, std::optional<size_t> next_target = {}) {
     last_failure = reason;
     // A closed connection costs little to try again; a silent one costs suspect_timeout.
     const bool was_silent = channel && !channel->is_closed();
     if (was_silent) avoid_until[target] = runtime.get_time() + settings.suspect_timeout;
-    switch_target(find_next_target());
+    switch_target(next_target.value_or(find_next_target()));
   }
 
   bool is_avoided(size_t index) const { return runtime.get_time() < avoid_until[index]; }
@@ -111,6 +160,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
 
   void switch_target(size_t next_target) {
     channel.reset();
+    probes_by_index.clear();
     target = next_target;
     runtime.get_metrics().increment("leader_reconnects_total");
     if (handlers.on_disconnect && !disconnect_timer) {
@@ -147,10 +197,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   void check_progress() {
     const auto self = shared_from_this();
     check_timer.reset();
-    if (channel && channel->get_silence() >= settings.suspect_timeout) {
-      abandon_target(
-          make_error(ErrorCode::kUnavailable, "coordinator {} is silent", addresses[target]));
-    }
+    if (channel) handle_silence(channel->get_silence());
     const bool has_leader = channel &&
                             runtime.get_time() - connect_time > settings.suspect_timeout &&
                             channel->get_silence() <= settings.heartbeat_interval;
@@ -188,6 +235,7 @@ LeaderChannel::LeaderChannel(Runtime& runtime, const ClusterDefinition& cluster,
 LeaderChannel::~LeaderChannel() {
   state_->is_destroyed = true;
   state_->channel.reset();
+  state_->probes_by_index.clear();
   state_->connect_timer.reset();
   state_->disconnect_timer.reset();
   state_->check_timer.reset();
@@ -218,8 +266,10 @@ void LeaderChannel::send(const wire::Message& message) {
   if (state_->channel) state_->channel->send(message);
 }
 
+void LeaderChannel::report_silence(Duration silence) { state_->handle_silence(silence); }
+
 void LeaderChannel::reconnect() {
-  state_->abandon_target(make_error(ErrorCode::kUnavailable, "coordinator {} is silent or stale",
+  state_->abandon_target(make_error(ErrorCode::kUnavailable, "coordinator {} is stale",
                                     state_->addresses[state_->target]));
 }
 

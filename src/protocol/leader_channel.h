@@ -7,9 +7,10 @@
 
 namespace epochstore {
 
-// Calls to whichever coordinator leads. On kNotLeader, a closed connection or suspect_timeout of
-// silence, it finds the leader anew and sends the outstanding calls again, in their original
-// order. The callback rules are those of Channel.
+// Calls to whichever coordinator leads. On kNotLeader or a closed connection, it finds the leader
+// anew and sends the outstanding calls again, in their original order. After suspect_timeout of
+// silence it asks the other coordinators, and keeps the connection unless they name another leader
+// or the silence lasts four times as long. The callback rules are those of Channel.
 class LeaderChannel {
  public:
   using CallId = uint64_t;
@@ -31,7 +32,10 @@ class LeaderChannel {
   void cancel_call(CallId id);
   // Sends on the current connection; dropped if there is none.
   void send(const wire::Message& message);
-  // Abandons the current connection, for a caller that finds the leader silent or stale.
+  // For a caller that expects one-way messages while no call is outstanding: call it every
+  // heartbeat_interval with the time since the last one.
+  void report_silence(Duration silence);
+  // Abandons the current connection, for a caller that finds the leader stale.
   void reconnect();
 
  private:

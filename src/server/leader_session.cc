@@ -22,13 +22,8 @@ void LeaderSession::schedule_report() {
 void LeaderSession::handle_tick() {
   if (phase_ == Phase::kDisconnected) register_server();
   if (phase_ != Phase::kRegistered) return;
-  const Settings& settings = context_.settings;
-  if (silent_tick_count_++ * settings.heartbeat_interval >= settings.suspect_timeout) {
-    abandon_session("silent_leader_sessions_total");
-    register_server();
-  } else {
-    send_report(true);
-  }
+  channel_.report_silence(silent_tick_count_++ * context_.settings.heartbeat_interval);
+  send_report(true);
 }
 
 void LeaderSession::register_server() {
@@ -64,7 +59,7 @@ void LeaderSession::handle_registration(const Response& response) {
   const wire::Directive& directive = response->message.directive();
   if (!directive.is_complete() || directive.log_index() < context_.cluster.get_log_index() ||
       (!directive.has_map() && !context_.cluster.is_synchronized())) {
-    abandon_session("stale_leader_sessions_total");
+    abandon_stale_session();
     return;
   }
   context_.increment_metric("leader_sessions_total");
@@ -83,7 +78,7 @@ void LeaderSession::handle_message(const Envelope& envelope) {
   const wire::Directive& directive = envelope.message.directive();
   if (directive.log_index() < context_.cluster.get_log_index() ||
       directive.incarnation() > incarnation_) {
-    abandon_session("stale_leader_sessions_total");
+    abandon_stale_session();
     return;
   }
   silent_tick_count_ = 0;
@@ -95,8 +90,8 @@ void LeaderSession::handle_disconnect() {
   if (phase_ == Phase::kRegistered) register_server();
 }
 
-void LeaderSession::abandon_session(std::string_view metric) {
-  context_.increment_metric(metric);
+void LeaderSession::abandon_stale_session() {
+  context_.increment_metric("stale_leader_sessions_total");
   phase_ = Phase::kDisconnected;
   channel_.reconnect();
 }

@@ -36,7 +36,7 @@ class LeaderSession {
   void handle_registration(const Response& response);
   void handle_message(const Envelope& envelope);
   void handle_disconnect();
-  void abandon_session(std::string_view metric);
+  void abandon_stale_session();
   void send_report(bool is_heartbeat);
 
   ServerContext& context_;

@@ -30,7 +30,7 @@ TEST_F(LeaderSessionTest, ServesReadsWhileTheCoordinatorIsUnreachable) {
   commit_put(1, "key", "value");
   simulation.isolate_node(coordinator_node);
   simulation.run_for(20s);
-  EXPECT_GT(get_metric(0, "silent_leader_sessions_total"), 0);
+  EXPECT_GT(get_metric(0, "silent_leaders_total"), 0);
   EXPECT_EQ(read_value(0, 1, "key"), "value");
 }
 
