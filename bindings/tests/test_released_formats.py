@@ -1,0 +1,133 @@
+"""Opens the data directories that released versions wrote, and reads them whole.
+
+To add the current version: scripts/python.sh bindings/tests/test_released_formats.py ARCHIVE.tar.xz
+Never change an existing archive. Each holds a throwaway cluster key and its expected contents.
+"""
+
+import contextlib
+import hashlib
+import json
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, run_command
+
+import epochstore
+
+ARCHIVES = sorted((Path(__file__).parent / "released_formats").glob("*.tar.xz"))
+EPOCH_COUNT = 24
+
+
+@contextlib.contextmanager
+def run_cluster(directory):
+    try:
+        run_command(EXECUTABLE, "cluster", "up", "--directory", directory)
+        yield epochstore.connect(directory / "cluster.toml")
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+
+
+def describe_snapshot(snapshot):
+    description = {"epoch": snapshot.epoch, "attributes": str(dict(snapshot.attrs)), "objects": {}}
+    for name, is_array in snapshot.list_objects():
+        if is_array:
+            array = snapshot.open_array(name)
+            details = [array.dtype.str, array.shape, array.dimension_names, dict(array.attrs)]
+            contents = array[...].tobytes()
+        else:
+            table = snapshot.open_key_value(name)
+            details = [len(table), dict(table.attrs)]
+            contents = json.dumps({key: value.hex() for key, value in table.items()}).encode()
+        description["objects"][name] = [str(details), hashlib.sha256(contents).hexdigest()]
+    return description
+
+
+def describe_container(container):
+    description = {}
+    for name in ["first", "middle", None]:
+        with container.acquire_snapshot(name=name) as snapshot:
+            description[name or "newest"] = describe_snapshot(snapshot)
+    return description
+
+
+def write_epoch(epoch, random):
+    """Over all epochs, uses every record kind, and leaves enough segments for compaction."""
+    number = epoch.number
+    field = epoch.require_array(
+        "field", (30, 40), "int16", chunk_shape=(8, 16), fill_value=-1, dimension_names=("y", "x")
+    )
+    field[number : number + 5, ::3] = random.integers(0, 9, (5, 14))
+    field[random.integers(0, 30, 20), random.integers(0, 40, 20)] = number
+    field.attrs["step"] = number
+    if number % 5 == 0:
+        field.punch((slice(number, None), slice(10, 20)))
+
+    series = epoch.open_array("series") if number > 1 else epoch.require_array("series", (0, 3))
+    series.resize((4 if number == 20 else number, 3))
+    series[-1] = random.random(3)
+
+    if number % 8 == 0:
+        epoch.delete_object("table")
+    table = epoch.require_key_value("table")
+    table.update({f"key/{number}": b"value" * number, "hot": bytes([number])})
+    del table[f"key/{number - 2}"]
+    epoch.attrs["title"] = f"époque {number}"
+
+
+def create_archive(archive_path):
+    random = np.random.default_rng(1)
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(temporary_directory)
+        # The log records the addresses, so they are ones that no other test cluster uses.
+        (directory / "hosts").write_text("127.83.1.1\n127.83.1.2\n127.83.1.3\n")
+        run_command(
+            *(EXECUTABLE, "cluster", "init", "--directory", directory),
+            *("--hosts", directory / "hosts", "--data-directory", "data", "--group-count", "8"),
+            *("--set", "log_snapshot_entry_count=40"),
+        )
+        with run_cluster(directory) as client:
+            container = client.create_container("ocean")
+            for number in range(1, EPOCH_COUNT + 1):
+                with container.open_epoch(number, run_id="fixture") as epoch:
+                    write_epoch(epoch, random)
+                if name := {1: "first", 12: "middle"}.get(number):
+                    container.create_named_snapshot(name)
+            aborted = container.open_epoch(EPOCH_COUNT + 1, run_id="fixture")
+            write_epoch(aborted, random)
+            aborted.abort()
+            (directory / "expected.json").write_text(json.dumps(describe_container(container)))
+        with tarfile.open(archive_path, "w:xz") as archive:
+            for name in ["cluster.toml", "cluster.key", "expected.json", "data"]:
+                archive.add(directory / name, name)
+
+
+def test_an_archive_exists():
+    assert ARCHIVES
+
+
+def test_released_data_opens_whole(output_directory):
+    # One test for all archives, since their clusters share addresses.
+    for archive_path in ARCHIVES:
+        directory = output_directory / archive_path.name
+        with tarfile.open(archive_path) as archive:
+            archive.extractall(directory, filter="data")
+        expected = json.loads((directory / "expected.json").read_text())
+        with run_cluster(directory) as client:
+            container = client.open_container("ocean")
+            assert describe_container(container) == expected
+            run_command(EXECUTABLE, "verify", "ocean", "--config", directory / "cluster.toml")
+
+            with pytest.raises(epochstore.EpochAbortedError):
+                container.open_epoch(EPOCH_COUNT + 1, run_id="fixture")
+            with container.open_epoch(container.get_next_epoch(), run_id="later") as epoch:
+                epoch.require_key_value("table")["later"] = b"1"
+            with container.acquire_snapshot() as snapshot:
+                assert snapshot.open_key_value("table")["later"] == b"1"
+
+
+if __name__ == "__main__":
+    create_archive(Path(sys.argv[1]))
