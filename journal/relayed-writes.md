@@ -38,6 +38,17 @@ copies and no violation.
 Checkpoint times are noise at that load. The relay splits each 1 MiB frame among all its peers, and each piece above
 32 KiB asks for credit first, hence six times the messages. More servers make the pieces smaller.
 
+On separate machines: 12 servers on 2-core virtual machines, 4 clients on 4-core ones, `tiles`, 2,000 ranks, no readers,
+three alternating runs of two epochs each. Every run had three copies and no violation.
+
+| Client links | | Direct | Relayed |
+|---|---|---|---|
+| capped at 1 Gbit/s each | write rate, MB/s | 155 (153 to 157) | 387 (319 to 402) |
+| not capped | write rate, MB/s | 585 (575 to 601) | 592 (553 to 599) |
+| not capped | server CPU s/GB | 3.1 to 3.3 | 4.8 to 5.0 |
+| not capped | writer CPU s/GB | 2.9 to 3.6 | 1.9 to 2.0 |
+
 ## Decision
 
-Direct is the default: it costs less CPU in total, and loopback has no link to save.
+Relaying is 2.5 times as fast where client links are the limit, and otherwise gains nothing and costs the servers half as
+much CPU again. The main job has far more client hosts than servers, so direct is the default.
