@@ -8,12 +8,14 @@
 // block: entries, the offset of each restart entry (4 bytes each), their count (4)
 // entry: varint bytes shared with the previous key, the rest of the key, kind (1 byte), varints
 //        epoch, rank, sequence, the region, varints payload offset and size, piece checksums
+//        (with kInlineFlag in the kind, the payload with a varint length follows the region)
 namespace epochstore::storage {
 namespace {
 
 constexpr size_t kBlockBytes = size_t{16} << 10;
 // Every so many entries, one has its whole key, which allows a binary search.
 constexpr size_t kRestartInterval = 32;
+constexpr uint8_t kInlineFlag = 0x80;
 constexpr size_t kFilterBitsPerKey = 12;
 constexpr unsigned kFilterProbeCount = 6;
 
@@ -83,18 +85,25 @@ void IndexBuilder::add_record(std::string_view sort_key, const Record& record,
                               uint64_t payload_offset) {
   Slot slot{0, arena_.size(), static_cast<uint32_t>(sort_key.size())};
   char fields[1 + 4 * kMaxVarintBytes];
-  char* end = write_varint(write_fixed(fields, record.kind), record.order.epoch);
+  const bool is_inline = is_inline_size(record.payload.size());
+  const auto tag =
+      static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | (is_inline ? kInlineFlag : 0));
+  char* end = write_varint(write_fixed(fields, tag), record.order.epoch);
   end = write_varint(write_varint(end, record.order.rank), record.order.sequence);
   end = write_varint(end, record.region.size());
   arena_.append(sort_key).append(fields, end - fields).append(record.region);
-  end = write_varint(fields, record.payload.empty() ? 0 : payload_offset);
-  arena_.append(fields, write_varint(end, record.payload.size()) - fields);
-  for (size_t offset = 0; offset < record.payload.size(); offset += kPieceBytes) {
-    append_fixed(arena_, compute_piece_checksum(record.payload.substr(offset, kPieceBytes)));
+  if (is_inline) {
+    append_length_prefixed(arena_, record.payload);
+  } else {
+    end = write_varint(write_varint(fields, payload_offset), record.payload.size());
+    arena_.append(fields, end - fields);
+    for (size_t offset = 0; offset < record.payload.size(); offset += kPieceBytes) {
+      append_fixed(arena_, compute_piece_checksum(record.payload.substr(offset, kPieceBytes)));
+    }
+    external_payload_bytes_ += record.payload.size();
   }
   slot.body_bytes = static_cast<uint32_t>(arena_.size() - slot.offset - slot.key_bytes);
   slots_.push_back(slot);
-  payload_bytes_ += record.payload.size();
   cost_bytes_ += get_entry_cost(sort_key, record.payload.size());
   has_object_erasers_ |= erases_object(record.kind);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
@@ -185,7 +194,7 @@ std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo&
   info.set_directory_checksum(compute_hash64(encoded_directory));
   info.set_entry_count(slots_.size());
   info.set_entry_memory_bytes(get_memory_bytes());
-  info.set_cost_bytes(cost_bytes_ + index_offset - payload_bytes_);
+  info.set_cost_bytes(cost_bytes_ + index_offset - external_payload_bytes_);
   info.set_group_count(group_count);
   index += encoded_directory;
   return index;
@@ -221,14 +230,21 @@ bool BlockDecoder::read_next() {
   if (shared_bytes > key_.size()) reader_.set_failed();
   key_.resize(std::min<uint64_t>(shared_bytes, key_.size()));
   key_.append(reader_.read_length_prefixed());
-  entry_.kind = static_cast<RecordKind>(reader_.read_fixed<uint8_t>());
+  const auto tag = reader_.read_fixed<uint8_t>();
+  entry_ = {.kind = static_cast<RecordKind>(tag & ~kInlineFlag)};
   entry_.order.epoch = reader_.read_varint();
   entry_.order.rank = reader_.read_varint<uint32_t>();
   entry_.order.sequence = reader_.read_varint();
   entry_.region = reader_.read_length_prefixed();
-  entry_.payload_offset = reader_.read_varint();
-  entry_.payload_bytes = reader_.read_varint<uint32_t>();
-  entry_.checksums = reader_.read_bytes((entry_.payload_bytes + kPieceBytes - 1) / kPieceBytes * 4);
+  if ((tag & kInlineFlag) != 0) {
+    entry_.inline_payload = reader_.read_length_prefixed();
+    entry_.payload_bytes = static_cast<uint32_t>(entry_.inline_payload.size());
+  } else {
+    entry_.payload_offset = reader_.read_varint();
+    entry_.payload_bytes = reader_.read_varint<uint32_t>();
+    entry_.checksums =
+        reader_.read_bytes((entry_.payload_bytes + kPieceBytes - 1) / kPieceBytes * 4);
+  }
   if (key_.size() < kObjectPrefixBytes || entry_.payload_offset > INT64_MAX) reader_.set_failed();
   return !reader_.has_failed();
 }

@@ -17,6 +17,10 @@ class Segment;
 // A payload is checksummed in pieces of this size, so that a small read verifies a small range.
 inline constexpr size_t kPieceBytes = size_t{16} << 10;
 
+// A payload this small is stored in its index entry, so that neither a lookup nor a compaction
+// spends a disk request on it.
+inline bool is_inline_size(uint64_t payload_bytes) { return payload_bytes <= 32; }
+
 // A sort key is the big-endian group, the big-endian object id, and the record's key.
 inline constexpr size_t kGroupPrefixBytes = 4;
 inline constexpr size_t kObjectPrefixBytes = kGroupPrefixBytes + 16;
@@ -32,7 +36,8 @@ struct Entry {
   std::string_view region;
   uint64_t payload_offset = 0;
   uint32_t payload_bytes = 0;
-  std::string_view checksums;  // Four bytes per piece.
+  std::string_view checksums;       // Four bytes per piece.
+  std::string_view inline_payload;  // If not empty, it replaces the offset and the checksums.
   const Segment* segment = nullptr;
 };
 
@@ -51,7 +56,8 @@ bool may_contain_key(const disk::Directory::Block& block, uint64_t key_hash);
 // Collects a segment's entries in any order, and encodes its index.
 class IndexBuilder {
  public:
-  // `record.payload` is at `payload_offset` in the segment; `record.object` and `key` are unused.
+  // `record.payload` is inline, or at `payload_offset` in the segment; `record.object` and `key`
+  // are unused.
   void add_record(std::string_view sort_key, const Record& record, uint64_t payload_offset);
   size_t get_memory_bytes() const { return arena_.size() + slots_.size() * sizeof(Slot); }
   size_t get_entry_count() const { return slots_.size(); }
@@ -75,7 +81,7 @@ class IndexBuilder {
 
   std::string arena_;
   std::vector<Slot> slots_;
-  uint64_t payload_bytes_ = 0;
+  uint64_t external_payload_bytes_ = 0;
   uint64_t cost_bytes_ = 0;
   bool has_object_erasers_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};

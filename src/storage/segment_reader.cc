@@ -38,7 +38,7 @@ std::vector<Extent> list_extents(std::span<const PayloadRange> ranges) {
   extents.reserve(ranges.size());
   for (size_t index = 0; index < ranges.size(); ++index) {
     const auto [entry, begin, end] = ranges[index];
-    if (begin == end) continue;
+    if (begin == end || !entry->inline_payload.empty()) continue;
     const uint64_t piece_end = std::min<uint64_t>(round_up(end, kPieceBytes), entry->payload_bytes);
     extents.push_back({entry->segment, entry->payload_offset + begin / kPieceBytes * kPieceBytes,
                        entry->payload_offset + piece_end, index});
@@ -93,6 +93,13 @@ struct SegmentReader::PayloadPlan {
   // Small payloads are copied here, so that they do not keep far larger reads in memory.
   Buffer small_payloads;
   size_t small_payload_bytes = 0;
+
+  Buffer copy_payload(std::string_view bytes) {
+    Buffer copy = small_payloads.slice(small_payload_bytes, bytes.size());
+    std::ranges::copy(bytes, copy.data());
+    small_payload_bytes += bytes.size();
+    return copy;
+  }
 };
 
 SegmentReader::SegmentReader(StoreContext& context)
@@ -230,16 +237,9 @@ Task<Status> SegmentReader::run_reads(PayloadPlan& plan) {
       if (!has_valid_checksums(range, pieces.view())) {
         co_return report_corruption(segment, extent.begin, "payload checksum mismatch");
       }
-      const size_t payload_offset = offset + range.begin % kPieceBytes;
-      const size_t size = range.end - range.begin;
-      Buffer& payload = plan.payloads[extent.range_index];
-      if (extent.is_small()) {
-        payload = plan.small_payloads.slice(plan.small_payload_bytes, size);
-        std::copy_n(data->data() + payload_offset, size, payload.data());
-        plan.small_payload_bytes += size;
-      } else {
-        payload = data->slice(payload_offset, size);
-      }
+      const Buffer payload = pieces.slice(range.begin % kPieceBytes, range.end - range.begin);
+      plan.payloads[extent.range_index] =
+          extent.is_small() ? plan.copy_payload(payload.view()) : payload;
     }
   }
   co_return Status();
@@ -252,7 +252,13 @@ Task<Result<BufferList>> SegmentReader::read_payloads(std::vector<PayloadRange> 
   size_t small_bytes = 0;
   for (const Extent& extent : extents)
     small_bytes += extent.is_small() ? extent.end - extent.begin : 0;
+  for (const PayloadRange& range : ranges) small_bytes += range.entry->inline_payload.size();
   PayloadPlan plan{ranges, reads, BufferList(ranges.size()), Buffer::allocate(small_bytes)};
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const auto [entry, begin, end] = ranges[index];
+    if (entry->inline_payload.empty()) continue;
+    plan.payloads[index] = plan.copy_payload(entry->inline_payload.substr(begin, end - begin));
+  }
   std::vector<Task<Status>> tasks;
   while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
     tasks.push_back(run_reads(plan));

@@ -64,7 +64,7 @@ BatchSummary SegmentWriter::add_batch(const Batch& batch) {
 
 void SegmentWriter::add_record(std::string_view sort_key, const Record& record) {
   index_.add_record(sort_key, record, size_);
-  append_bytes(record.payload);
+  if (!is_inline_size(record.payload.size())) append_bytes(record.payload);
 }
 
 bool SegmentWriter::is_full() const {

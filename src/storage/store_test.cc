@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr ObjectId kObject{5, 5};
 constexpr ReplicaId kReplica{kContainer, GroupId(0)};
 constexpr ReplicaId kOtherReplica{kContainer, GroupId(1)};
+constexpr char kLongValue[] = "a value that is too long to be stored in its index entry";
 
 Batch make_put_batch(ReplicaId replica, EpochNumber epoch, uint32_t rank, std::string key,
                      std::string value, ObjectId object = kObject) {
@@ -127,10 +128,10 @@ TEST_F(StoreTest, RecoversPendingBatchesWithoutReadingPayloads) {
 }
 
 TEST_F(StoreTest, ScrubFindsDamageAndFullImportRepairsIt) {
-  commit_value(1, "scrubbed value");
+  commit_value(1, kLongValue);
   TestStore peer(simulation_, "peer");
   ASSERT_TRUE(peer.import_replica(store_, kReplica, 0).is_ok());
-  flip_bit_in("scrubbed value");
+  flip_bit_in(kLongValue);
   ASSERT_TRUE(simulation_.run_until([&] { return is_damaged(); }, 2h));
   EXPECT_EQ(get_value(store_, 1), "corruption");
 
@@ -140,7 +141,7 @@ TEST_F(StoreTest, ScrubFindsDamageAndFullImportRepairsIt) {
   EXPECT_TRUE(is_damaged());
   ASSERT_TRUE(store_.import_replica(peer, kReplica, 0).is_ok());
   EXPECT_FALSE(is_damaged());
-  EXPECT_EQ(get_value(store_, 1), "scrubbed value");
+  EXPECT_EQ(get_value(store_, 1), kLongValue);
 }
 
 TEST_F(StoreTest, TransientReadErrorsLeaveNoLastingDamage) {
