@@ -9,6 +9,8 @@ namespace epochstore {
 
 // Methods that run callbacks hold a reference, since a callback may destroy the LeaderChannel.
 struct LeaderChannel::State : std::enable_shared_from_this<State> {
+  static constexpr uint32_t kImmediateAttemptCount = 2;
+
   struct Call {
     wire::Message request;
     std::optional<Duration> unreachable_timeout;
@@ -128,7 +130,10 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     last_failure =
         make_error(ErrorCode::kUnavailable, "coordinator {} is not the leader", addresses[target]);
     const size_t hint = find_index(leader_address);
-    switch_target(hint < addresses.size() && !is_avoided(hint) ? hint : find_next_target());
+    const bool has_hint = hint < addresses.size() && !is_avoided(hint);
+    // A named leader ends the long backoff of a leaderless period.
+    if (has_hint) failure_count = std::min(failure_count, kImmediateAttemptCount);
+    switch_target(has_hint ? hint : find_next_target());
   }
 
   void handle_close(const Status& reason) {
@@ -168,7 +173,6 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     }
     // The first attempts are immediate. Later ones are spread, since every process searches at
     // once.
-    constexpr uint32_t kImmediateAttemptCount = 2;
     constexpr uint32_t kQuickAttemptCount = 32;
     ++failure_count;
     const Duration max_delay =
