@@ -222,6 +222,7 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
     };
     if (should_throttle()) throttle.emplace(co_await throttle_.acquire_permit());
     const Time start_time = runtime.get_time();
+    const uint64_t start_bytes = transferred_bytes_;
     while (calls.size() < (throttle ? 1 : kPipelineDepth)) {
       calls.push_back(peers_.call_peer(source, make_part_request(transfer_id, next_part_index++),
                                        PeerClient::FailurePolicy::kTolerateStall));
@@ -232,9 +233,13 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
     if (*is_last) co_return Status();
     if (throttle && should_throttle()) {
       context_.increment_metric("throttled_transfer_parts_total");
-      co_await runtime.sleep_for(
-          std::min<Duration>(kThrottlePauseFactor * (runtime.get_time() - start_time),
-                             context_.settings.suspect_timeout));
+      // A small part's duration is mostly latency, which takes no bandwidth from the writers.
+      const uint64_t factor =
+          std::clamp<uint64_t>(kThrottlePauseFactor * (transferred_bytes_ - start_bytes) * 2 /
+                                   context_.limits.part_bytes,
+                               1, kThrottlePauseFactor);
+      co_await runtime.sleep_for(std::min<Duration>(factor * (runtime.get_time() - start_time),
+                                                    context_.settings.suspect_timeout));
     }
   }
   co_return make_removed_error(replica);
