@@ -92,6 +92,11 @@ class FaultTest(BenchTestCase):
         self.assertEqual(report["aborted_epoch_count"], 1)
         self.assertEqual([epoch["epoch"] for epoch in report["epochs"]], [1, 2, 4, 5, 6])
 
+    def test_retry_commits_after_a_write_reports_the_abort(self):
+        # The resumed process has so many ranks left that it learns of the abort from a write.
+        report = self.run_verified_checkpoint(fault="pause-writer", writers=6000, epochs=2)
+        self.assertEqual(report["aborted_epoch_count"], 1)
+
     def test_rebuild_copies_the_lost_replicas(self):
         report = self.run_verified_checkpoint("--measure-rebuild")
         self.assertGreater(report["rebuild"]["written_bytes"], 0)

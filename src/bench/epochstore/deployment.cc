@@ -95,14 +95,13 @@ class StoreDeployment final : public Deployment {
   Status measure_rebuild(Json& report) override {
     const double initial_bytes = sample_usage(options_.timeout_seconds).servers.written_bytes;
     const double start_time = get_time();
-    const auto lost_bytes = remove_server(*cluster_, kRestartVictim);
-    RETURN_IF_ERROR(lost_bytes);
+    RETURN_IF_ERROR(remove_server(*cluster_, kRestartVictim));
     RETURN_IF_ERROR(wait_for_rebuild(*cluster_, options_.timeout_seconds));
     const double seconds = get_time() - start_time;
     const double written_bytes =
         sample_usage(options_.timeout_seconds).servers.written_bytes - initial_bytes;
     report["rebuild"] = {{"seconds", seconds},
-                         {"lost_bytes", *lost_bytes},
+
                          {"written_bytes", written_bytes},
                          {"bytes_per_second", written_bytes / seconds}};
     return {};

@@ -15,16 +15,13 @@ constexpr double kPeakLoadFraction = 1.0 / 3;
 
 }  // namespace
 
-Result<uint64_t> remove_server(cluster::LocalCluster& cluster, cluster::NodeId server) {
+Status remove_server(cluster::LocalCluster& cluster, cluster::NodeId server) {
   cluster::AdminClient& admin = cluster.get_admin_client();
-  const auto status = admin.get_cluster_status(cluster::AdminClient::kCallTimeout);
-  RETURN_IF_ERROR(status);
   wire::Message request;
   request.mutable_set_server_state()->set_server(server.index);
   request.mutable_set_server_state()->set_state(wire::ServerEntry::REMOVED);
   RETURN_IF_ERROR(admin.call_leader(std::move(request)));
-  RETURN_IF_ERROR(cluster.retire_server(server.index));
-  return status->servers(static_cast<int>(server.index)).used_bytes();
+  return cluster.retire_server(server.index);
 }
 
 Status wait_for_rebuild(cluster::LocalCluster& cluster, double timeout_seconds) {

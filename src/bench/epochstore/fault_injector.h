@@ -8,8 +8,8 @@
 
 namespace epochstore::bench {
 
-// Tells the coordinator that a killed server will not return, and returns the bytes that it held.
-Result<uint64_t> remove_server(cluster::LocalCluster& cluster, cluster::NodeId server);
+// Tells the coordinator that a killed server will not return.
+Status remove_server(cluster::LocalCluster& cluster, cluster::NodeId server);
 // Waits until every group has three complete replicas and no learner.
 Status wait_for_rebuild(cluster::LocalCluster& cluster, double timeout_seconds);
 

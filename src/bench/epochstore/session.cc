@@ -22,6 +22,14 @@ class StoreWriter final : public EpochWriter {
         arrays_(std::move(arrays)),
         chunk_bytes_(chunk_bytes) {}
 
+  // After a failed write, the ranks that have finished must still observe the abort; otherwise
+  // their later epochs depend on this one. Dropping the other ranks ensures a decision.
+  ~StoreWriter() override {
+    array_writers_.clear();
+    epochs_.clear();
+    for (const auto& commit : commits_) std::ignore = commit.get();
+  }
+
   Status begin_rank(uint32_t rank) override {
     epoch_ = &epochs_[rank - first_rank_];
     for (const ArrayDefinition& array : arrays_) {
