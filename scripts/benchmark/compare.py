@@ -23,11 +23,9 @@ WORKLOAD = {
     "--writers": "2000",
     "--writer-processes": "50",
     "--readers": "30",
-    "--epochs": "8",
+    "--epochs": "5",
     "--epoch-bytes": "1000000000",
 }
-# Ceph's best object size for each pattern; journal/ceph-comparison.md has the measurements.
-CEPH_CHUNK_BYTES: dict[str, int] = defaultdict(lambda: 1 << 20)
 # Heading, path in the report, factor.
 COLUMNS = [
     ("write MB/s", "write_bytes_per_second", 1e-6),
@@ -89,8 +87,6 @@ def run_system(
         return report
     workload = [*workload, "--pattern", pattern, "--value-bytes", "256"]
     if system == "ceph":
-        if "--chunk-bytes" not in workload:
-            workload += ["--chunk-bytes", str(CEPH_CHUNK_BYTES[pattern])]
         with ceph.run_daemons():
             paths = ["--config", ceph.config_path, "--pid-directory", ceph.state_directory]
             return run_benchmark(BINARY_DIRECTORY / "epochstore-bench-rados", *paths, *workload)

@@ -36,7 +36,7 @@ def plot_timeline(reports: list[Report], epoch_margin: int) -> Figure:
             )
         axes.set(xlabel="seconds", ylabel="GB/s to all disks")
         axes.set_title(f"{report['pattern']}, {report['servers']['count']} servers", loc="left")
-        axes.legend(loc="upper right")
+        axes.legend(loc="lower left")
     return figure
 
 

@@ -77,8 +77,8 @@ void visit_runs(const Selection& selection, const Shape& shape, Visitor visit) {
   if (const auto* list = std::get_if<IndexList>(&selection)) {
     const std::vector<uint64_t>& indexes = list->indexes;
     for (size_t begin = 0, end = 0; begin < indexes.size(); begin = end) {
-      while (++end < indexes.size() && indexes[end] == indexes[end - 1] + 1) {
-      }
+      end = begin + 1;
+      while (end < indexes.size() && indexes[end] == indexes[end - 1] + 1) ++end;
       visit(indexes[begin], end - begin);
     }
     return;

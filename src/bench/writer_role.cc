@@ -23,7 +23,7 @@ class WriterRole final : public WorkerRole {
   Status run_phase(const Release& release, Arrival& result) override {
     if (release.phase() == Release::RESTART) return read_checkpoint(result);
     if (release.phase() != Release::CHECKPOINT) return {};
-    const Status status = write_checkpoint(release.epoch(), result);
+    Status status = write_checkpoint(release.epoch(), result);
     if (status.code() != ErrorCode::kEpochAborted) return status;
     result.set_is_aborted(true);
     result.set_abort_reason(status.message());
