@@ -49,3 +49,7 @@ With scripted servers in the simulated runtime (`membership_test.cc`):
 - **An outage is not a loss.** The fault harness stopped 400 servers one by one over more than its 20 s
   `rebuild_delay`, and the leader added 1,275 learners in one change, on servers that were about to stop too. Time in
   which most servers are down no longer counts. Stopping fewer than half of them still starts a rebuild.
+- **Urgent learners feed overload.** On one host at load average 250 with 400 servers, false suspicion added learners,
+  whose transfers caused more suspicion: 16,862 urgent learners for 12,000 replicas, and no healthy cluster after 240 s.
+  They now wait 30 s when over a tenth of the servers are suspected, and their number in progress is capped. A real loss
+  of that size delays the commit by as much.

@@ -9,6 +9,8 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr auto kMapDistributionTimePerServer = std::chrono::milliseconds(1);
+constexpr size_t kUrgentLearnersPerServer = 2;
+constexpr int kOverloadLagTimeoutCount = 6;
 
 using Members = std::vector<const wire::Member*>;
 
@@ -53,6 +55,7 @@ class Planner {
     }
     for (const auto& [group, kept] : unsettled_groups) {
       for (const wire::Member* member : kept) loads.add_load(member->server(), 1);
+      urgent_learner_count_ += has_urgent_learner(group);
     }
     for (uint32_t server = 0; server < servers_.size(); ++server) {
       if (servers_[server].is_up && !servers_[server].is_leaving) loads.add_candidate(server);
@@ -75,8 +78,10 @@ class Planner {
 
   void classify_servers() {
     const Settings& settings = context_.settings;
-    const Duration down_timeout =
-        monitor_.is_majority_down() ? settings.lag_timeout : settings.suspect_timeout;
+    // Widespread suspicion usually means overload, which the transfers of learners would add to.
+    const Duration down_timeout = monitor_.is_suspicion_widespread()
+                                      ? kOverloadLagTimeoutCount * settings.lag_timeout
+                                      : settings.suspect_timeout;
     for (uint32_t id = 0; id < membership_.get_server_count(); ++id) {
       Server& server = servers_.emplace_back();
       server.is_up = monitor_.is_up(id);
@@ -95,6 +100,18 @@ class Planner {
         return servers_[member.server()].is_up;
       });
     });
+  }
+
+  // Whether a learner is catching up as one of the group's only two live members.
+  bool has_urgent_learner(uint32_t group) const {
+    int live_count = 0;
+    bool has_learner = false;
+    for (const wire::Member& member : membership_.get_group(group).members()) {
+      if (servers_[member.server()].is_down) continue;
+      ++live_count;
+      has_learner |= member.is_learner();
+    }
+    return live_count == kMinCopyCount && has_learner;
   }
 
   bool is_settled(uint32_t group) const {
@@ -154,6 +171,9 @@ class Planner {
       if (!servers_[member.server()].is_down) peers.push_back(member.server());
     }
     const bool blocks_commit = peers.size() == 1 && can_unblock_commits_;
+    if (blocks_commit && urgent_learner_count_ >= kUrgentLearnersPerServer * servers_.size()) {
+      return false;
+    }
     if (!blocks_commit) {
       if (kept.size() == kReplicaCount) return false;
       peers.clear();
@@ -162,6 +182,7 @@ class Planner {
     const auto server = loads.choose_server(entry, peers, std::numeric_limits<int>::max());
     if (!server) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
+    urgent_learner_count_ += blocks_commit;
     loads.add_load(*server, 1);
     auto& addition = *plan_.changes.add_additions();
     addition.set_group(group);
@@ -224,6 +245,7 @@ class Planner {
   std::vector<Server> servers_;
   std::vector<uint32_t> domains_;
   bool has_missing_server_ = false;
+  size_t urgent_learner_count_ = 0;
   bool can_unblock_commits_ = false;  // By a learner in each group that has one live member.
   uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
   MembershipPlan plan_;

@@ -97,6 +97,23 @@ TEST_F(MembershipTest, OutageOfMostServersMovesNothing) {
   EXPECT_EQ(list_loads()[0], 0);
 }
 
+TEST_F(MembershipTest, WidespreadSuspicionDelaysAndLimitsUrgentLearners) {
+  start_cluster(12, 300, 3);
+  EXPECT_EQ(commit_epoch(1), 3);
+  const Batches batches = write_epoch(2);
+  allow_transfers(false);
+  for (const uint32_t server : {0, 1, 3, 4}) servers_[server]->get_node().pause();
+  expect_success(make_finish(2, 0, batches));
+  simulation_.run_for(25s);
+  EXPECT_EQ(get_map().version(), 1);
+  simulation_.run_for(15s);
+  EXPECT_EQ(sum_metric("urgent_learners_total"), 24);
+  allow_transfers(true);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_epoch(2).min_copy_count(), 2);
+  EXPECT_GT(sum_metric("urgent_learners_total"), 48);
+}
+
 TEST_F(MembershipTest, AddedServerTakesItsShareWithNoNeedlessMove) {
   start_cluster(5, 40);
   EXPECT_EQ(commit_epoch(1), 3);

@@ -42,6 +42,9 @@ void ServerMonitor::handle_tick() {
     ++active_count;
     down_count += is_suspected(server);
   }
+  if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
+    calm_time_ = context_.get_time() + context_.settings.lag_timeout;
+  }
   is_majority_down_ = 2 * down_count > active_count;
   if (is_majority_down_) outage_end_time_ = context_.get_time();
   const std::chrono::duration<double> window = context_.get_time() - window_start_time_;

@@ -41,6 +41,8 @@ class ServerMonitor {
   bool is_lost(uint32_t server) const;
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
   bool is_majority_down() const { return is_majority_down_; }
+  // More than a tenth of the servers, and more than two, were suspected within lag_timeout.
+  bool is_suspicion_widespread() const { return context_.get_time() < calm_time_; }
   bool is_every_server_silent() const {
     return context_.get_time() - report_time_ > 2 * context_.settings.heartbeat_interval;
   }
@@ -106,6 +108,7 @@ class ServerMonitor {
   Duration report_time_{};         // The latest of any server.
   bool is_majority_down_ = false;
   Duration outage_end_time_{};
+  Duration calm_time_{};
   uint64_t window_transferred_bytes_ = 0;
   Duration window_start_time_{};
   double transfer_bytes_per_second_ = 0;
