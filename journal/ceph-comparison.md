@@ -1,0 +1,50 @@
+# Comparing with Ceph fairly
+
+RADOS has no arrays and no commit, so the comparison depends on how the benchmark uses it. Both
+systems run the same workloads, driver and verification; only a small back end differs. Unless
+noted, the figures come from an otherwise idle 32-core VM with 12 OSDs, 2,000 ranks and 1 GB epochs.
+
+## Layout
+
+Options for `tiles`, only reasoned about:
+
+- One object per rank would be Ceph's fastest write, but no reader with another decomposition could
+  use it without an index, which is the work being measured.
+- Row-major chunks give a rank one 720-byte extent per row and level, about 700.
+- Chunks in which levels vary fastest give one extent per row, about 130. Narrow chunks do not
+  reduce that, since both edges of a tile still cut every row. This is the layout used.
+
+## Object size
+
+Write rate in MB/s, one run each, 256 operations in flight per process:
+
+| Object size | 8 KiB | 32 KiB | 64 KiB | 128 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|---|---|
+| `interleaved` | | | 200 | | 296 | 367 |
+| `tiles` (the runs ended early) | | | timeout | | 103 | 98 |
+| `scatter`, 100 ranks, 50 MB (one epoch finished) | timeout | 2.3 | | 3.9 | | |
+
+Small objects were expected to make the clone after a snapshot cheaper; they did not help. The
+default is 1 MiB. `interleaved` and `scatter` were still improving at the largest size tried, so
+Ceph's best may be somewhat higher. `scatter` writes 64-byte extents, each of which costs
+BlueStore a whole block; real users would put MPI-IO's collective buffering in front of it.
+
+## Mistakes that would have made the comparison wrong
+
+- **Every Ceph checkpoint took 1.00 s** at small sizes. The monitor batches map changes for
+  `paxos_propose_interval`, and a snapshot is one. At 1 ms, a snapshot takes 10 to 30 ms.
+- **2 GiB OSDs filled up.** RocksDB took 1.3 GiB of each under small writes, and a full OSD blocks
+  writes without an error. They now have 3 GiB.
+- **256 operations in flight per process** gave a read p99 of 1.8 s on `interleaved`. With 32, which
+  is still 1,600 in all, `tiles` and `blocks` have about 1 s. The write rate was not compared on
+  complete runs; `tiles` reached 62 MB/s over three epochs, whose overwrites are slower than the first.
+- **An empty `admin_socket`** makes OSDs ignore `cache drop`, and the driver hung.
+- **The roofline was lower than our own rate.** One pass over new files measured 260 to 578 MB/s
+  while the store wrote 650 to 840: the virtual disk is slow on blocks that it has never stored. The
+  fastest of three passes gives 656 to 755. The disk also absorbs bursts at 3 GB/s, so runs of a few
+  seconds can still exceed it.
+- **The benchmark could exit 0 after an error**, because the supervisor took `waitpid()`'s 0 for its
+  child. It showed as empty cells in a table, and has a test now.
+- **`pause-writer` aborted every retry at full size.** The resumed process dropped the commit futures
+  of its finished ranks, so their later epochs depended on the aborted one. The small test had passed
+  because there the abort arrived only after the last write.
