@@ -12,8 +12,6 @@ namespace {
 constexpr uint32_t kStorageVersion = 3;
 constexpr size_t kChecksumBytes = 8;
 constexpr size_t kHeaderBytes = 24;
-// Version 1 kept a single file, which a start must not mistake for an empty directory.
-constexpr std::string_view kVersion1FileName = "MANIFEST";
 
 std::string get_file_name(size_t file_index) { return fmt::format("MANIFEST-{}", file_index); }
 
@@ -72,9 +70,6 @@ Task<Status> ManifestFile::prepare_files(const std::vector<FileInfo>& files) {
 }
 
 Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileInfo>& files) {
-  if (std::ranges::count(files, kVersion1FileName, &FileInfo::name) != 0) {
-    co_return make_version_error(1);
-  }
   CO_RETURN_IF_ERROR(co_await prepare_files(files));
   StoredManifest newest{.version = kStorageVersion};
   for (size_t index = 0; index < file_sizes_.size(); ++index) {
