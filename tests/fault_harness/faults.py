@@ -153,6 +153,8 @@ class FaultInjector:
     def save_initial_images(self) -> None:
         nodes = self.deployment.list_processes(*NODE_ROLES)
         self.record_fault(Fault("kill", "cluster"), "to copy the data directories")
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
         for step in (Process.kill, self.save_image, Process.start):
             for node in nodes:
                 step(node)
