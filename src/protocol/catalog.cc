@@ -134,13 +134,6 @@ std::string_view get_data_type_name(DataType data_type) {
   return get_data_type_info(data_type).name;
 }
 
-Result<DataType> parse_data_type(std::string_view name) {
-  const auto index = static_cast<size_t>(std::ranges::find(kDataTypes, name, &DataTypeInfo::name) -
-                                         kDataTypes.begin());
-  if (is_data_type(index)) return static_cast<DataType>(index);
-  return make_error(ErrorCode::kInvalidArgument, "dtype {} is not supported", quote_text(name));
-}
-
 wire::ObjectSpec encode_object_spec(const std::optional<ArraySpec>& array) {
   wire::ObjectSpec encoded;
   if (!array) return encoded;

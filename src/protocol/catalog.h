@@ -23,7 +23,6 @@ std::string quote_text(std::string_view text);
 uint32_t get_element_bytes(DataType data_type);
 // NumPy's names, such as "float64"; "bytes" for kBytes.
 std::string_view get_data_type_name(DataType data_type);
-Result<DataType> parse_data_type(std::string_view name);
 
 // An empty `array` is a key-value object.
 wire::ObjectSpec encode_object_spec(const std::optional<ArraySpec>& array);

@@ -56,16 +56,10 @@ class TestStore {
   Store* operator->() const { return store_.get(); }
   simulation::SimulatedDisk& get_disk() const { return node_.get_disk(); }
   double get_metric(std::string_view name) const { return node_.get_metrics().get_series(name); }
-  size_t get_change_count() const { return change_count_; }
 
   void crash_node(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss) {
     node_.crash(kind);
     store_.reset();
-  }
-
-  Status try_restart() {
-    node_.restart();
-    return try_open();
   }
 
   void restart_node() {
@@ -104,14 +98,13 @@ class TestStore {
 
  private:
   Status try_open() {
-    auto store =
-        simulation_.run_task(Store::open(node_, node_.get_disk(),
-                                         {.memory_bytes = options_.memory_bytes,
-                                          .capacity_bytes = options_.capacity_bytes,
-                                          .segment_bytes = options_.segment_bytes,
-                                          .scrub_interval = options_.scrub_interval,
-                                          .on_change = [this](ContainerId) { ++change_count_; },
-                                          .on_drain = [] {}}));
+    auto store = simulation_.run_task(Store::open(node_, node_.get_disk(),
+                                                  {.memory_bytes = options_.memory_bytes,
+                                                   .capacity_bytes = options_.capacity_bytes,
+                                                   .segment_bytes = options_.segment_bytes,
+                                                   .scrub_interval = options_.scrub_interval,
+                                                   .on_change = [](ContainerId) {},
+                                                   .on_drain = [] {}}));
     RETURN_IF_ERROR(store);
     store_ = *std::move(store);
     return {};
@@ -127,7 +120,6 @@ class TestStore {
   simulation::Simulation& simulation_;
   simulation::SimulatedNode& node_;
   const TestOptions options_;
-  size_t change_count_ = 0;
   std::unique_ptr<Store> store_;
 };
 
