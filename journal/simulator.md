@@ -1,0 +1,75 @@
+# Whole-system simulator
+
+## Problem
+
+The failures that lose a checkpoint need several faults within the few milliseconds of a commit.
+Tests on real processes run too few commits to hit those windows, and cannot replay one when they do.
+
+## Design
+
+| Decision | Chosen | Alternative, only reasoned about |
+|---|---|---|
+| what runs | the production client core, server and coordinator | a model of them, which the Spin model already is; it cannot find coding errors |
+| reference | a map from coordinates to elements | reusing regions and order keys, which would share their bugs |
+| when a read is checked | once the outcomes of all epochs up to its own are known | waiting for the outcomes before reading, which hides reads that race with a commit |
+| fault mix | each seed enables a random subset of the kinds | all kinds always, which rarely repeats one kind often |
+| fault timing | at random, and also just after the last rank's finish or a commit | only at random: a commit takes milliseconds, and a run 18 s on average |
+| isolation | one process per seed | threads, where a failed assertion or sanitizer report does not name its seed |
+
+An abort is never wrong by the five promises, so a system that aborts everything would pass them.
+The history therefore requires a cause for each abort. That check and the progress checks found all
+but one of the product bugs below.
+
+## Bugs found in the product
+
+None gave a wrong read or lost a committed epoch. The first run, on code that had barely been
+executed, failed 33 of 2,000 seeds.
+
+| Symptom | Frequency | Cause | Fix |
+|---|---|---|---|
+| an epoch stays undecided until `epoch_timeout` | 11 in 2,000 | A power loss had destroyed batches, and one member was a removed, dead server. The certifier waited for its report before aborting, and the planner kept the member while the epoch was open. | the certifier does not wait for removed servers that are down |
+| needless `stall_timeout` abort | 2 in 2,000 | A rank waited on servers in epoch 11 while the other ranks had finished epoch 12. | progress in a lower epoch counts for later ones |
+| two runs of a seed differ | 9 in 40 | A Protocol Buffers `map` field in a log entry is serialized in a random order. | repeated fields |
+| a commit hangs until `unreachable_timeout` | seen once | One replica had acknowledged a batch, two had been full for a moment, and a fourth member was dead. A refusal was final, and the dead member kept a quorum possible. | two refusals abort with `no_space`; a single one is retried |
+| needless `writer_timeout` abort | 1 in 65,000 | After a long time without a leader, each step of a client's search waited up to `suspect_timeout`, even when a follower had named the leader. | a named leader ends the backoff |
+
+The first fix was wrong at first: it also gave up on servers that had been down for `rebuild_delay`.
+An isolated leader sees every server that way, and it aborted a healthy epoch within 4,000 seeds.
+
+## Not fixed
+
+One server crash can abort an epoch while its group is being moved (1 in 135,000 seeds). A client
+with an outdated map sent a batch to the group's former members. Two acknowledged it and the third
+refused, so the client dropped the batch before it knew the new members. The planner then removed one
+of the two, which it may do once per open epoch, and the other lost power before its flush. The
+abort is clean, and no committed data is affected. The likely fix, not tried, is that a client skips
+no replica while a response has shown it a newer map version. The simulator still reports this abort
+as a violation.
+
+## Bugs found in the simulator
+
+| Symptom | Cause |
+|---|---|
+| conflict aborts without a cause (11 in 2,000) | An epoch planned on a predecessor's schema creates the object itself if that predecessor aborts. It was not marked as changing the schema. |
+| a client waits 25 s for a restarted server | The network did not retransmit, so a connection with unacknowledged bytes was not reset when the host returned. |
+| `writer_timeout` aborts without a cause (3 in 20,000) | Reconnecting one isolated coordinator also unblocked its link to another. That left a leader with a quorum but without clients, in which case an abort is correct. |
+
+## Runs
+
+The plan was 200,000 seeds. 135,000 fitted into the time available, at about 90 ms of CPU each on
+a shared, loaded machine. The sources kept changing, so they ran on three revisions.
+
+| Revision | Seeds | Failures |
+|---|---|---|
+| `1000478` | 1 to 65,000 | 1: seed 38035, the needless `writer_timeout` abort, fixed since |
+| `1c3f8c5` | 65,001 to 105,000 | 0 |
+| `20cc90d` | 150,001 to 180,000 | 1: seed 158352, the abort that is not fixed |
+
+Together they covered 26 simulated days, 2.9 million committed and 525,000 aborted epochs, 34.7
+million checked reads, 3.0 million drawn faults (one that would exceed the fault model is skipped),
+and 157,712 replica losses right after a commit. 400 seeds passed under AddressSanitizer and
+UndefinedBehaviorSanitizer at `027e0af`.
+
+```
+build/release/bin/epochstore-simulator --first-seed 1 --seed-count 65000 --print-counters
+```
