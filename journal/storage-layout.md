@@ -51,8 +51,22 @@ times in alternation.
 
 Preallocation went into the store. For `blocks` (3 servers, 600 MB epochs, three alternating runs) the
 write rate went from 313, 341 and 395 MB/s to 385, 435 and 483, and server CPU from 3.3, 3.1 and 2.7
-s/GB to 2.4, 2.2 and 2.2. Recycling was not built: it gained nothing more here, it holds space that
-counts as amplification, and a scan after a crash would have to tell old batches from new ones.
+s/GB to 2.4, 2.2 and 2.2.
+
+From that script we first concluded that recycling gains nothing. That was wrong: the script left out the
+deletion, and on a file system mounted with `discard` each commit that freed an epoch stalled the next
+epoch's writes for about 0.4 s. Both are now built. On two idle 8-core virtual machines, with 4 servers,
+500 ranks and 700 MB epochs back to back (epochs 5 to 9 of three alternating runs, in MB/s):
+
+| Pattern | Fresh | Recycled |
+|---|---|---|
+| `blocks` | 607, 701, 528 | 763, 894, 800 |
+| `tiles` | 645, 633, 597 | 1,029, 844, 918 |
+
+Recycling is the default. Spare files are deleted a few seconds after the last write, so they cost no
+space at rest, and a job that pauses for minutes between checkpoints neither gains nor loses. A scan after
+a crash tells old batches from new ones by their container and epoch. Only finished segments are recycled,
+because an abandoned one may have writes in flight.
 
 ## The manifest
 

@@ -29,6 +29,8 @@ struct Settings {
   uint64_t log_snapshot_entry_count = 4096;  // Raft entries between coordinator snapshots.
   uint64_t server_memory_bytes = uint64_t{512} << 20;
   uint64_t server_capacity_bytes = 0;  // 0: the whole file system.
+  // While clients write, new segments overwrite freed ones (journal/storage-layout.md).
+  bool should_recycle_segments = true;
   uint64_t segment_bytes = uint64_t{256} << 20;
 
   // Clients send one copy of each batch, and its receiver relays the other two. That cuts the bytes

@@ -175,7 +175,9 @@ Task<> ReplicaTable::run_deletions() {
   uint64_t deleted_bytes = 0;
   for (; !deletable_files_.empty(); deletable_files_.pop_front()) {
     const ReleasedFile& file = deletable_files_.front();
-    Status status = co_await context_.disk.remove_file(file.name);
+    Status status;
+    if (!co_await context_.recycle_file(file))
+      status = co_await context_.disk.remove_file(file.name);
     if (status.code() == ErrorCode::kNotFound) {
       // An abandoned writer's creation of the file may still be in flight.
       co_await context_.runtime.sleep_for(kRetryDelay);

@@ -36,6 +36,41 @@ Task<> StoreContext::measure_space() {
   }
 }
 
+bool StoreContext::should_keep_spare_files() const {
+  return options.should_recycle_segments && is_busy() &&
+         get_available_bytes() > get_capacity_bytes() / 4 + get_spare_bytes();
+}
+
+uint64_t StoreContext::get_spare_bytes() const {
+  uint64_t byte_count = 0;
+  for (const FileInfo& spare : spare_files) byte_count += spare.size;
+  return byte_count;
+}
+
+Task<> StoreContext::delete_unneeded_spare_files() {
+  if (should_keep_spare_files()) co_return;
+  for (const FileInfo& spare : std::exchange(spare_files, {})) {
+    std::ignore = co_await disk.remove_file(spare.name);
+  }
+}
+
+Task<bool> StoreContext::recycle_file(const ReleasedFile& file) {
+  constexpr size_t kMaxSpareFileCount = 16;
+  // An unfinished segment may still have writes in flight, which would damage its successor.
+  if (!should_keep_spare_files() || !file.may_be_needed || file.size < options.segment_bytes / 16 ||
+      spare_files.size() >= kMaxSpareFileCount) {
+    co_return false;
+  }
+  // A restart deletes a file of this name, since no manifest lists it.
+  disk::SegmentInfo info;
+  info.set_id(next_segment_id++);
+  const FileInfo spare{format_segment_name(info), file.size};
+  if (!(co_await disk.rename_file(file.name, spare.name)).is_ok()) co_return false;
+  spare_files.push_back(spare);
+  count_event("storage_recycled_segments_total");
+  co_return true;
+}
+
 Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
     : info(std::move(segment_info)), context_(context), name_(format_segment_name(info)) {
   context.runtime.get_metrics().increment("storage_segment_count");

@@ -27,6 +27,7 @@ struct StoreContext {
   // The file system's free space plus `used_bytes`, when it was last measured.
   uint64_t file_system_bytes = 0;
   size_t buffered_bytes = 0;
+  std::vector<FileInfo> spare_files;  // Freed segments that new ones may overwrite.
   Time last_append_time = Time::min();
   Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
   Callback<> on_drain;
@@ -42,6 +43,12 @@ struct StoreContext {
   // Limits the index entries that a segment holds in memory while it is written.
   uint64_t get_max_entry_memory_bytes() const { return options.memory_bytes / 16; }
   Task<> measure_space();
+  // Spare files save allocating and discarding blocks, which only matters between writes.
+  bool should_keep_spare_files() const;
+  uint64_t get_spare_bytes() const;  // Not part of `used_bytes`.
+  Task<> delete_unneeded_spare_files();
+  // Moves `file` to `spare_files` if that is worthwhile, and returns whether it did.
+  Task<bool> recycle_file(const ReleasedFile& file);
 };
 
 // One immutable file. It is deleted after its last reference has gone.

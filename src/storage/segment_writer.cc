@@ -115,7 +115,15 @@ void SegmentWriter::record_result(const Status& status) {
 }
 
 Task<> SegmentWriter::create_file() {
-  record_result(co_await context_.disk.create_file(segment_->get_name()));
+  if (context_.spare_files.empty()) {
+    record_result(co_await context_.disk.create_file(segment_->get_name()));
+  } else {
+    const FileInfo spare = std::move(context_.spare_files.back());
+    context_.spare_files.pop_back();
+    write_limit_ = spare.size;
+    has_preallocated_ = true;
+    record_result(co_await context_.disk.rename_file(spare.name, segment_->get_name()));
+  }
   is_created_ = true;
   while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
   record_result(co_await context_.disk.sync_directory());

@@ -115,8 +115,8 @@ class SegmentStore final : public Store {
     return aggregator_.get_retained_bytes(container);
   }
   StoreUsage get_usage() const override {
-    return {context_.used_bytes, context_.get_available_bytes(),
-            !aggregator_.is_idle() || !table_.is_idle()};
+    return {context_.used_bytes + context_.get_spare_bytes(), context_.get_available_bytes(),
+            !aggregator_.is_idle() || !table_.is_idle() || !context_.spare_files.empty()};
   }
 
   Task<Status> flush_all() override {
@@ -140,6 +140,7 @@ class SegmentStore final : public Store {
   Task<> track_space() {
     while (true) {
       co_await context_.runtime.sleep_for(kSpaceInterval);
+      co_await context_.delete_unneeded_spare_files();
       co_await context_.measure_space();
     }
   }

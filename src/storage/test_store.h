@@ -103,6 +103,7 @@ class TestStore {
                                                    .capacity_bytes = options_.capacity_bytes,
                                                    .segment_bytes = options_.segment_bytes,
                                                    .scrub_interval = options_.scrub_interval,
+                                                   .should_recycle_segments = true,
                                                    .on_change = [](ContainerId) {},
                                                    .on_drain = [] {}}));
     RETURN_IF_ERROR(store);
