@@ -116,7 +116,8 @@ TEST(SettingTableTest, CoversEveryFieldOnce) {
   auto expected = list_settings(settings);
   ASSERT_EQ(expected.size() * sizeof(int64_t), sizeof(Settings)) << "add the field to kFields";
   for (auto& [name, value] : expected) {
-    ASSERT_TRUE(apply_setting_assignment(settings, fmt::format("{}={}", name, ++value)).is_ok());
+    value ^= 1;  // Also valid for a switch that is on.
+    ASSERT_TRUE(apply_setting_assignment(settings, fmt::format("{}={}", name, value)).is_ok());
     EXPECT_EQ(list_settings(settings), expected);
   }
   EXPECT_FALSE(apply_setting_assignment(settings, "rebuild_delay_ms=5s").is_ok());

@@ -47,10 +47,11 @@ uint64_t StoreContext::get_spare_bytes() const {
   return byte_count;
 }
 
-Task<> StoreContext::delete_unneeded_spare_files() {
-  if (should_keep_spare_files()) co_return;
-  for (const FileInfo& spare : std::exchange(spare_files, {})) {
-    std::ignore = co_await disk.remove_file(spare.name);
+void StoreContext::delete_unneeded_spare_files() {
+  if (should_keep_spare_files()) return;
+  for (FileInfo& spare : std::exchange(spare_files, {})) {
+    used_bytes += spare.size;
+    on_release({.name = std::move(spare.name), .size = spare.size});
   }
 }
 

@@ -46,7 +46,7 @@ struct StoreContext {
   // Spare files save allocating and discarding blocks, which only matters between writes.
   bool should_keep_spare_files() const;
   uint64_t get_spare_bytes() const;  // Not part of `used_bytes`.
-  Task<> delete_unneeded_spare_files();
+  void delete_unneeded_spare_files();
   // Moves `file` to `spare_files` if that is worthwhile, and returns whether it did.
   Task<bool> recycle_file(const ReleasedFile& file);
 };

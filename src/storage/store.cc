@@ -140,7 +140,7 @@ class SegmentStore final : public Store {
   Task<> track_space() {
     while (true) {
       co_await context_.runtime.sleep_for(kSpaceInterval);
-      co_await context_.delete_unneeded_spare_files();
+      context_.delete_unneeded_spare_files();
       co_await context_.measure_space();
     }
   }
