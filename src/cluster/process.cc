@@ -17,14 +17,22 @@ namespace epochstore::cluster {
 namespace {
 
 constexpr int kLockDescriptor = 3;
+constexpr int kReportDescriptor = 4;
+
+// Sent through a pipe that exec closes. Shared memory would not do: ThreadSanitizer replaces
+// vfork() with fork().
+struct ChildFailure {
+  int error_number = 0;
+  int is_lock_busy = 0;
+};
 
 struct ChildContext {
   char* const* arguments;
-  // Become descriptors 0 to 3 in the child. All are above 3, so that no dup2() overwrites one.
-  std::array<int, 4> descriptors;
+  // Become descriptors 0 to 4 in the child. All are above 4, so that no dup3() overwrites one.
+  std::array<int, 5> descriptors;
   pid_t required_parent;  // 0 if the child may outlive its parent.
-  volatile int error_number = 0;
-  volatile bool is_lock_busy = false;
+  int report_descriptor = descriptors[kReportDescriptor];
+  bool is_lock_busy = false;
 };
 
 // Runs between vfork() and exec, so it makes only system calls. Returns on failure.
@@ -34,11 +42,13 @@ void execute_child(ChildContext& context) {
       (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != context.required_parent)) {
     return;
   }
-  for (int target = 0; target <= kLockDescriptor; ++target) {
-    if (::dup2(context.descriptors[target], target) < 0) return;
+  for (int target = 0; target <= kReportDescriptor; ++target) {
+    const int flags = target == kReportDescriptor ? O_CLOEXEC : 0;
+    if (::dup3(context.descriptors[target], target, flags) < 0) return;
   }
+  context.report_descriptor = kReportDescriptor;
   // Closing any descriptor of a file releases the lock on it, so the duplicates are closed first.
-  if (::close_range(kLockDescriptor + 1, ~0U, 0) != 0 || ::chdir("/") != 0) return;
+  if (::close_range(kReportDescriptor + 1, ~0U, 0) != 0 || ::chdir("/") != 0) return;
   struct flock lock = {.l_type = F_WRLCK};
   if (::fcntl(kLockDescriptor, F_SETLK, &lock) != 0) {
     context.is_lock_busy = errno == EAGAIN || errno == EACCES;
@@ -52,25 +62,38 @@ void execute_child(ChildContext& context) {
 
 // posix_spawn() can neither take the lock nor set the parent-death signal, and fork() would copy
 // the page tables of a large parent for each node.
-pid_t start_child(ChildContext& context) {
+Result<pid_t> start_child(ChildContext& context) {
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
   const pid_t pid = ::vfork();
   if (pid == 0) {
     execute_child(context);
-    context.error_number = errno;
+    const ChildFailure failure{errno, context.is_lock_busy ? 1 : 0};
+    std::ignore = ::write(context.report_descriptor, &failure, sizeof failure);
     ::_exit(127);
   }
   // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  if (pid < 0) context.error_number = errno;
+  if (pid < 0) return make_system_error(errno, "vfork");
   return pid;
+}
+
+Result<ScopedDescriptor> duplicate_for_child(const ScopedDescriptor& descriptor) {
+  ScopedDescriptor duplicate(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, kReportDescriptor + 1));
+  if (!duplicate.is_open()) return make_system_error(errno, "duplicate a descriptor");
+  return duplicate;
+}
+
+// Returns once the child has executed its program, or has failed.
+ChildFailure read_child_failure(const ScopedDescriptor& pipe) {
+  ChildFailure failure;
+  while (::read(pipe.get(), &failure, sizeof failure) < 0 && errno == EINTR) {
+  }
+  return failure;
 }
 
 Result<ScopedDescriptor> open_for_child(const std::filesystem::path& path, int flags) {
   const auto file = open_file(path, flags, 0600);
   RETURN_IF_ERROR(file);
-  ScopedDescriptor duplicate(::fcntl(file->get(), F_DUPFD_CLOEXEC, kLockDescriptor + 1));
-  if (!duplicate.is_open()) return make_system_error(errno, "open " + path.native());
-  return duplicate;
+  return duplicate_for_child(*file);
 }
 
 }  // namespace
@@ -151,25 +174,34 @@ Status ProcessSpawner::spawn_process(const SpawnRequest& request) {
   RETURN_IF_ERROR(log);
   const auto lock_file = open_for_child(request.lock_file, O_RDWR | O_CREAT);
   RETURN_IF_ERROR(lock_file);
+  std::array<int, 2> pipe_ends{};
+  if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe2");
+  const ScopedDescriptor report_input(pipe_ends[0]);
+  auto report_output = duplicate_for_child(ScopedDescriptor(pipe_ends[1]));
+  RETURN_IF_ERROR(report_output);
   std::vector<std::string> arguments = request.arguments;
   std::vector<char*> pointers(arguments.size() + 1, nullptr);
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });
-  ChildContext context{.arguments = pointers.data(),
-                       .descriptors = {input->get(), log->get(), log->get(), lock_file->get()},
-                       .required_parent = kill_with_parent_ ? ::getpid() : 0};
+  ChildContext context{
+      .arguments = pointers.data(),
+      .descriptors = {input->get(), log->get(), log->get(), lock_file->get(), report_output->get()},
+      .required_parent = kill_with_parent_ ? ::getpid() : 0};
 
-  pid_t pid = -1;
+  Result<pid_t> pid = -1;
   std::unique_lock lock(mutex_);
   job_ = [&] { pid = start_child(context); };
   changed_.notify_all();
   changed_.wait(lock, [this] { return !job_; });
-  if (pid > 0) children_.push_back(pid);
-  if (context.is_lock_busy) {
+  RETURN_IF_ERROR(pid);
+  children_.push_back(*pid);
+  *report_output = ScopedDescriptor();
+  const ChildFailure failure = read_child_failure(report_input);
+  if (failure.is_lock_busy != 0) {
     return make_error(ErrorCode::kAlreadyExists, "{} is locked", request.lock_file.native());
   }
-  if (context.error_number == 0) return {};
-  return make_system_error(context.error_number, "execute " + arguments.front());
+  if (failure.error_number == 0) return {};
+  return make_system_error(failure.error_number, "execute " + arguments.front());
 }
 
 void ProcessSpawner::reap_exited_children() {
