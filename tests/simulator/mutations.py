@@ -37,8 +37,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "manifest_sync": [
         Edit(
             "src/storage/manifest_file.cc",
-            "0, file)); CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name));",
-            "0, file));",
+            "CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name)); next_file_index_ =",
+            "next_file_index_ =",
         )
     ],
     "digest_comparison_at_commit": [
