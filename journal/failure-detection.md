@@ -22,4 +22,7 @@ Asking another coordinator costs one round trip in a failover, and up to four co
 A timeout shared by all servers was also only reasoned about: one stalled server would slow the detection of any other.
 The cost of the choice is that each server's first long stall in a checkpoint is still a false suspicion.
 
-These changes were not measured on the 400 machines when they were made.
+With all of them, the same job on another 400 machines with the default timeouts had two leader changes in six epochs,
+commit times of 0.5 to 1.8 s and a write amplification of 1.002. The long stalls and the needless transfers are gone,
+but commits are still slower than with the longer timeouts. The likely cause, not verified, is that a client skips a
+storage server after `suspect_timeout` of silence, without any backoff, so that the seal has to repair it.
