@@ -40,4 +40,5 @@ moves were already urgent learners after a stall of the leader.
 
 The harness had one defect. Its initial kill of all nodes waited for each exit before it sent the
 next signal, which took minutes with 405 nodes and made it a rolling failure. It now signals all
-nodes first, as the episodes do.
+nodes first, as the episodes do. A second developer checked that the change alters no limit, seed or
+workload.

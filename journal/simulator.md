@@ -42,9 +42,15 @@ One server crash can abort an epoch while its group is being moved (1 in 135,000
 with an outdated map sent a batch to the group's former members. Two acknowledged it and the third
 refused, so the client dropped the batch before it knew the new members. The planner then removed one
 of the two, which it may do once per open epoch, and the other lost power before its flush. The
-abort is clean, and no committed data is affected. The likely fix, not tried, is that a client skips
-no replica while a response has shown it a newer map version. The simulator still reports this abort
+abort is clean, and no committed data is affected. The simulator still reports this abort
 as a violation.
+
+We tried making the client skip no replica while a response has shown it a newer map version (one line in
+`BatchSender::can_skip`). Of 200,022 seeds, one failed instead of four: seed 38369, where members were
+removed 23 ms after the epoch began and a remaining server then lost its disk. So the cause is wider than
+the skip: a removed member discards batches that it has acknowledged. The change is not in, because it
+fixes only part of that and a scripted test did not reproduce the abort. A complete fix probably has to hand a
+removed member's pending batches to the remaining members first.
 
 ## Bugs found in the simulator
 
@@ -56,8 +62,11 @@ as a violation.
 
 ## Runs
 
-The plan was 200,000 seeds. 135,000 fitted into the time available, at about 90 ms of CPU each on
-a shared, loaded machine. The sources kept changing, so they ran on three revisions.
+Seeds 1 to 200,000 ran at `db6e5aa`, on 320 cores in two minutes. Four failed, each with an abort for a
+missing batch in a run with membership changes; they were not diagnosed one by one. None had a wrong read, a
+lost commit or a hang.
+
+Before that, 135,000 seeds ran on three earlier revisions, at about 90 ms of CPU each.
 
 | Revision | Seeds | Failures |
 |---|---|---|
