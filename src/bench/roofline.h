@@ -15,6 +15,7 @@ struct RooflineOptions {
   std::vector<std::string> addresses;  // One per host. Empty omits the network.
   uint32_t host_index = 0;
   double network_seconds = 10;
+  uint64_t exchange_bytes = 0;  // What each host sends and stores in the exchange. 0 omits it.
   double timeout_seconds = 120;
   bool should_print_json = false;
 };

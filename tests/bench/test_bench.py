@@ -146,6 +146,7 @@ class DriverTest(BenchTestCase):
         options = {
             "hosts": ",".join(find_free_address() for _ in range(3)),
             "network_seconds": 2,
+            "exchange_bytes": 3 << 20,
             "disk_bytes": 8 << 20,
             "threads": 2,
         }
@@ -158,6 +159,7 @@ class DriverTest(BenchTestCase):
             limit = min(report[f"{name}_bytes_per_second"] for name in names)
             self.assertGreater(limit, 0)
             self.assertEqual(report["roofline_bytes_per_second"], limit / 3)
+            self.assertGreater(report["exchange_bytes_per_second"], 0)
 
 
 if __name__ == "__main__":

@@ -20,6 +20,8 @@ void add_roofline_options(CLI::App& command, RooflineOptions& options) {
   command.add_option("--host-index", options.host_index, "This host's index in --hosts");
   command.add_option("--network-seconds", options.network_seconds, "Duration of the TCP traffic")
       ->check(CLI::Range(0.001, 1e6));
+  command.add_option("--exchange-bytes", options.exchange_bytes,
+                     "Also time an exchange in which each host sends and stores this much");
   command.add_option("--timeout-seconds", options.timeout_seconds, "Limit for waiting on a host");
   command.add_flag("--json", options.should_print_json, "Print one JSON object");
 }
