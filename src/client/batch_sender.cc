@@ -15,6 +15,9 @@ constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
 constexpr uint64_t kHealthyScanTicks = 10;
+// Skipping a live server costs a repair at the seal, so writers adapt to a network that stalls.
+constexpr int kMaxSilenceTimeoutFactor = 8;
+constexpr uint64_t kSuspicionRefreshTicks = 4;
 
 // Whether the same server can accept the batch later.
 bool is_retryable(ErrorCode code) {
@@ -37,7 +40,7 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
       options_(options),
       monitor_(monitor),
       on_done_(std::move(on_done)),
-      links_(runtime, settings, monitor),
+      links_(runtime, settings, monitor, kMaxSilenceTimeoutFactor),
       frame_count_(runtime.get_metrics().get_series("client_write_frames_total")),
       sent_byte_count_(runtime.get_metrics().get_series("client_sent_bytes_total")) {}
 
@@ -372,8 +375,13 @@ void BatchSender::handle_tick() {
     ServerQueue& queue = queues_[index];
     queue.batches.insert(queue.batches.begin(), queue.retries.begin(), queue.retries.end());
     queue.retries.clear();
-    if (queue.batches.empty()) continue;
+    if (queue.batches.empty() && queue.sent_bytes == 0) continue;
     const ServerLink& link = links_.get_link(server);
+    // While the timeout is raised, the coordinator is the faster detector of a failed server.
+    if (tick_count_ % kSuspicionRefreshTicks == 0 &&
+        link.is_silent_for(settings_.suspect_timeout) && !link.is_bypassed()) {
+      monitor_.request_refresh();
+    }
     if (link.is_down() && !is_retryable(link.get_last_error().code())) {
       fail_queued(server, link.get_last_error());
     }

@@ -116,6 +116,30 @@ TEST_F(ClientFaultsTest, SilentServerCostsLessThanOneSecondOnce) {
   EXPECT_GT(get_counter("client_read_hedges_total"), 0);
 }
 
+TEST_F(ClientFaultsTest, WriterAdaptsToStallsAndStillBypassesAPausedServer) {
+  start_cluster(4);
+  const auto write_epoch_with_stall = [&](EpochNumber epoch, size_t server, Duration stall) {
+    const auto writer = open_epoch(epoch);
+    disconnect_from_client(*server_nodes_[server]);
+    const auto timer = client_node_.start_timer(stall, [&] {
+      simulation_.get_network().unblock_link(server_nodes_[server]->get_host(),
+                                             client_node_.get_host());
+    });
+    EXPECT_TRUE(write_array(*writer).is_ok());
+    EXPECT_TRUE(run(writer->commit()).is_ok());
+    simulation_.run_for(stall);
+  };
+  write_epoch_with_stall(1, 0, 400ms);
+  write_epoch_with_stall(2, 1, 800ms);
+  write_epoch_with_stall(3, 2, 1600ms);
+  EXPECT_EQ(get_counter("client_skipped_replicas_total"), 0);
+
+  const auto writer = open_epoch(4);
+  server_nodes_[3]->pause();
+  EXPECT_LT(measure_duration([&] { EXPECT_TRUE(write_array(*writer).is_ok()); }), 1200ms);
+  EXPECT_GT(get_counter("client_skipped_replicas_total"), 0);
+}
+
 TEST_F(ClientFaultsTest, BusyServerIsNotSkipped) {
   cluster_.settings.server_memory_bytes = 8 << 20;
   start_cluster(3);
