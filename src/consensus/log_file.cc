@@ -3,47 +3,19 @@
 #include <algorithm>
 
 #include "common/coding.h"
-#include "common/hash.h"
+#include "protocol/disk_frame.h"
 
-// frame: checksum (8 bytes; of the rest, seeded with the frame's offset), version (4), record size
-//        (4), LogRecord, zeros up to a block boundary
+// Each LogRecord is a disk frame whose checksum is seeded with its offset, padded to whole blocks.
 namespace epochstore::consensus {
 namespace {
 
 constexpr char kFileName[] = "raft.log";
 constexpr char kTemporaryFileName[] = "raft.log.new";
 constexpr uint32_t kLogVersion = 1;
-constexpr size_t kChecksumBytes = 8;
-constexpr size_t kFrameHeaderBytes = 16;
 constexpr size_t kMaxPaddingBytes = size_t{1} << 20;
 
-struct Frame {
-  uint32_t version = 0;
-  std::string_view record;
-};
-
-std::optional<Frame> decode_frame(std::string_view file, size_t offset) {
-  ByteReader reader(file.substr(offset));
-  const auto checksum = reader.read_fixed<uint64_t>();
-  Frame frame;
-  frame.version = reader.read_fixed<uint32_t>();
-  frame.record = reader.read_bytes(reader.read_fixed<uint32_t>());
-  if (reader.has_failed()) return std::nullopt;
-  const std::string_view covered = file.substr(
-      offset + kChecksumBytes, kFrameHeaderBytes - kChecksumBytes + frame.record.size());
-  return compute_hash64(covered, offset) == checksum ? std::optional(frame) : std::nullopt;
-}
-
-Buffer encode_frame(const wire::LogRecord& record, uint64_t offset, size_t buffer_size) {
-  const size_t record_size = record.ByteSizeLong();
-  Buffer buffer = Buffer::allocate_aligned(buffer_size);
-  char* const covered = buffer.data() + kChecksumBytes;
-  char* output = write_fixed(write_fixed(covered, kLogVersion), static_cast<uint32_t>(record_size));
-  record.SerializeToArray(output, static_cast<int>(record_size));
-  output += record_size;
-  std::fill(output, buffer.data() + buffer_size, 0);
-  write_fixed(buffer.data(), compute_hash64({covered, output}, offset));
-  return buffer;
+std::optional<DiskFrame> decode_frame(std::string_view file, size_t offset) {
+  return decode_disk_frame(file.substr(offset), /*prefix_size=*/0, /*checksum_seed=*/offset);
 }
 
 bool apply_record(std::string_view encoded, LogState& state) {
@@ -62,14 +34,14 @@ Result<LoadedLog> decode_log(std::string_view file) {
   LoadedLog log;
   size_t offset = 0;
   while (offset < file.size()) {
-    const std::optional<Frame> frame = decode_frame(file, offset);
+    const std::optional<DiskFrame> frame = decode_frame(file, offset);
     if (!frame) break;
     if (frame->version != kLogVersion) {
       return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
                         kFileName, frame->version, kLogVersion);
     }
-    if (!apply_record(frame->record, log.state)) break;
-    offset += round_up(kFrameHeaderBytes + frame->record.size(), kDiskBlockBytes);
+    if (!apply_record(frame->message, log.state)) break;
+    offset += round_up(kDiskFrameHeaderBytes + frame->message.size(), kDiskBlockBytes);
   }
 
   // Each frame is durable before the next is written, so a crash can tear only the last one.
@@ -102,12 +74,13 @@ Task<Status> LogFile::write_record(wire::LogRecord record) {
   EPOCHSTORE_CHECK(is_replacement || end_offset_ != 0);
 
   // Zeros are written ahead, so that most syncs need no file system journal commit.
-  const size_t frame_size = round_up(kFrameHeaderBytes + record.ByteSizeLong(), kDiskBlockBytes);
+  const size_t frame_size =
+      round_up(kDiskFrameHeaderBytes + record.ByteSizeLong(), kDiskBlockBytes);
   const bool is_extending = end_offset_ + frame_size > file_size_;
   const size_t write_size =
       frame_size + (is_extending ? std::min(end_offset_, kMaxPaddingBytes) : 0);
-  CO_RETURN_IF_ERROR(
-      co_await disk_.write_file(name, end_offset_, encode_frame(record, end_offset_, write_size)));
+  const Buffer frame = encode_disk_frame(kLogVersion, {}, record, end_offset_, write_size);
+  CO_RETURN_IF_ERROR(co_await disk_.write_file(name, end_offset_, frame));
   CO_RETURN_IF_ERROR(co_await disk_.sync_file(name));
   file_size_ = std::max(file_size_, end_offset_ + write_size);
   end_offset_ += frame_size;

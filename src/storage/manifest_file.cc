@@ -1,17 +1,19 @@
 #include "storage/manifest_file.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/coding.h"
 #include "common/error.h"
+#include "protocol/disk_frame.h"
 
-// manifest: checksum (8 bytes, of the rest), version (4), size (4), sequence (8), Manifest
+// A manifest file is one disk frame, whose prefix is the sequence.
 namespace epochstore::storage {
 namespace {
 
 constexpr uint32_t kStorageVersion = 3;
-constexpr size_t kChecksumBytes = 8;
-constexpr size_t kHeaderBytes = 24;
+constexpr size_t kSequenceBytes = 8;
+constexpr size_t kHeaderBytes = kDiskFrameHeaderBytes + kSequenceBytes;
 
 std::string get_file_name(size_t file_index) { return fmt::format("MANIFEST-{}", file_index); }
 
@@ -22,28 +24,18 @@ struct StoredManifest {
 };
 
 Buffer encode_manifest(const disk::Manifest& manifest, uint64_t sequence) {
-  const auto size = static_cast<uint32_t>(manifest.ByteSizeLong());
-  Buffer file = Buffer::allocate_aligned(round_up(kHeaderBytes + size, kDiskBlockBytes));
-  std::fill_n(file.data(), file.size(), 0);
-  char* const body = write_fixed(
-      write_fixed(write_fixed(file.data() + kChecksumBytes, kStorageVersion), size), sequence);
-  manifest.SerializeToArray(body, static_cast<int>(size));
-  write_fixed(file.data(), compute_hash64({file.data() + kChecksumBytes, body + size}));
-  return file;
+  std::array<char, kSequenceBytes> prefix{};
+  write_fixed(prefix.data(), sequence);
+  return encode_disk_frame(kStorageVersion, {prefix.data(), prefix.size()}, manifest,
+                           /*checksum_seed=*/0,
+                           round_up(kHeaderBytes + manifest.ByteSizeLong(), kDiskBlockBytes));
 }
 
 StoredManifest decode_manifest(const Buffer& file) {
-  ByteReader reader(file.view());
-  const auto checksum = reader.read_fixed<uint64_t>();
-  const auto version = reader.read_fixed<uint32_t>();
-  const auto size = reader.read_fixed<uint32_t>();
-  const auto sequence = reader.read_fixed<uint64_t>();
-  const std::string_view body = reader.read_bytes(size);
-  if (reader.has_failed() ||
-      checksum != compute_hash64({file.data() + kChecksumBytes, body.data() + body.size()})) {
-    return {};
-  }
-  return {version, sequence, file.slice(kHeaderBytes, size)};
+  const auto frame = decode_disk_frame(file.view(), kSequenceBytes, /*checksum_seed=*/0);
+  if (!frame) return {};
+  return {frame->version, ByteReader(frame->prefix).read_fixed<uint64_t>(),
+          file.slice(kHeaderBytes, frame->message.size())};
 }
 
 Status make_version_error(uint32_t version) {

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <optional>
+#include <string_view>
+
+#include "common/buffer.h"
+
+// A message on disk, as in the Raft log and the manifest:
+//   checksum of the rest (8 bytes), version (4), message size (4), prefix, message
+// The prefix has a fixed size in each kind of file.
+namespace epochstore {
+
+inline constexpr size_t kDiskFrameHeaderBytes = 16;
+
+struct DiskFrame {
+  uint32_t version = 0;
+  std::string_view prefix;
+  std::string_view message;
+};
+
+// Returns an aligned buffer of `buffer_size` bytes: the frame, then zeros.
+Buffer encode_disk_frame(uint32_t version, std::string_view prefix,
+                         const google::protobuf::MessageLite& message, uint64_t checksum_seed,
+                         size_t buffer_size);
+
+// Returns the frame at the start of `bytes`, or nothing if it is torn or damaged.
+std::optional<DiskFrame> decode_disk_frame(std::string_view bytes, size_t prefix_size,
+                                           uint64_t checksum_seed);
+
+}  // namespace epochstore
