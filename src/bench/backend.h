@@ -73,6 +73,8 @@ struct RoleUsage {
   double message_count = 0;
   double received_bytes = 0;
   double written_bytes = 0;
+  double disk_read_bytes = 0;
+  double disk_request_count = 0;
   double used_bytes = 0;
   double pending_aggregation_count = 0;
 };

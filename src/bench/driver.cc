@@ -227,9 +227,19 @@ class Driver {
   Status run_restart() {
     RETURN_IF_ERROR(deployment_.prepare_restart(measurements_.details));
     RETURN_IF_ERROR(run_phase(Release::RECONNECT));
+    const Range writers{0, options_.writer_process_count};
+    const RoleUsage before = deployment_.sample_usage(get_sample_interval()).servers;
+    const double initial_client_cpu_seconds = workers_.sum_cpu_seconds(writers);
     const double start_time = get_time();
     RETURN_IF_ERROR(run_phase(Release::RESTART));
     measurements_.restart_seconds = get_time() - start_time;
+    const RoleUsage after = deployment_.sample_usage(get_sample_interval()).servers;
+    measurements_.details["restart_usage"] = {
+        {"client_cpu_seconds", workers_.sum_cpu_seconds(writers) - initial_client_cpu_seconds},
+        {"server_cpu_seconds", after.cpu_seconds - before.cpu_seconds},
+        {"server_message_count", after.message_count - before.message_count},
+        {"disk_read_bytes", after.disk_read_bytes - before.disk_read_bytes},
+        {"disk_request_count", after.disk_request_count - before.disk_request_count}};
     measurements_.restart_bytes =
         workload_->count_visible_bytes(std::vector{options_.step_count - 1});
     return {};

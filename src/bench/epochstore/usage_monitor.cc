@@ -12,6 +12,8 @@ void add_counters(RoleUsage& total, const RoleUsage& usage) {
   total.message_count += usage.message_count;
   total.received_bytes += usage.received_bytes;
   total.written_bytes += usage.written_bytes;
+  total.disk_read_bytes += usage.disk_read_bytes;
+  total.disk_request_count += usage.disk_request_count;
   total.max_peak_resident_bytes =
       std::max(total.max_peak_resident_bytes, usage.max_peak_resident_bytes);
 }
@@ -26,6 +28,8 @@ RoleUsage parse_node_usage(const wire::NodeStatus& status) {
       {"network_received_frames_total", &RoleUsage::message_count},
       {"network_received_bytes_total", &RoleUsage::received_bytes},
       {"storage_written_bytes_total", &RoleUsage::written_bytes},
+      {"disk_read_bytes_total", &RoleUsage::disk_read_bytes},
+      {"disk_requests_total", &RoleUsage::disk_request_count},
       {"storage_used_bytes", &RoleUsage::used_bytes},
       {"storage_aggregation_pending", &RoleUsage::pending_aggregation_count}};
   RoleUsage usage;
