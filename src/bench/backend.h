@@ -56,10 +56,11 @@ class Session {
  public:
   virtual ~Session() = default;
 
-  // `commits` holds the earlier steps.
+  // `commits` holds the earlier steps. An independent epoch survives the abort of an earlier one.
   virtual Result<std::unique_ptr<EpochWriter>> open_epoch(EpochNumber epoch, Range ranks,
                                                           std::vector<ArrayDefinition> arrays,
-                                                          std::span<const Commit> commits) = 0;
+                                                          std::span<const Commit> commits,
+                                                          bool is_independent) = 0;
   // Returns the newest committed epoch, which is at least `known_commit`.
   virtual Result<std::unique_ptr<SnapshotReader>> acquire_snapshot(const Commit& known_commit) = 0;
 };

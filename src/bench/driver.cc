@@ -1,6 +1,7 @@
 #include "bench/driver.h"
 
 #include <algorithm>
+#include <cmath>
 #include <condition_variable>
 #include <random>
 #include <set>
@@ -26,7 +27,6 @@ constexpr double kIdleSeconds = 1.5;
 struct AttemptOutcome {
   uint32_t commit_count = 0;
   std::optional<std::string> abort_reason;
-  std::optional<double> pause_time;
   uint32_t min_copy_count = UINT32_MAX;
   double acknowledgement_time = 0;
   double decision_time = 0;
@@ -43,6 +43,13 @@ struct AttemptOutcome {
     decision_time = std::max(decision_time, arrival.decision_time());
     written_bytes += arrival.written_bytes();
   }
+};
+
+// The times of a writer fault, as the other writer processes observe them.
+struct WriterFault {
+  std::optional<double> time;
+  std::optional<double> abort_time;  // The earliest.
+  std::string abort_reason;
 };
 
 class Driver {
@@ -106,7 +113,7 @@ class Driver {
     const Range writers{0, options_.writer_process_count};
     const double initial_writer_cpu_seconds = workers_.sum_cpu_seconds(writers);
     measurements_.initial_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
-    start_time_ = get_time();
+    start_time_ = measurements_.start_time = get_time();
     std::jthread sampler([this](const std::stop_token& stop) { record_timeline(stop); });
     for (uint32_t step = 0; step < options_.step_count; ++step) RETURN_IF_ERROR(run_step(step));
     sampler.request_stop();
@@ -125,7 +132,7 @@ class Driver {
       RETURN_IF_ERROR(deployment_.begin_fault(last_epoch_ + 1, expected_seconds));
     }
     const double start_time = get_time();
-    const auto outcome = repeat_attempts();
+    const auto outcome = repeat_attempts(has_fault && options_.has_ready_successor);
     RETURN_IF_ERROR(outcome);
     const auto commit = deployment_.complete_epoch(last_epoch_);
     RETURN_IF_ERROR(commit);
@@ -146,12 +153,14 @@ class Driver {
       fmt::print(stderr, "epoch {} committed: {} bytes in {:.3f} s, {} copies\n", last_epoch_,
                  outcome->written_bytes, end_time - start_time, outcome->min_copy_count);
     }
-    return has_fault ? deployment_.end_fault() : Status();
+    if (has_fault) RETURN_IF_ERROR(deployment_.end_fault());
+    sleep_seconds(options_.epoch_interval_seconds);
+    return {};
   }
 
-  Result<AttemptOutcome> repeat_attempts() {
+  Result<AttemptOutcome> repeat_attempts(bool has_successor) {
     for (uint32_t attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-      auto outcome = run_attempt();
+      auto outcome = run_attempt(has_successor && attempt == 0);
       if (!outcome.is_ok() || !outcome->abort_reason) return outcome;
       measurements_.abort_reasons.push_back(*outcome->abort_reason);
       if (outcome->commit_count == 0) continue;
@@ -163,26 +172,45 @@ class Driver {
                       kMaxAttemptCount, measurements_.abort_reasons.back());
   }
 
-  Result<AttemptOutcome> run_attempt() {
+  // With `has_successor`, the outcome is that of the second of two epochs.
+  Result<AttemptOutcome> run_attempt(bool has_successor) {
     Release release = make_release(Release::CHECKPOINT);
+    if (has_successor) release.set_abandoned_epoch(++last_epoch_);
     release.set_epoch(++last_epoch_);
     AttemptOutcome outcome;
+    WriterFault fault;
     RETURN_IF_ERROR(workers_.run_phase(release, [&](const Arrival& arrival) {
-      if (arrival.is_pausing()) {
-        outcome.pause_time = arrival.send_time();
-        return;
+      if (arrival.is_failing()) {
+        fault.time = arrival.send_time();
+      } else if (!has_successor || arrival.worker_index() != 0) {
+        outcome.add_arrival(arrival);
+      } else if (!arrival.is_aborted()) {
+        record_violation(measurements_.reads, fmt::format("epoch {} committed for a paused writer",
+                                                          release.abandoned_epoch()));
       }
-      if (outcome.pause_time) {
-        Json& fault = measurements_.details["fault"];
-        fault["time"] = *outcome.pause_time - start_time_;
-        fault["abort_seconds"] = arrival.decision_time() - *outcome.pause_time;
-        fault["writer_timeout_seconds"] = options_.writer_timeout_ms / 1000.0;
-        outcome.pause_time.reset();
-        workers_.resume_first_writer();
-      }
-      outcome.add_arrival(arrival);
+      if (!fault.time || !arrival.has_abort_time()) return;
+      if (!fault.abort_time) workers_.resume_first_writer();
+      fault.abort_time = std::min(fault.abort_time.value_or(INFINITY), arrival.abort_time());
+      fault.abort_reason = arrival.abort_reason();
     }));
+    if (has_successor) {
+      workers_.replace_first_writer();
+      measurements_.abort_reasons.push_back(fault.abort_reason);
+    }
+    describe_writer_fault(fault, outcome);
     return outcome;
+  }
+
+  void describe_writer_fault(const WriterFault& fault, const AttemptOutcome& outcome) {
+    if (!fault.time || !fault.abort_time) return;
+    Json& details = measurements_.details["fault"];
+    details["time"] = *fault.time - start_time_;
+    details["end_time"] = std::max(*fault.abort_time, outcome.decision_time) - start_time_;
+    details["abort_seconds"] = *fault.abort_time - *fault.time;
+    details["writer_timeout_seconds"] = options_.writer_timeout_ms / 1000.0;
+    if (outcome.abort_reason) return;
+    details["is_successor_ready"] = outcome.acknowledgement_time < *fault.abort_time;
+    details["successor_commit_seconds"] = outcome.decision_time - *fault.abort_time;
   }
 
   void check_observed_epochs() {

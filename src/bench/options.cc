@@ -20,6 +20,8 @@ const std::map<std::string, Fault>& get_faults() {
       {"kill-server-at-commit", Fault::kKillServerAtCommit},
       {"kill-leader", Fault::kKillLeader},
       {"pause-writer", Fault::kPauseWriter},
+      {"kill-writer", Fault::kKillWriter},
+      {"slow-server", Fault::kSlowServer},
       {"kill-server-in-aggregation", Fault::kKillServerInAggregation},
       {"lose-server", Fault::kLoseServer}};
   return faults;
@@ -39,14 +41,13 @@ void apply_defaults(CheckpointOptions& options) {
   if (options.restart_rank_count == 0) {
     options.restart_rank_count = writer_count > 3 ? writer_count * 2 / 3 + 1 : writer_count + 1;
   }
-  if (options.writer_timeout_ms == 0 && options.fault == Fault::kPauseWriter) {
+  if (options.writer_timeout_ms == 0 && options.has_writer_fault())
     options.writer_timeout_ms = 3000;
-  }
+  if (options.fault == Fault::kKillWriter) options.has_ready_successor = true;
 }
 
 std::optional<std::string> find_conflict(const CheckpointOptions& options) {
   const bool is_local = options.config_path.empty();
-  const bool needs_nodes = options.fault != Fault::kNone && options.fault != Fault::kPauseWriter;
   const bool removes_server = options.fault == Fault::kLoseServer || options.should_measure_rebuild;
   if (options.writer_process_count > options.workload.writer_count) {
     return fmt::format("--writer-processes {} exceeds --writers {}", options.writer_process_count,
@@ -59,11 +60,14 @@ std::optional<std::string> find_conflict(const CheckpointOptions& options) {
   if (options.host_count > 1 && (is_local || options.rendezvous_address.empty())) {
     return "--host-count above 1 requires --config and --rendezvous";
   }
-  if (!is_local && (needs_nodes || removes_server)) {
+  if (!is_local && (options.has_node_fault() || removes_server)) {
     return "node faults and --measure-rebuild require a local cluster: omit --config";
   }
-  if (options.fault == Fault::kPauseWriter && options.writer_process_count < 2) {
-    return "--fault pause-writer requires at least 2 writer processes";
+  if (options.has_writer_fault() && options.writer_process_count < 2) {
+    return "--fault pause-writer and kill-writer require at least 2 writer processes";
+  }
+  if (options.has_ready_successor && !options.has_writer_fault()) {
+    return "--ready-successor requires --fault pause-writer or kill-writer";
   }
   if (options.fault == Fault::kKillLeader && options.coordinator_count < 3) {
     return "--fault kill-leader requires at least 3 coordinators";
@@ -100,6 +104,12 @@ void add_workload_options(CLI::App& command, CheckpointOptions& options) {
                      "Readers that also hold an old snapshot (default: 4 for partial, else 0)");
   command.add_option("--reads-per-second", options.reads_per_second, "Rate of each reader")
       ->check(CLI::Range(0.1, 1e9));
+  command.add_option("--hot-positions", options.hot_position_count,
+                     "All reads go to this many fixed positions; 0: Zipf-distributed positions");
+  command
+      .add_option("--epoch-interval-seconds", options.epoch_interval_seconds,
+                  "Pause after each checkpoint, not counted in the checkpoint time")
+      ->check(CLI::Range(0.0, 1e6));
   command.add_option("--epochs", options.step_count, "Checkpoints to commit")
       ->check(CLI::Range(1U, 10'000'000U));
   command.add_option("--epoch-bytes", workload.epoch_bytes, "User bytes of a full checkpoint")
@@ -132,8 +142,13 @@ void add_cluster_options(CLI::App& command, CheckpointOptions& options) {
           "--fault", [&options](const std::string& name) { options.fault = get_faults().at(name); },
           "Fault to inject once, in the middle epoch")
       ->check(CLI::IsMember(get_faults()));
+  command.add_option("--slow-stop-ms", options.slow_stop_ms, "slow-server: time stopped per cycle");
+  command.add_option("--slow-run-ms", options.slow_run_ms, "slow-server: time running per cycle")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--ready-successor", options.has_ready_successor,
+                   "Write the next epoch before the writer fault aborts; implied by kill-writer");
   command.add_option("--writer-timeout-ms", options.writer_timeout_ms,
-                     "0: the container's default, or 3000 with --fault pause-writer");
+                     "0: the container's default, or 3000 with a writer fault");
   command.add_flag("--measure-rebuild", options.should_measure_rebuild,
                    "Remove the server that is down for the restart phase, and time the rebuild");
   command.add_option("--host-count", options.host_count, "Client hosts that run this command")
@@ -155,7 +170,8 @@ uint64_t hash_options(const CheckpointOptions& options) {
                       workload.seed, workload.value_bytes, options.step_count,
                       options.writer_process_count, options.reader_count,
                       options.reader_process_count, options.restart_rank_count, options.chunk_bytes,
-                      options.writer_timeout_ms, options.host_count);
+                      options.writer_timeout_ms, options.host_count, options.hot_position_count,
+                      options.has_ready_successor);
 }
 
 }  // namespace epochstore::bench

@@ -20,8 +20,10 @@ enum class Fault : uint8_t {
   kKillServerAtCommit,
   kKillLeader,
   kPauseWriter,
+  kKillWriter,
   kKillServerInAggregation,
   kLoseServer,
+  kSlowServer,
 };
 
 std::string get_fault_name(Fault fault);
@@ -30,11 +32,13 @@ std::string get_fault_name(Fault fault);
 struct CheckpointOptions {
   WorkloadOptions workload;
   uint32_t step_count = 5;
+  double epoch_interval_seconds = 0;
   uint32_t writer_process_count = 0;
   uint32_t reader_count = 8;
   uint32_t reader_process_count = 0;
   std::optional<uint32_t> holding_reader_count;
   double reads_per_second = 20;
+  uint32_t hot_position_count = 0;
   uint32_t restart_rank_count = 0;
   bool should_skip_restart = false;
   bool should_corrupt_write = false;
@@ -53,11 +57,21 @@ struct CheckpointOptions {
   std::filesystem::path directory = "/var/tmp";
   bool should_keep_data = false;
   Fault fault = Fault::kNone;
+  uint32_t slow_stop_ms = 80;
+  uint32_t slow_run_ms = 20;
   uint32_t writer_timeout_ms = 0;
+  bool has_ready_successor = false;
   bool should_measure_rebuild = false;
 
-  // Writer processes have the lowest worker indexes.
-  uint32_t get_worker_count() const { return writer_process_count + reader_process_count; }
+  // Workers are indexed in this order: writers, readers, and the replacement of writer process 0.
+  uint32_t get_replacement_index() const { return writer_process_count + reader_process_count; }
+  uint32_t get_worker_count() const {
+    return get_replacement_index() + (has_ready_successor ? 1 : 0);
+  }
+  bool has_writer_fault() const {
+    return fault == Fault::kPauseWriter || fault == Fault::kKillWriter;
+  }
+  bool has_node_fault() const { return fault != Fault::kNone && !has_writer_fault(); }
   uint32_t get_fault_step() const { return step_count / 2; }
 };
 

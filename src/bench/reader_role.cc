@@ -104,6 +104,7 @@ class Reader {
     if (should_replace_held_snapshot(step)) RETURN_IF_ERROR(acquire_snapshot(held_));
     Verifier& verifier = held_ && read_count % 2 == 0 ? *held_ : *newest_;
     Arrival read_result;
+    const double start_time = get_time();
     const auto seconds = read_once(verifier, read_result);
     RETURN_IF_ERROR(seconds);
     if (context_.backend.has_pins ||
@@ -111,15 +112,21 @@ class Reader {
       merge_results(result_, read_result);
     }
     result_.add_read_seconds(static_cast<float>(*seconds));
-    result_.add_read_steps(step);
+    result_.add_read_start_times(start_time);
     return {};
   }
 
   Result<double> read_once(Verifier& verifier, Arrival& result) {
+    const CheckpointOptions& options = context_.options;
+    // All readers derive a hot position from the same seed.
+    Random random(options.hot_position_count == 0
+                      ? random_.generate()
+                      : hash_numbers(options.workload.seed,
+                                     random_.generate_below(options.hot_position_count)));
     if (verifier.has_arrays()) {
-      return verifier.verify_array(workload_.choose_read(random_, verifier.get_step()), result);
+      return verifier.verify_array(workload_.choose_read(random, verifier.get_step()), result);
     }
-    return verifier.verify_keys(workload_.get_key_space().choose_keys(random_, kKeyRunCount),
+    return verifier.verify_keys(workload_.get_key_space().choose_keys(random, kKeyRunCount),
                                 result);
   }
 

@@ -11,6 +11,23 @@ namespace {
 constexpr double kCopyCount = 3;
 constexpr double kBytesPerGigabyte = 1e9;
 
+struct Interval {
+  double start_time = 0;
+  double end_time = 0;
+};
+
+std::vector<Interval> list_intervals(std::span<const StepMeasurement> steps) {
+  std::vector<Interval> intervals;
+  for (const StepMeasurement& step : steps) intervals.push_back({step.start_time, step.end_time});
+  return intervals;
+}
+
+std::optional<double> find_median_seconds(std::span<const StepMeasurement> steps) {
+  std::vector<double> seconds;
+  for (const StepMeasurement& step : steps) seconds.push_back(step.get_seconds());
+  return find_percentile(std::move(seconds), 0.5);
+}
+
 Json convert_to_json(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 Json summarize_values(const std::vector<double>& values) {
@@ -50,14 +67,66 @@ void add_checkpoint_fields(Json& report, const Measurements& measurements) {
   report["write_bytes_per_second"] = sum_user_bytes(measurements) / total_seconds;
 }
 
-void add_read_fields(Json& report, const Measurements& measurements) {
-  const auto& samples = measurements.reads.read_seconds();
-  const std::vector<double> seconds(samples.begin(), samples.end());
-  report["read_count"] = seconds.size();
-  report["read_median_seconds"] = convert_to_json(find_percentile(seconds, 0.5));
-  report["read_p99_seconds"] = convert_to_json(find_percentile(seconds, 0.99));
-  report["read_p999_seconds"] = convert_to_json(find_percentile(seconds, 0.999));
-  report["read_max_seconds"] = convert_to_json(find_percentile(seconds, 1));
+// Returns the read latencies of each of the ascending, disjoint `intervals`. A read belongs to the
+// first interval that it overlaps.
+std::vector<std::vector<double>> group_read_seconds(const Measurements& measurements,
+                                                    std::span<const Interval> intervals) {
+  const Arrival& reads = measurements.reads;
+  std::vector<std::vector<double>> seconds(intervals.size());
+  for (int index = 0; index < std::min(reads.read_start_times_size(), reads.read_seconds_size());
+       ++index) {
+    const double start_time = reads.read_start_times(index) - measurements.start_time;
+    const auto interval = std::ranges::lower_bound(intervals, start_time, {}, &Interval::end_time);
+    if (interval != intervals.end() &&
+        interval->start_time <= start_time + reads.read_seconds(index)) {
+      seconds[interval - intervals.begin()].push_back(reads.read_seconds(index));
+    }
+  }
+  return seconds;
+}
+
+Json summarize_reads(const Measurements& measurements, std::span<const Interval> intervals) {
+  std::vector<double> seconds;
+  for (const std::vector<double>& group : group_read_seconds(measurements, intervals)) {
+    seconds.insert(seconds.end(), group.begin(), group.end());
+  }
+  return {{"read_count", seconds.size()},
+          {"read_median_seconds", convert_to_json(find_percentile(seconds, 0.5))},
+          {"read_p99_seconds", convert_to_json(find_percentile(seconds, 0.99))},
+          {"read_p999_seconds", convert_to_json(find_percentile(seconds, 0.999))},
+          {"read_max_seconds", convert_to_json(find_percentile(seconds, 1))}};
+}
+
+Json summarize_steps(const Measurements& measurements, std::span<const StepMeasurement> steps) {
+  Json summary = summarize_reads(measurements, list_intervals(steps));
+  summary["checkpoint_seconds"] = convert_to_json(find_median_seconds(steps));
+  return summary;
+}
+
+// Compares the last five epochs with the five around epoch 5.
+void add_aging_fields(Json& report, const Measurements& measurements) {
+  constexpr size_t kFirstEarlyStep = 2;
+  constexpr size_t kWindowStepCount = 5;
+  const std::span steps(measurements.steps);
+  if (steps.size() < kFirstEarlyStep + 2 * kWindowStepCount) return;
+  const Json early =
+      summarize_steps(measurements, steps.subspan(kFirstEarlyStep, kWindowStepCount));
+  const Json late = summarize_steps(measurements, steps.last(kWindowStepCount));
+  Json& aging = report["aging"] = {{"early", early}, {"late", late}};
+  for (const std::string name : {"checkpoint", "read_p99"}) {
+    const std::string field = name + "_seconds";
+    if (early[field].is_null() || late[field].is_null()) continue;
+    aging[name + "_ratio"] = late[field].get<double>() / early[field].get<double>();
+  }
+}
+
+void add_read_fields(Json& report, const CheckpointOptions& options,
+                     const Measurements& measurements) {
+  report.update(summarize_reads(measurements, list_intervals(measurements.steps)));
+  if (options.epoch_interval_seconds != 0 && !measurements.steps.empty()) {
+    const Interval last_pause{measurements.steps.back().end_time, INFINITY};
+    report["after_last_commit"] = summarize_reads(measurements, {&last_pause, 1});
+  }
   report["restart_seconds"] = convert_to_json(measurements.restart_seconds);
   if (!measurements.restart_seconds) return;
   report["restart_bytes_per_second"] =
@@ -102,26 +171,25 @@ void add_fault_fields(Json& report, const CheckpointOptions& options,
                       const Measurements& measurements) {
   const uint32_t fault_step = options.get_fault_step();
   if (options.fault == Fault::kNone || fault_step >= measurements.steps.size()) return;
+  Json& fault = report["fault"];
+  const std::span steps(measurements.steps);
+  // A slow server affects every remaining step; the other faults affect one.
+  const size_t step_count = options.fault == Fault::kSlowServer ? steps.size() - fault_step : 1;
+  const double fault_seconds =
+      find_median_seconds(steps.subspan(fault_step, step_count)).value_or(0);
+  fault["checkpoint_seconds"] = fault_seconds;
   // Later steps overlap with the recovery, so only earlier ones are the reference.
-  std::vector<double> seconds;
-  for (uint32_t step = 0; step < fault_step; ++step) {
-    seconds.push_back(measurements.steps[step].get_seconds());
+  if (const auto median = find_median_seconds(steps.first(fault_step))) {
+    fault["added_seconds"] = fault_seconds - *median;
+    fault["added_fraction"] = fault_seconds / *median - 1;
   }
-  const double fault_seconds = measurements.steps[fault_step].get_seconds();
-  report["fault"]["checkpoint_seconds"] = fault_seconds;
-  if (const auto median = find_percentile(seconds, 0.5)) {
-    report["fault"]["added_seconds"] = fault_seconds - *median;
-  }
+  if (!fault.contains("time") || !fault.contains("end_time")) return;
+  const Interval interval{fault["time"], fault["end_time"]};
+  fault.update(summarize_reads(measurements, {&interval, 1}));
 }
 
 Json list_epochs(const Measurements& measurements) {
-  const Arrival& reads = measurements.reads;
-  std::vector<std::vector<double>> read_seconds(measurements.steps.size());
-  for (int index = 0; index < std::min(reads.read_steps_size(), reads.read_seconds_size());
-       ++index) {
-    if (reads.read_steps(index) >= read_seconds.size()) continue;
-    read_seconds[reads.read_steps(index)].push_back(reads.read_seconds(index));
-  }
+  const auto read_seconds = group_read_seconds(measurements, list_intervals(measurements.steps));
   Json epochs = Json::array();
   for (size_t index = 0; index < measurements.steps.size(); ++index) {
     const StepMeasurement& step = measurements.steps[index];
@@ -174,7 +242,8 @@ Json build_report(const CheckpointOptions& options, const Measurements& measurem
               {"violation_count", reads.violation_count()},
               {"verified_bytes", reads.verified_bytes()}};
   add_checkpoint_fields(report, measurements);
-  add_read_fields(report, measurements);
+  add_read_fields(report, options, measurements);
+  add_aging_fields(report, measurements);
   add_usage_fields(report, measurements);
   report["fault"] = {{"name", get_fault_name(options.fault)}};
   report.update(measurements.details, /*merge_objects=*/true);

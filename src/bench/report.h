@@ -27,6 +27,7 @@ struct UsageSample {
 };
 
 struct Measurements {
+  double start_time = 0;  // Of the first checkpoint. The times in `reads` are absolute.
   std::vector<StepMeasurement> steps;
   std::vector<std::string> abort_reasons;  // One per aborted attempt.
   Arrival reads;                           // Merged over all workers and phases.

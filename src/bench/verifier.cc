@@ -26,7 +26,7 @@ void merge_results(Arrival& total, const Arrival& source) {
     if (total.violations_size() < kMaxDescriptionCount) total.add_violations(description);
   }
   total.mutable_read_seconds()->MergeFrom(source.read_seconds());
-  total.mutable_read_steps()->MergeFrom(source.read_steps());
+  total.mutable_read_start_times()->MergeFrom(source.read_start_times());
   total.mutable_observed_epochs()->MergeFrom(source.observed_epochs());
   total.mutable_held_steps()->MergeFrom(source.held_steps());
 }

@@ -18,7 +18,6 @@ double convert_to_seconds(timeval time) {
 
 Status run_phase(WorkerContext& context, WorkerRole& role, const Release& release,
                  Arrival& result) {
-  context.progress.apply_release(release);
   if (release.phase() == Release::CONNECT || release.phase() == Release::RECONNECT) {
     auto session = context.backend.connect(release.container_name());
     RETURN_IF_ERROR(session);
@@ -81,30 +80,36 @@ Status send_arrival(const ScopedDescriptor& socket, Arrival arrival) {
 
 Result<bool> run_worker(const CheckpointOptions& options, const Backend& backend,
                         const ScopedDescriptor& socket, uint32_t worker_index) {
-  const bool is_writer = worker_index < options.writer_process_count;
+  const bool is_replacement = worker_index == options.get_replacement_index();
+  const uint32_t index = is_replacement ? 0 : worker_index;
+  const bool is_writer = index < options.writer_process_count;
   // Never destroyed: the process exits next, and a destructor can block on a failed cluster.
-  auto& context = *new WorkerContext{
-      .options = options,
-      .backend = backend,
-      .socket = socket,
-      .process_index = is_writer ? worker_index : worker_index - options.writer_process_count,
-      .workload = create_workload(options.workload)};
+  auto& context =
+      *new WorkerContext{.options = options,
+                         .backend = backend,
+                         .socket = socket,
+                         .process_index = is_writer ? index : index - options.writer_process_count,
+                         .is_replacement = is_replacement,
+                         .workload = create_workload(options.workload)};
   WorkerRole& role = *(is_writer ? create_writer_role : create_reader_role)(context).release();
 
   Arrival greeting;
   greeting.set_worker_index(worker_index);
   greeting.set_options_hash(hash_options(options));
   RETURN_IF_ERROR(send_arrival(socket, greeting));
+  // Readers and an unused replacement do not take part in the barrier between checkpoints.
+  bool is_writing = is_writer && !is_replacement;
   while (true) {
     Release release;
     RETURN_IF_ERROR(receive_message(socket, release,
                                     get_time() + kReleaseTimeoutFactor * options.timeout_seconds));
     if (release.phase() == Release::EXIT) return release.has_passed();
+    context.progress.apply_release(release);
+    if (is_replacement && release.abandoned_epoch() != 0) is_writing = true;
+    if (!is_writing && release.phase() == Release::CHECKPOINT) continue;
     Arrival result;
     const Status status = run_phase(context, role, release, result);
     if (!status.is_ok()) result.set_error(status.to_string());
-    // Readers do not take part in the barrier between checkpoints.
-    if (status.is_ok() && !is_writer && release.phase() == Release::CHECKPOINT) continue;
     RETURN_IF_ERROR(send_arrival(socket, std::move(result)));
   }
 }

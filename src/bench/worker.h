@@ -33,7 +33,8 @@ struct WorkerContext {
   const CheckpointOptions& options;
   const Backend& backend;
   const ScopedDescriptor& socket;
-  uint32_t process_index = 0;  // Among the processes of the same role.
+  uint32_t process_index = 0;   // Among the processes of the same role.
+  bool is_replacement = false;  // Takes over the ranks of writer process 0.
   std::unique_ptr<Workload> workload;
   std::unique_ptr<Session> session;
   Progress progress;

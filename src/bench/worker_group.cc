@@ -88,9 +88,11 @@ Status WorkerGroup::run_phase(const Release& release, const ArrivalHandler& hand
     if (!send_message(workers_[index].socket, release).is_ok()) {
       return make_error(ErrorCode::kUnavailable, "{} has exited", describe_worker(index));
     }
-    requests[index] = {.fd = workers_[index].socket.get(), .events = POLLIN};
+    const bool is_awaited =
+        release.phase() != Release::CHECKPOINT || index < options_->writer_process_count ||
+        (release.abandoned_epoch() != 0 && index == options_->get_replacement_index());
+    requests[index] = {.fd = is_awaited ? workers_[index].socket.get() : -1, .events = POLLIN};
   }
-  if (release.phase() == Release::CHECKPOINT) requests.resize(options_->writer_process_count);
   while (true) {
     const auto missing = std::ranges::find_if(requests, [](pollfd entry) { return entry.fd >= 0; });
     if (missing == requests.end()) return {};
@@ -104,7 +106,7 @@ Status WorkerGroup::run_phase(const Release& release, const ArrivalHandler& hand
       if (requests[index].revents == 0) continue;
       const auto arrival = receive_arrival(index, deadline);
       RETURN_IF_ERROR(arrival);
-      if (!arrival->is_pausing()) requests[index].fd = -1;
+      if (!arrival->is_failing() || options_->fault == Fault::kKillWriter) requests[index].fd = -1;
       handle_arrival(*arrival);
     }
   }
@@ -123,6 +125,9 @@ Result<Arrival> WorkerGroup::receive_arrival(uint32_t index, double deadline) {
   arrival.set_send_time(arrival.send_time() + offset);
   arrival.set_acknowledgement_time(arrival.acknowledgement_time() + offset);
   arrival.set_decision_time(arrival.decision_time() + offset);
+  if (arrival.has_abort_time()) arrival.set_abort_time(arrival.abort_time() + offset);
+  for (double& time : *arrival.mutable_read_start_times()) time += offset;
+  arrival.set_worker_index(index);
   worker.cpu_seconds = arrival.cpu_seconds();
   max_peak_resident_bytes_ = std::max(max_peak_resident_bytes_, arrival.peak_resident_bytes());
   return arrival;
@@ -137,6 +142,12 @@ void WorkerGroup::release_exit(bool has_passed) {
 
 void WorkerGroup::resume_first_writer() const { ::kill(workers_.front().pid, SIGCONT); }
 
+void WorkerGroup::replace_first_writer() {
+  ::kill(workers_.front().pid, SIGKILL);
+  workers_.front() = std::move(workers_.back());
+  workers_.pop_back();
+}
+
 double WorkerGroup::sum_cpu_seconds(Range worker_indexes) const {
   double seconds = 0;
   for (uint64_t index = worker_indexes.begin; index < worker_indexes.end; ++index) {
@@ -146,8 +157,9 @@ double WorkerGroup::sum_cpu_seconds(Range worker_indexes) const {
 }
 
 std::string WorkerGroup::describe_worker(uint32_t index) const {
-  return fmt::format("worker {} (a {} process on host {})", index,
-                     index < options_->writer_process_count ? "writer" : "reader",
+  const bool is_writer =
+      index < options_->writer_process_count || index == options_->get_replacement_index();
+  return fmt::format("worker {} (a {} process on host {})", index, is_writer ? "writer" : "reader",
                      index % options_->host_count);
 }
 

@@ -23,6 +23,8 @@ class WorkerGroup {
   void release_exit(bool has_passed);
   // Ends the pause of --fault pause-writer.
   void resume_first_writer() const;
+  // Ends writer process 0, and gives its index to the replacement.
+  void replace_first_writer();
 
   double sum_cpu_seconds(Range worker_indexes) const;
   uint64_t get_max_peak_resident_bytes() const { return max_peak_resident_bytes_; }

@@ -23,43 +23,73 @@ class WriterRole final : public WorkerRole {
   Status run_phase(const Release& release, Arrival& result) override {
     if (release.phase() == Release::RESTART) return read_checkpoint(result);
     if (release.phase() != Release::CHECKPOINT) return {};
-    Status status = write_checkpoint(release.epoch(), result);
-    if (status.code() != ErrorCode::kEpochAborted) return status;
-    result.set_is_aborted(true);
-    result.set_abort_reason(status.message());
-    result.set_decision_time(get_time());
-    return {};
+    if (release.abandoned_epoch() == 0 || context_.is_replacement) {
+      return wait_for_decision(write_epoch(release, release.epoch(), result), result);
+    }
+    Arrival abandoned_result;
+    const auto abandoned = write_epoch(release, release.abandoned_epoch(), abandoned_result);
+    if (is_victim()) return wait_for_decision(abandoned, result);
+    const auto successor = write_epoch(release, release.epoch(), result);
+    RETURN_IF_ERROR(wait_for_decision(abandoned, abandoned_result));
+    if (!abandoned_result.is_aborted()) {
+      return make_error(ErrorCode::kCorruption, "epoch {} committed with an unfinished rank",
+                        release.abandoned_epoch());
+    }
+    result.set_abort_reason(abandoned_result.abort_reason());
+    result.set_abort_time(abandoned_result.abort_time());
+    return wait_for_decision(successor, result);
   }
 
  private:
+  using WriterResult = Result<std::unique_ptr<EpochWriter>>;
+
   Range get_ranks(uint32_t rank_count) const {
     return get_even_part(rank_count, options_.writer_process_count, context_.process_index);
   }
 
-  Status write_checkpoint(EpochNumber epoch, Arrival& result) {
-    const std::vector<Commit> commits = context_.progress.list_commits();
-    const auto history = context_.progress.get_history(epoch, 0);
-    RETURN_IF_ERROR(history);
-    const uint32_t step = commits.size();
-    const Range ranks = get_ranks(options_.workload.writer_count);
-    arrays_ = workload_.list_arrays(step);
-    has_pending_corruption_ = options_.should_corrupt_write && context_.process_index == 0 &&
-                              step + 1 == options_.step_count;
-    const auto writer = context_.session->open_epoch(epoch, ranks, arrays_, commits);
-    RETURN_IF_ERROR(writer);
-    for (uint32_t rank = ranks.begin; rank < ranks.end; ++rank) {
-      RETURN_IF_ERROR((*writer)->begin_rank(rank));
-      RETURN_IF_ERROR(write_arrays(**writer, *history, rank, result));
-      RETURN_IF_ERROR(write_keys(**writer, *history, rank, result));
-      if (rank == std::midpoint(ranks.begin, ranks.end)) RETURN_IF_ERROR(pause_if_victim(step));
-      RETURN_IF_ERROR((*writer)->finish_rank());
+  bool is_victim() const {
+    return options_.has_writer_fault() && context_.process_index == 0 && !context_.is_replacement;
+  }
+
+  // An abort, also one that a write has reported, is a result and not an error.
+  static Status wait_for_decision(const WriterResult& writer, Arrival& result) {
+    const Result<Decision> decision =
+        writer.is_ok() ? (*writer)->wait_for_decision() : writer.status();
+    if (decision.status().code() == ErrorCode::kEpochAborted) {
+      result.set_is_aborted(true);
+      result.set_abort_reason(decision.status().message());
+      result.set_abort_time(get_time());
+      return {};
     }
-    const auto decision = (*writer)->wait_for_decision();
     RETURN_IF_ERROR(decision);
     result.set_min_copy_count(decision->min_copy_count);
     result.set_acknowledgement_time(decision->acknowledgement_time);
     result.set_decision_time(decision->decision_time);
     return {};
+  }
+
+  // Writes and finishes all ranks of this process in `epoch`, one of the two of `release`.
+  WriterResult write_epoch(const Release& release, EpochNumber epoch, Arrival& result) {
+    const std::vector<Commit> commits = context_.progress.list_commits();
+    auto history = context_.progress.get_history(release.epoch(), 0);
+    RETURN_IF_ERROR(history);
+    history->back() = epoch;
+    const uint32_t step = commits.size();
+    const Range ranks = get_ranks(options_.workload.writer_count);
+    arrays_ = workload_.list_arrays(step);
+    has_pending_corruption_ = options_.should_corrupt_write && context_.process_index == 0 &&
+                              step + 1 == options_.step_count;
+    auto writer = context_.session->open_epoch(epoch, ranks, arrays_, commits,
+                                               /*is_independent=*/release.abandoned_epoch() != 0);
+    RETURN_IF_ERROR(writer);
+    for (uint32_t rank = ranks.begin; rank < ranks.end; ++rank) {
+      RETURN_IF_ERROR((*writer)->begin_rank(rank));
+      RETURN_IF_ERROR(write_arrays(**writer, *history, rank, result));
+      RETURN_IF_ERROR(write_keys(**writer, *history, rank, result));
+      if (rank == std::midpoint(ranks.begin, ranks.end)) RETURN_IF_ERROR(fail_if_victim(step));
+      RETURN_IF_ERROR((*writer)->finish_rank());
+    }
+    return writer;
   }
 
   Status write_arrays(EpochWriter& writer, History history, uint32_t rank, Arrival& result) {
@@ -90,16 +120,16 @@ class WriterRole final : public WorkerRole {
     return writer.update_keys(std::move(updates));
   }
 
-  // The process stops itself, so that it certainly has a joined and unfinished rank.
-  Status pause_if_victim(uint32_t step) {
-    if (options_.fault != Fault::kPauseWriter || context_.process_index != 0 ||
-        step != options_.get_fault_step() || std::exchange(has_paused_, true)) {
+  // The process signals itself, so that it certainly has a joined and unfinished rank.
+  Status fail_if_victim(uint32_t step) {
+    if (!is_victim() || step != options_.get_fault_step() || std::exchange(has_failed_, true)) {
       return {};
     }
     Arrival notice;
-    notice.set_is_pausing(true);
+    notice.set_is_failing(true);
     RETURN_IF_ERROR(send_arrival(context_.socket, notice));
-    return ::raise(SIGSTOP) == 0 ? Status() : make_system_error(errno, "raise SIGSTOP");
+    const int signal_number = options_.fault == Fault::kKillWriter ? SIGKILL : SIGSTOP;
+    return ::raise(signal_number) == 0 ? Status() : make_system_error(errno, "raise a signal");
   }
 
   Status read_checkpoint(Arrival& result) const {
@@ -157,7 +187,7 @@ class WriterRole final : public WorkerRole {
   const Workload& workload_;
   std::vector<ArrayDefinition> arrays_;
   std::vector<uint64_t> buffer_;
-  bool has_paused_ = false;
+  bool has_failed_ = false;
   bool has_pending_corruption_ = false;
 };
 

@@ -1,9 +1,11 @@
 """Runs epochstore-bench on small local clusters."""
 
+import itertools
 import json
 import os
 import signal
 import socket
+import statistics
 import subprocess
 import tempfile
 import unittest
@@ -81,17 +83,29 @@ class PatternTest(BenchTestCase):
 
 class FaultTest(BenchTestCase):
     def test_node_faults_abort_nothing(self):
-        faults = "kill-server pause-server kill-server-at-commit kill-leader lose-server"
+        faults = "kill-server pause-server kill-server-at-commit kill-leader lose-server slow-server"
         for fault in faults.split():
             with self.subTest(fault):
                 report = self.run_verified_checkpoint(fault=fault)
                 self.assertIn("node", report["fault"])
+                self.assertLess(report["fault"]["time"], report["fault"]["end_time"])
                 self.assertEqual(report["aborted_epoch_count"], 0)
 
     def test_paused_writer_aborts_one_epoch(self):
         report = self.run_verified_checkpoint(fault="pause-writer", pattern="partial")
         self.assertEqual(report["aborted_epoch_count"], 1)
         self.assertEqual([epoch["epoch"] for epoch in report["epochs"]], [1, 2, 4, 5, 6])
+
+    def test_ready_successor_commits_after_the_abort(self):
+        for fault, pattern in (("pause-writer", "partial"), ("kill-writer", "append")):
+            with self.subTest(fault):
+                report = self.run_verified_checkpoint(
+                    "--ready-successor", fault=fault, pattern=pattern
+                )
+                self.assertEqual(report["aborted_epoch_count"], 1)
+                self.assertEqual([epoch["epoch"] for epoch in report["epochs"]], [1, 2, 4, 5, 6])
+                self.assertIn("successor_commit_seconds", report["fault"])
+                self.assertGreater(report["fault"]["read_count"], 0)
 
     def test_retry_commits_after_a_write_reports_the_abort(self):
         # The resumed process has so many ranks left that it learns of the abort from a write.
@@ -110,6 +124,22 @@ class DriverTest(BenchTestCase):
                 process = self.start_checkpoint("--corrupt-write", pattern=pattern)
                 report = self.wait_for_report(process, expected_exit_code=1)
                 self.assertGreater(report["violation_count"], 0)
+
+    def test_epoch_interval_is_excluded_from_checkpoints_and_their_reads(self):
+        report = self.run_verified_checkpoint(
+            epochs=12, epoch_interval_seconds=0.2, hot_positions=2
+        )
+        epochs = report["epochs"]
+        for previous, epoch in itertools.pairwise(epochs):
+            end_time = previous["start_time"] + previous["checkpoint_seconds"]
+            self.assertGreaterEqual(epoch["start_time"] - end_time, 0.2)
+        self.assertEqual(report["read_count"], sum(epoch["read_count"] for epoch in epochs))
+        self.assertGreater(report["after_last_commit"]["read_count"], 0)
+        early_seconds, late_seconds = (
+            statistics.median(epoch["checkpoint_seconds"] for epoch in window)
+            for window in (epochs[2:7], epochs[-5:])
+        )
+        self.assertAlmostEqual(report["aging"]["checkpoint_ratio"], late_seconds / early_seconds)
 
     def test_sigterm_removes_processes_and_data(self):
         process = self.start_command("checkpoint", **{**DEFAULTS, "epochs": 100_000})

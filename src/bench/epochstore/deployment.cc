@@ -65,7 +65,7 @@ class StoreDeployment final : public Deployment {
   }
 
   Status begin_fault(EpochNumber epoch, double expected_seconds) override {
-    if (options_.fault == Fault::kNone || options_.fault == Fault::kPauseWriter) return {};
+    if (!options_.has_node_fault()) return {};
     auto injector =
         FaultInjector::start(options_, *cluster_, {container_id_, epoch, expected_seconds});
     RETURN_IF_ERROR(injector);
@@ -101,7 +101,6 @@ class StoreDeployment final : public Deployment {
     const double written_bytes =
         sample_usage(options_.timeout_seconds).servers.written_bytes - initial_bytes;
     report["rebuild"] = {{"seconds", seconds},
-
                          {"written_bytes", written_bytes},
                          {"bytes_per_second", written_bytes / seconds}};
     return {};

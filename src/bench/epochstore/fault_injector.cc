@@ -57,12 +57,16 @@ Result<std::unique_ptr<FaultInjector>> FaultInjector::start(const CheckpointOpti
 
 Status FaultInjector::inject_fault() {
   if (options_.fault == Fault::kLoseServer) return lose_server();
+  if (options_.fault == Fault::kSlowServer) return throttle_server();
   if (options_.fault == Fault::kKillServerInAggregation) {
     const auto is_aggregating = wait_for_aggregation();
     if (!is_aggregating.is_ok() || !*is_aggregating) return is_aggregating.status();
     injection_time_ = get_time();
     RETURN_IF_ERROR(cluster_.kill_node(victim_));
-    return cluster_.start_node(victim_);
+    RETURN_IF_ERROR(cluster_.start_node(victim_));
+    RETURN_IF_ERROR(cluster_.wait_until_healthy(convert_to_duration(options_.timeout_seconds)));
+    end_time_ = get_time();
+    return {};
   }
   RETURN_IF_ERROR(wait_for_epoch_progress());
   injection_time_ = get_time();
@@ -112,16 +116,31 @@ Status FaultInjector::lose_server() {
   RETURN_IF_ERROR(cluster_.kill_node(victim_));
   RETURN_IF_ERROR(remove_server(cluster_, victim_));
   RETURN_IF_ERROR(wait_for_rebuild(cluster_, options_.timeout_seconds));
-  details_["rebuild_seconds"] = get_time() - start_time;
+  end_time_ = get_time();
+  details_["rebuild_seconds"] = end_time_ - start_time;
+  return {};
+}
+
+Status FaultInjector::throttle_server() {
+  injection_time_ = get_time();
+  while (!is_finishing_) {
+    RETURN_IF_ERROR(cluster_.signal_node(victim_, SIGSTOP));
+    sleep_seconds(options_.slow_stop_ms / 1000.0);
+    RETURN_IF_ERROR(cluster_.signal_node(victim_, SIGCONT));
+    sleep_seconds(options_.slow_run_ms / 1000.0);
+  }
+  end_time_ = get_time();
   return {};
 }
 
 Status FaultInjector::end_fault() {
-  // These two continue beside the following epochs.
-  if (options_.fault == Fault::kLoseServer || options_.fault == Fault::kKillServerInAggregation) {
+  // These continue beside the following epochs.
+  if (options_.fault == Fault::kLoseServer || options_.fault == Fault::kKillServerInAggregation ||
+      options_.fault == Fault::kSlowServer) {
     return {};
   }
   RETURN_IF_ERROR(status_.get());
+  end_time_ = get_time();
   if (options_.fault == Fault::kPauseServer) return cluster_.signal_node(victim_, SIGCONT);
   return cluster_.start_node(victim_);
 }
@@ -135,6 +154,7 @@ Status FaultInjector::finish(Json& report, double start_time) {
   }
   details_["node"] = get_node_name(victim_);
   details_["time"] = *injection_time_ - start_time;
+  details_["end_time"] = end_time_ - start_time;
   report["fault"] = details_;
   return cluster_.wait_until_healthy(convert_to_duration(options_.timeout_seconds));
 }

@@ -43,12 +43,14 @@ class FaultInjector {
   Status wait_for_epoch_progress();
   Result<bool> wait_for_aggregation();
   Status lose_server();
+  Status throttle_server();
 
   const CheckpointOptions& options_;
   cluster::LocalCluster& cluster_;
   const Target target_;
   const cluster::NodeId victim_;
   std::optional<double> injection_time_;
+  double end_time_ = 0;
   Json details_ = Json::object();
   std::atomic<bool> is_finishing_ = false;
   std::future<Status> status_;  // Last, because its destructor waits for the thread.

@@ -157,12 +157,14 @@ class StoreSession final : public Session {
 
   Result<std::unique_ptr<EpochWriter>> open_epoch(EpochNumber epoch, Range ranks,
                                                   std::vector<ArrayDefinition> arrays,
-                                                  std::span<const Commit> /*commits*/) override {
+                                                  std::span<const Commit> /*commits*/,
+                                                  bool is_independent) override {
     std::vector<EpochOptions> rank_options;
     for (uint32_t rank = ranks.begin; rank < ranks.end; ++rank) {
       rank_options.push_back({.run_id = container_.get_name(),
                               .rank = rank,
-                              .writer_count = options_.workload.writer_count});
+                              .writer_count = options_.workload.writer_count,
+                              .independent = is_independent});
     }
     auto epochs = container_.open_epochs(epoch, rank_options);
     RETURN_IF_ERROR(epochs);

@@ -248,7 +248,8 @@ class RadosSession final : public Session {
 
   Result<std::unique_ptr<EpochWriter>> open_epoch(EpochNumber /*epoch*/, Range /*ranks*/,
                                                   std::vector<ArrayDefinition> arrays,
-                                                  std::span<const Commit> commits) override {
+                                                  std::span<const Commit> commits,
+                                                  bool /*is_independent*/) override {
     std::vector<librados::snap_t> snapshot_ids;  // Newest first.
     for (const Commit& commit : commits.last(std::min<size_t>(commits.size(), kRetainCount))) {
       snapshot_ids.insert(snapshot_ids.begin(), commit.snapshot_id());
