@@ -151,6 +151,112 @@ TEST_F(AggregationTest, CompactsPartialOverwrites) {
   }
 }
 
+// Data assimilation: windows of a grid whose first epoch stays pinned, with idle time between
+// epochs.
+TEST_F(AggregationTest, MeetsBothAmplificationTargetsBetweenPausedEpochs) {
+  constexpr uint32_t kChunkBytes = 400'000;
+  constexpr uint32_t kWindowBytes = 20'000;
+  constexpr size_t kChunkCount = 20;
+  retain_count_ = 1;
+  pins_ = {1};
+  std::vector<OwnedRecord> expected = generate_checkpoint(kChunkCount, kChunkBytes);
+  commit_epoch(expected);
+  std::vector<RunList> overwritten_runs(kChunkCount);
+  while (epoch_ < 96) {
+    std::vector<OwnedRecord> records;
+    uint64_t visible_bytes = kChunkCount * kChunkBytes;
+    for (size_t index = 0; index < kChunkCount; ++index) {
+      const auto offset = static_cast<uint32_t>(random_.generate_below(kChunkBytes - kWindowBytes));
+      records.push_back(make_write(index, offset, generate_bytes(random_, kWindowBytes)));
+      expected[index].payload.replace(offset, kWindowBytes, records.back().payload);
+      overwritten_runs[index] = unite_runs(overwritten_runs[index], {{offset, kWindowBytes}});
+      visible_bytes += count_bytes(overwritten_runs[index]);
+    }
+    commit_epoch(records);
+    ASSERT_LE(get_space_amplification(visible_bytes), 1.2) << "epoch " << epoch_;
+  }
+  EXPECT_LE(get_write_amplification(), 2);
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    EXPECT_TRUE(read_chunk(epoch_, index, kChunkBytes) == expected[index].payload) << index;
+  }
+}
+
+TEST_F(AggregationTest, AppendsWithoutCopyingOrScanningEachEpoch) {
+  constexpr size_t kChunkCount = 1000;
+  constexpr size_t kChunkBytes = 400;
+  while (epoch_ < 96) {
+    std::vector<OwnedRecord> records;
+    for (size_t index = 0; index < kChunkCount; ++index) {
+      records.push_back(
+          make_write(epoch_ * kChunkCount + index, 0, generate_bytes(random_, kChunkBytes)));
+    }
+    commit_epoch(records, kChunkCount);
+    simulation_.run_for(100ms);
+  }
+  store_.wait_until_idle();
+  EXPECT_EQ(store_.get_metric("storage_compactions_total"), 0);
+  // An analysis after each epoch would examine each entry 48 times.
+  EXPECT_LE(store_.get_metric("storage_aggregated_record_count_total"), 12 * 96 * kChunkCount);
+}
+
+// One small deletion gives no sign of the space that it frees.
+TEST_F(AggregationTest, FreesDeletedValueAtAnalysisDeadline) {
+  constexpr size_t kKeyCount = 50'000;
+  constexpr size_t kLargeValueBytes = 3'000'000;
+  retain_count_ = 1;
+  commit_epoch({make_put(kKeyCount, generate_bytes(random_, kLargeValueBytes))});
+  std::vector<OwnedRecord> records;
+  for (size_t index = 0; index < kKeyCount; ++index) records.push_back(make_put(index, "value"));
+  commit_epoch(records, 1000);
+  store_.wait_until_idle();
+  const uint64_t used_bytes = store_.get_disk().get_used_bytes();
+
+  commit_epoch({{RecordKind::kDeleteKey, kObject, make_put(kKeyCount, {}).key}});
+  simulation_.run_for(20s);
+  EXPECT_LE(store_.get_disk().get_used_bytes(), used_bytes - kLargeValueBytes * 9 / 10);
+}
+
+// Segments of inline values end at the limit on entry memory, each with records of every group.
+TEST_F(AggregationTest, MergesIndexSegmentsByGroup) {
+  constexpr uint32_t kGroupCount = 16;
+  constexpr size_t kKeysPerBatch = 100;
+  TestStore store(simulation_, "small-memory", {.memory_bytes = uint64_t{1} << 20});
+  const auto get_value = [](uint32_t group, size_t index) {
+    return fmt::format("{}", group + index);
+  };
+  for (epoch_ = 1; epoch_ <= 40; ++epoch_) {
+    std::vector<Batch> batches;
+    for (uint32_t group = 0; group < kGroupCount; ++group) {
+      std::vector<OwnedRecord> records;
+      for (size_t index = (epoch_ - 1) * kKeysPerBatch; index < epoch_ * kKeysPerBatch; ++index) {
+        records.push_back(make_put(index, get_value(group, index)));
+      }
+      batches.push_back(make_batch({kContainer, epoch_, GroupId(group), {0, 1, group}}, records));
+      ASSERT_TRUE(store->append_batch(batches.back()).is_ok());
+    }
+    for (const Batch& batch : batches) {
+      ASSERT_TRUE(store.commit_batches({kContainer, batch.header.group}, epoch_, {batch}).is_ok());
+    }
+    store->set_retained_epochs(kContainer, epoch_, {epoch_});
+  }
+  store.wait_until_idle();
+  store.crash_node();
+  store.restart_node();
+
+  const uint64_t read_bytes = store.get_disk().get_read_bytes();
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    const std::shared_ptr<View> view = store->open_view({kContainer, GroupId(group)}, 40);
+    for (size_t index = 0; index < 40 * kKeysPerBatch; index += 97) {
+      const auto value = simulation_.run_task(view->get_value(kObject, make_put(index, {}).key));
+      ASSERT_TRUE(*value);
+      EXPECT_EQ((*value)->view(), get_value(group, index));
+      // The first lookup loads the directories of all of its replica's segments.
+      if (group != 0 || index != 0) continue;
+      EXPECT_LE(store.get_disk().get_read_bytes() - read_bytes, 48U << 10);
+    }
+  }
+}
+
 TEST_F(AggregationTest, StoresSmallValuesCompactly) {
   constexpr size_t kKeyCount = 20'000;
   for (const size_t records_per_batch : {100, 1}) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "storage/compaction.h"
 #include "storage/compaction_policy.h"
 #include "storage/replica_table.h"
@@ -21,21 +23,24 @@ class Aggregator {
   // Call after a drop. Forgets the container if that was its last replica.
   void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
-  bool is_idle() const { return !is_running_; }
+  // An analysis that is neither urgent nor due within a few seconds does not count as work.
+  bool is_idle() const;
 
  private:
   struct ContainerState {
     EpochNumber highest_committed_epoch = 0;
     std::vector<EpochNumber> retained_epochs;
     bool needs_analysis = false;
-    bool needs_compaction_check = false;
+    bool has_dropped_replica = false;  // Since the last analysis.
     bool has_tombstones = false;
     bool was_released = false;
-    // An analysis costs in proportion to all entries, so it waits for enough new ones or for time.
-    uint64_t analyzed_entry_count = 0;
-    Time earliest_analysis_time;
+    std::optional<Time> next_step_time;
+    bool is_next_step_optional = false;
     Time earliest_compaction_time;
-    std::map<uint64_t, uint64_t> live_bytes;  // By segment id, from the last analysis.
+    // From the last analysis.
+    Time analysis_time = Time::min();
+    EpochNumber analyzed_epoch = 0;
+    std::map<uint64_t, LiveSize> live_sizes;  // By segment id.
     std::map<EpochNumber, uint64_t> retained_bytes;
   };
 
@@ -47,14 +52,30 @@ class Aggregator {
     std::map<uint64_t, EpochNumber> tombstone_epochs;
   };
 
+  // The live versions in one segment.
+  struct LiveCounts {
+    uint64_t entry_count = 0;
+    uint64_t user_bytes = 0;
+    uint64_t external_payload_bytes = 0;  // Not inline.
+  };
+  using LiveCountMap = std::unordered_map<const Segment*, LiveCounts>;
+
   Task<> run_steps();
-  // Returns whether it did any work.
+  // Both return whether they did any work.
   Task<bool> run_step(ContainerId container, ContainerState& state);
+  Task<bool> run_compaction(ContainerId container, ContainerState& state);
+  // Sets `next_step_time` and `is_next_step_optional` for a step that found no work.
+  void schedule_next_step(ContainerState& state, std::span<const SegmentUsage> usages) const;
+  bool is_analysis_urgent(const ContainerState& state, std::span<const SegmentUsage> usages) const;
+  Time get_analysis_deadline(const ContainerState& state,
+                             std::span<const SegmentUsage> usages) const;
+  static uint64_t estimate_hidden_bytes(const ContainerState& state,
+                                        std::span<const SegmentUsage> usages);
   Task<> analyze_container(ContainerId container, ContainerState& state);
-  Task<Status> compact_segments(ContainerId container, const ContainerState& state,
+  Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);
-  Task<Status> scan_replica(GroupId group, LivenessScan& scan,
-                            std::map<uint64_t, uint64_t>* live_bytes, Compactor* compactor);
+  Task<Status> scan_replica(GroupId group, LivenessScan& scan, LiveCountMap* live_counts,
+                            Compactor* compactor);
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);
 
@@ -67,6 +88,7 @@ class Aggregator {
   SegmentReader& reader_;
   std::map<ContainerId, ContainerState> containers_;
   bool is_running_ = false;
+  uint64_t scan_cost_ = 0;  // Since the last yield, across replicas.
   TaskScope tasks_;
 };
 

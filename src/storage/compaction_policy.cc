@@ -6,50 +6,129 @@
 namespace epochstore::storage {
 namespace {
 
-// Rewriting a segment that is half dead at most doubles the bytes written. The lower bound, which
-// meets the space target, applies only while the disk has nothing else to do or is nearly full.
-constexpr double kBusyDeadFraction = 0.5;
-constexpr double kIdleDeadFraction = 0.1;
-constexpr uint64_t kMaxOutputSegmentCount = 4;
+// Rewriting a segment that is half dead at most doubles the bytes written. The lower ratios apply
+// only while the disk has nothing else to do or is nearly full.
+constexpr double kBusySpaceRatio = 2;
+constexpr double kIdleSpaceRatio =
+    1.19;  // Leaves 1% of the target of 1.2 for manifests and padding.
+constexpr double kFullDiskSpaceRatio = 1.1;
+// Compaction frees this fraction more than it must, so that it does not follow every small epoch.
+constexpr double kHysteresisFraction = 0.01;
+constexpr double kMinDeadFraction = 0.02;
+
+// An analysis is due when this fraction of a container may have died; the lower fraction applies
+// if the container could then exceed its space limit.
+constexpr double kAnalysisFraction = 0.25;
+constexpr double kAnalysisFractionAtLimit = 0.01;
+
+constexpr uint64_t kMinStepSegmentCount = 4;
+constexpr uint64_t kStepBytesPerEntry = 64;
+
 constexpr int kTierBits = 3;
 constexpr size_t kTierWidth = size_t{1} << kTierBits;
+// A merge copies live payloads. Above this size, a segment costs too little in manifest bytes and
+// lookups to justify that, until its tier has many.
+constexpr uint64_t kMaxTinySegmentBytes = uint64_t{256} << 10;
+constexpr size_t kMaxTierSegmentCount = 128;
+constexpr size_t kMaxIndexSegmentCount = 32;
 
-uint64_t get_dead_bytes(const SegmentUsage& usage) {
-  return usage.segment->info.cost_bytes() -
-         std::min(usage.segment->info.cost_bytes(), usage.live_bytes);
+struct SpaceTotals {
+  double stored_bytes = 0;
+  double user_bytes = 0;
+  double rewritten_bytes = 0;
+};
+
+SpaceTotals sum_analyzed_space(std::span<const SegmentUsage> usages) {
+  SpaceTotals totals;
+  for (const SegmentUsage& usage : usages) {
+    if (!usage.live) continue;
+    totals.stored_bytes += static_cast<double>(get_stored_bytes(usage.segment->info));
+    totals.user_bytes += static_cast<double>(usage.live->user_bytes);
+    totals.rewritten_bytes += static_cast<double>(usage.live->rewritten_bytes);
+  }
+  return totals;
+}
+
+double get_space_limit(const StoreContext& context, const SpaceTotals& totals) {
+  // If the indexes alone take the slack, no compaction could meet a limit on the user bytes.
+  const bool can_meet_target =
+      (1 + kMinDeadFraction) * totals.rewritten_bytes < kIdleSpaceRatio * totals.user_bytes;
+  const double idle_limit =
+      kIdleSpaceRatio * (can_meet_target ? totals.user_bytes : totals.rewritten_bytes);
+  if (is_nearly_full(context)) {
+    return std::min(idle_limit, kFullDiskSpaceRatio * totals.rewritten_bytes);
+  }
+  return context.is_busy() ? kBusySpaceRatio * totals.rewritten_bytes : idle_limit;
+}
+
+uint64_t get_output_bytes(const SegmentUsage& usage) {
+  const uint64_t stored_bytes = get_stored_bytes(usage.segment->info);
+  return usage.live ? std::min(usage.live->rewritten_bytes, stored_bytes) : stored_bytes;
+}
+
+double get_dead_bytes(const SegmentUsage& usage) {
+  return static_cast<double>(get_stored_bytes(usage.segment->info) - get_output_bytes(usage));
 }
 
 double get_dead_fraction(const SegmentUsage& usage) {
-  return static_cast<double>(get_dead_bytes(usage)) /
-         static_cast<double>(usage.segment->info.cost_bytes());
+  return get_dead_bytes(usage) / static_cast<double>(get_stored_bytes(usage.segment->info));
 }
 
-// Takes segments in order while the output fits the free space and one step's size.
+// Takes `candidates` in order while the output fits the free space and one step's size. A step
+// may scan the indexes of all `usages`, so its size grows with them.
 std::set<uint64_t> take_affordable(const StoreContext& context,
-                                   const std::vector<SegmentUsage>& usages) {
+                                   std::span<const SegmentUsage> usages,
+                                   std::span<const SegmentUsage> candidates) {
   constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;
+  uint64_t entry_count = 0;
+  for (const SegmentUsage& usage : usages) entry_count += usage.segment->info.entry_count();
+  const uint64_t step_bytes =
+      std::max(kMinStepSegmentCount * context.options.segment_bytes,
+               std::min(kStepBytesPerEntry * entry_count, context.get_available_bytes() / 2));
   std::set<uint64_t> ids;
   uint64_t output_bytes = 0;
-  for (const SegmentUsage& usage : usages) {
-    if (output_bytes >= kMaxOutputSegmentCount * context.options.segment_bytes) break;
-    if (output_bytes + usage.live_bytes + kOverheadBytes > context.get_free_bytes()) continue;
-    output_bytes += usage.live_bytes;
+  for (const SegmentUsage& usage : candidates) {
+    if (output_bytes >= step_bytes) break;
+    const uint64_t byte_count = get_output_bytes(usage);
+    if (output_bytes + byte_count + kOverheadBytes > context.get_free_bytes()) continue;
+    output_bytes += byte_count;
     ids.insert(usage.segment->info.id());
   }
   return ids;
 }
 
+// A segment of tiny records ends early, at the limit on entry memory, and every replica must
+// consult it. A merge writes one group after another, so that each is in few of its outputs.
+bool is_shared_index_segment(const disk::SegmentInfo& info) {
+  return info.group_count() >= kTierWidth && 2 * info.index_offset() < get_stored_bytes(info);
+}
+
 }  // namespace
+
+uint64_t get_stored_bytes(const disk::SegmentInfo& info) {
+  return info.directory_offset() + info.directory_size() + info.batch_table_size();
+}
+
+bool is_nearly_full(const StoreContext& context) {
+  return context.get_available_bytes() < context.get_capacity_bytes() / 16;
+}
+
+bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
+                        uint64_t hidden_bytes) {
+  const SpaceTotals totals = sum_analyzed_space(usages);
+  const auto hidden = static_cast<double>(hidden_bytes);
+  const double fraction = totals.stored_bytes + hidden > get_space_limit(context, totals)
+                              ? kAnalysisFractionAtLimit
+                              : kAnalysisFraction;
+  return hidden > fraction * totals.stored_bytes;
+}
 
 std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
                                           std::span<const SegmentUsage> usages) {
-  const bool is_nearly_full = context.get_available_bytes() < context.get_capacity_bytes() / 16;
-  const double limit = context.is_busy() && !is_nearly_full ? kBusyDeadFraction : kIdleDeadFraction;
-  double excess_bytes = 0;
-  for (const SegmentUsage& usage : usages) {
-    excess_bytes += static_cast<double>(get_dead_bytes(usage)) -
-                    limit * static_cast<double>(usage.segment->info.cost_bytes());
-  }
+  const SpaceTotals totals = sum_analyzed_space(usages);
+  double excess_bytes = totals.stored_bytes - get_space_limit(context, totals);
+  if (excess_bytes <= 0) return {};
+  excess_bytes += kHysteresisFraction * totals.rewritten_bytes;
 
   std::vector<SegmentUsage> sorted(usages.begin(), usages.end());
   std::ranges::sort(sorted, std::greater(), [](const SegmentUsage& usage) {
@@ -57,34 +136,39 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
   });
   std::vector<SegmentUsage> chosen;
   for (const SegmentUsage& usage : sorted) {
-    if (excess_bytes <= 0 || get_dead_fraction(usage) <= limit) break;
+    if (excess_bytes <= 0 || get_dead_fraction(usage) < kMinDeadFraction) break;
     if (usage.segment->pending_group_count != 0) continue;
     chosen.push_back(usage);
-    excess_bytes -= (1 - limit) * static_cast<double>(get_dead_bytes(usage));
+    excess_bytes -= get_dead_bytes(usage);
   }
-  return take_affordable(context, chosen);
+  return take_affordable(context, usages, chosen);
 }
 
 std::set<uint64_t> choose_small_segments(const StoreContext& context,
                                          std::span<const SegmentUsage> usages) {
   std::map<int, std::vector<SegmentUsage>> tiers;
+  std::vector<SegmentUsage> index_segments;
   for (const SegmentUsage& usage : usages) {
-    const Segment& segment = *usage.segment;
+    const disk::SegmentInfo& info = usage.segment->info;
+    if (usage.segment->pending_group_count != 0) continue;
     // A merge of a whole tier must yield fewer segments than it consumes.
-    if (segment.pending_group_count != 0 ||
-        segment.info.cost_bytes() * kTierWidth > context.options.segment_bytes ||
-        segment.info.entry_memory_bytes() * kTierWidth > context.get_max_entry_memory_bytes()) {
-      continue;
+    if (get_stored_bytes(info) * kTierWidth <= context.options.segment_bytes &&
+        info.entry_memory_bytes() * kTierWidth <= context.get_max_entry_memory_bytes()) {
+      const uint64_t block_count = usage.segment->get_size() / (2 * kDiskBlockBytes);
+      tiers[static_cast<int>(std::bit_width(block_count)) / kTierBits].push_back(usage);
+    } else if (usage.live && is_shared_index_segment(info)) {
+      index_segments.push_back(usage);
     }
-    tiers[static_cast<int>(std::bit_width(segment.get_size() / (2 * kDiskBlockBytes))) / kTierBits]
-        .push_back(usage);
   }
   for (const auto& [tier, members] : tiers) {
-    if (members.size() < kTierWidth) continue;
-    std::set<uint64_t> ids = take_affordable(context, members);
+    const bool is_tiny = members.front().segment->get_size() < kMaxTinySegmentBytes;
+    if (members.size() < (is_tiny ? kTierWidth : kMaxTierSegmentCount)) continue;
+    std::set<uint64_t> ids = take_affordable(context, usages, members);
     if (ids.size() >= kTierWidth) return ids;
   }
-  return {};
+  if (index_segments.size() < kMaxIndexSegmentCount || context.is_busy()) return {};
+  std::set<uint64_t> ids = take_affordable(context, usages, index_segments);
+  return ids.size() >= kMaxIndexSegmentCount ? ids : std::set<uint64_t>();
 }
 
 }  // namespace epochstore::storage

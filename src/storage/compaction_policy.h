@@ -1,16 +1,32 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 
 #include "storage/segment.h"
 
+// When aggregation works, and on which segments. journal/aggregation.md has the measurements.
 namespace epochstore::storage {
+
+struct LiveSize {
+  uint64_t user_bytes = 0;       // The live keys, values and array elements.
+  uint64_t rewritten_bytes = 0;  // The estimated size of the segment after a compaction.
+};
 
 struct SegmentUsage {
   const Segment* segment = nullptr;
-  uint64_t live_bytes = 0;  // In the units of SegmentInfo::cost_bytes.
+  std::optional<LiveSize> live;  // Empty until an analysis has covered the segment.
 };
+
+// The size of the file without the padding of its last block.
+uint64_t get_stored_bytes(const disk::SegmentInfo& info);
+bool is_nearly_full(const StoreContext& context);
+
+// Whether an analysis is worth its cost, which is proportional to all entries of the container.
+// Up to `hidden_bytes` of the versions that the last one found live may have died since.
+bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
+                        uint64_t hidden_bytes);
 
 // Both return the ids of segments to rewrite together, or none.
 
