@@ -11,6 +11,7 @@ namespace {
 
 struct Options {
   std::optional<uint64_t> replayed_seed;
+  Profile profile = Profile::kGeneral;
   LogOptions log;
   SeedRange seeds{1, 2000};
   unsigned worker_count = std::thread::hardware_concurrency();
@@ -26,10 +27,10 @@ struct CounterTotal {
 };
 using CounterTotals = std::map<std::string, CounterTotal>;
 
-SeedResult run_seed_with_determinism_check(uint64_t seed, uint64_t determinism_interval) {
-  SeedResult result = run_seed(seed, std::nullopt);
-  if (result.violation || seed % determinism_interval != 0) return result;
-  const SeedResult repetition = run_seed(seed, std::nullopt);
+SeedResult run_seed_with_determinism_check(uint64_t seed, const Options& options) {
+  SeedResult result = run_seed(seed, options.profile, std::nullopt);
+  if (result.violation || seed % options.determinism_interval != 0) return result;
+  const SeedResult repetition = run_seed(seed, options.profile, std::nullopt);
   if (repetition.trace_hash != result.trace_hash) result.violation = "two runs of the seed differ";
   return result;
 }
@@ -52,9 +53,7 @@ bool run_seed_range(const Options& options) {
   uint64_t failure_count = 0;
   run_seeds_in_processes(
       options.seeds, options.worker_count,
-      [&](uint64_t seed) {
-        return run_seed_with_determinism_check(seed, options.determinism_interval);
-      },
+      [&](uint64_t seed) { return run_seed_with_determinism_check(seed, options); },
       [&](uint64_t seed, const SeedResult& result) {
         ++seed_count;
         for (const auto& [name, value] : result.counters) {
@@ -75,8 +74,8 @@ bool run_seed_range(const Options& options) {
                                 check_required_counters(options.required_counters_path, totals));
 }
 
-bool replay_seed(uint64_t seed, LogOptions log_options) {
-  const SeedResult result = run_seed(seed, log_options);
+bool replay_seed(uint64_t seed, const Options& options) {
+  const SeedResult result = run_seed(seed, options.profile, options.log);
   fmt::print("seed {}: {} (trace hash {:016x})\n", seed, result.violation.value_or("ok"),
              result.trace_hash);
   return !result.violation;
@@ -92,6 +91,10 @@ void define_options(CLI::App& application, Options& options) {
   application.add_flag("--log-messages", options.log.should_log_messages, "With --seed");
   application.add_option("--log-level", options.log.level, "With --seed")
       ->transform(CLI::CheckedTransformer(log_levels));
+  const std::map<std::string, Profile> profiles = {{"general", Profile::kGeneral},
+                                                   {"membership", Profile::kMembership}};
+  application.add_option("--profile", options.profile, "The mix of workloads and faults")
+      ->transform(CLI::CheckedTransformer(profiles));
   application.add_option("--first-seed", options.seeds.first_seed);
   application.add_option("--seed-count", options.seeds.seed_count);
   application.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
@@ -117,7 +120,7 @@ int main(int argc, char** argv) {
   simulation::define_options(application, options);
   CLI11_PARSE(application, argc, argv);
   const bool has_passed = options.replayed_seed
-                              ? simulation::replay_seed(*options.replayed_seed, options.log)
+                              ? simulation::replay_seed(*options.replayed_seed, options)
                               : simulation::run_seed_range(options);
   return has_passed ? 0 : 1;
 }

@@ -105,14 +105,41 @@ FaultOptions generate_faults(Random& random) {
   return faults;
 }
 
+// Leaves out the faults that excuse an abort, so that an abort caused by a move is a violation.
+void apply_membership_profile(Random& random, Scenario& scenario) {
+  using enum FaultKind;
+  ClusterDefinition& cluster = scenario.cluster;
+  cluster.group_count = 12;
+  cluster.settings.rebuild_delay = 300ms;
+  cluster.settings.lag_timeout = random.pick_value({20ms, 20ms, 500ms});
+  if (cluster.initial_servers.size() == 3) {
+    cluster.initial_servers.push_back({"server-3:1", "domain-3"});
+  }
+  scenario.workload.rank_failure_probability = scenario.workload.schema_change_probability = 0;
+  scenario.workload.pipeline_probability = random.pick_value({0.3, 0.8});
+  scenario.workload.max_epoch_interval = random.pick_value<Duration>({100ms, 500ms});
+  FaultOptions& faults = scenario.faults;
+  faults.kinds = {kCrashServer, kDrainServer, kDrainServer};
+  for (const FaultKind kind : {kPauseServer, kIsolateServer, kSlowDisk, kEmptyServerDisk,
+                               kCrashCoordinator, kResetConnections, kAddServer, kRemoveServer}) {
+    if (random.generate_bool(0.4)) faults.kinds.push_back(kind);
+  }
+  faults.max_concurrent_count = 4;
+  faults.max_interval = random.pick_value<Duration>({300ms, 1s});
+  faults.max_duration = random.pick_value<Duration>({500ms, 2s});
+  faults.replica_loss_probability_after_commit = 0;
+}
+
 }  // namespace
 
-Scenario generate_scenario(Random& random) {
-  return {.cluster = generate_cluster(random),
-          .network = generate_network(random),
-          .disk = {.max_latency = random.pick_value<Duration>({100us, 1ms, 10ms})},
-          .workload = generate_workload(random),
-          .faults = generate_faults(random)};
+Scenario generate_scenario(Random& random, Profile profile) {
+  Scenario scenario{.cluster = generate_cluster(random),
+                    .network = generate_network(random),
+                    .disk = {.max_latency = random.pick_value<Duration>({100us, 1ms, 10ms})},
+                    .workload = generate_workload(random),
+                    .faults = generate_faults(random)};
+  if (profile == Profile::kMembership) apply_membership_profile(random, scenario);
+  return scenario;
 }
 
 std::string describe_scenario(const Scenario& scenario) {

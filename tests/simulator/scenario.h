@@ -80,7 +80,12 @@ struct Scenario {
   FaultOptions faults;
 };
 
-Scenario generate_scenario(Random& random);
+enum class Profile : uint8_t {
+  kGeneral,
+  kMembership,  // Groups move all the time, under overlapping epochs and single server failures.
+};
+
+Scenario generate_scenario(Random& random, Profile profile);
 std::string describe_scenario(const Scenario& scenario);
 std::string_view get_fault_name(FaultKind kind);
 

@@ -16,8 +16,8 @@ constexpr uint64_t kMaxMetadataBytes = uint64_t{128} << 10;  // Of a server that
 
 class SeedRun {
  public:
-  explicit SeedRun(Simulation& simulation)
-      : environment_(simulation), faults_(environment_), readers_(environment_) {}
+  SeedRun(Simulation& simulation, Profile profile)
+      : environment_(simulation, profile), faults_(environment_), readers_(environment_) {}
   ~SeedRun() {
     // The clients' tasks refer to the workloads, and the phases to the clients' handles.
     phase_tasks_.reset();
@@ -229,11 +229,11 @@ void log_messages(Simulation& simulation) {
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed, std::optional<LogOptions> log_options) {
+SeedResult run_seed(uint64_t seed, Profile profile, std::optional<LogOptions> log_options) {
   Simulation simulation(seed);
   if (log_options) simulation.enable_logging(log_options->level);
   if (log_options && log_options->should_log_messages) log_messages(simulation);
-  SeedRun run(simulation);
+  SeedRun run(simulation, profile);
   SeedResult result{.violation = run.run()};
   result.trace_hash = simulation.get_trace_hash();
   result.counters = simulation.sum_metrics();

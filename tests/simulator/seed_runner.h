@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "runtime/runtime.h"
+#include "simulator/scenario.h"
 
 namespace epochstore::simulation {
 
@@ -21,6 +22,6 @@ struct LogOptions {
 };
 
 // Runs the workload under faults, heals the cluster and applies the final checks.
-SeedResult run_seed(uint64_t seed, std::optional<LogOptions> log_options);
+SeedResult run_seed(uint64_t seed, Profile profile, std::optional<LogOptions> log_options);
 
 }  // namespace epochstore::simulation

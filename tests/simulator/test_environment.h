@@ -16,10 +16,10 @@ namespace epochstore::simulation {
 struct TestEnvironment {
   using ClientList = std::vector<std::unique_ptr<ClientProcess>>;
 
-  explicit TestEnvironment(Simulation& owner)
+  TestEnvironment(Simulation& owner, Profile profile)
       : simulation(owner),
         random(owner.get_random()),
-        scenario(generate_scenario(random)),
+        scenario(generate_scenario(random, profile)),
         controller(owner.add_node("controller")),
         history(controller),
         cluster(owner, scenario, history, controller),
