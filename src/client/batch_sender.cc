@@ -64,25 +64,34 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
 
 void BatchSender::apply_map_change() {
   queues_.resize(std::max(queues_.size(), static_cast<size_t>(monitor_.get_map().servers_size())));
-  for (const PendingPointer& pending : pending_) assign_targets(pending);
+  for (auto position = pending_.begin(); position != pending_.end();) {
+    const PendingPointer pending = *position++;
+    assign_targets(pending);
+    evaluate_batch(*pending);
+  }
 }
 
 void BatchSender::assign_targets(const PendingPointer& pending) {
   const auto previous_targets = std::exchange(pending->targets, {});
+  const auto find_previous = [&](const Target& target) {
+    return std::ranges::find_if(previous_targets, [&](const Target& previous) {
+      return previous.server == target.server && previous.assignment == target.assignment;
+    });
+  };
   for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
-    const ServerId server(member.server());
-    const auto previous = std::ranges::find(previous_targets, server, &Target::server);
+    const Target target{ServerId(member.server()), member.assignment()};
+    const auto previous = find_previous(target);
     if (previous != previous_targets.end()) {
       pending->targets.push_back(*previous);
-      continue;
+    } else {
+      if (!previous_targets.empty()) runtime_.get_metrics().increment("client_new_targets_total");
+      pending->targets.push_back(target);
     }
-    if (!previous_targets.empty()) runtime_.get_metrics().increment("client_new_targets_total");
-    pending->targets.push_back({server});
+    pending->targets.back().is_departing = member.departure_version() != 0;
   }
   if (previous_targets.empty() && settings_.should_relay_writes) choose_relay(*pending);
   for (const Target& target : pending->targets) {
-    if (target.delivery == Delivery::kQueued &&
-        std::ranges::count(previous_targets, target.server, &Target::server) == 0) {
+    if (target.delivery == Delivery::kQueued && find_previous(target) == previous_targets.end()) {
       queues_[target.server.value].batches.push_back(pending);
     }
   }
@@ -306,6 +315,10 @@ bool BatchSender::can_skip(const Target& target) {
   return is_unreachable(target) || queues_[target.server.value].lagging_until > runtime_.get_time();
 }
 
+bool BatchSender::has_current_map(const PendingBatch& pending) const {
+  return monitor_.get_map().version() >= pending.batch.rank->epoch->min_map_version;
+}
+
 void BatchSender::evaluate_batch(PendingBatch& pending) {
   if (pending.batch.rank->epoch->is_closed) {
     complete_batch(pending, {ErrorCode::kEpochAborted, {}});
@@ -316,9 +329,14 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
   };
   const size_t quorum_count = std::min(kQuorumCount, pending.targets.size());
   const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
-  if (acknowledged_count == pending.targets.size()) {
+  const bool has_quorum =
+      has_current_map(pending) &&
+      static_cast<size_t>(std::ranges::count_if(pending.targets, [](const Target& target) {
+        return target.delivery == Delivery::kAcknowledged && !target.is_departing;
+      })) >= quorum_count;
+  if (has_quorum && acknowledged_count == pending.targets.size()) {
     complete_batch(pending, {});
-  } else if (acknowledged_count >= quorum_count) {
+  } else if (has_quorum) {
     if (!pending.quorum_time) pending.quorum_time = runtime_.get_time();
     if (std::ranges::all_of(pending.targets, [this](const Target& target) {
           return target.delivery == Delivery::kAcknowledged || can_skip(target);
@@ -401,9 +419,19 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   evaluate_batch(pending);
   if (pending.is_done || now - pending.submit_time < settings_.suspect_timeout) return;
 
+  if (!has_current_map(pending)) {
+    if (now - pending.submit_time < options_.unreachable_timeout) return;
+    complete_batch(pending,
+                   make_error(ErrorCode::kTimeout, "no coordinator sent map version {} in {} ms",
+                              pending.batch.rank->epoch->min_map_version,
+                              options_.unreachable_timeout / std::chrono::milliseconds(1)));
+    return;
+  }
+
   // The batch waits for a quorum. If too few members are usable, a new map may help.
   const auto usable_count = std::ranges::count_if(pending.targets, [this](const Target& target) {
-    return target.delivery == Delivery::kAcknowledged || !is_unreachable(target);
+    return !target.is_departing &&
+           (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
   });
   if (static_cast<size_t>(usable_count) >= std::min(kQuorumCount, pending.targets.size())) return;
   if (static_cast<size_t>(std::ranges::count(pending.targets, Delivery::kRefused,

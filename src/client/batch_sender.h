@@ -41,8 +41,10 @@ class BatchSender {
   enum class Delivery : uint8_t { kQueued, kRelayed, kSent, kAcknowledged, kRefused };
   struct Target {
     ServerId server;
+    uint64_t assignment = 0;  // A server that left the group and rejoined has dropped its batches.
     Delivery delivery = Delivery::kQueued;
     bool was_unavailable = false;  // It answered that it cannot take the batch yet.
+    bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
   };
   struct PendingBatch;
   using PendingPointer = std::shared_ptr<PendingBatch>;
@@ -94,6 +96,7 @@ class BatchSender {
 
   bool is_unreachable(const Target& target);
   bool can_skip(const Target& target);
+  bool has_current_map(const PendingBatch& pending) const;
   void evaluate_batch(PendingBatch& pending);
   void complete_batch(PendingBatch& pending, const Status& status);
 

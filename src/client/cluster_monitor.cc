@@ -82,9 +82,15 @@ Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeo
 }
 
 void ClusterMonitor::observe_map_version(uint64_t version) {
-  if (version <= map_.version() || is_fetching_map_) return;
-  is_fetching_map_ = true;
-  tasks_.spawn(fetch_map(std::nullopt), [this](const Status&) { is_fetching_map_ = false; });
+  if (version <= map_.version()) return;
+  if (std::exchange(is_fetching_map_, true)) {
+    deferred_map_version_ = std::max(deferred_map_version_, version);
+    return;
+  }
+  tasks_.spawn(fetch_map(std::nullopt), [this](const Status&) {
+    is_fetching_map_ = false;
+    observe_map_version(std::exchange(deferred_map_version_, 0));
+  });
 }
 
 void ClusterMonitor::request_refresh() {

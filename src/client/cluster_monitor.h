@@ -59,6 +59,7 @@ class ClusterMonitor {
   wire::ClusterMap map_;
   std::atomic<uint32_t> group_count_ = 0;
   bool is_fetching_map_ = false;
+  uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
   std::set<ServerId> suspected_servers_;
 
   std::optional<Duration> lease_timeout_;

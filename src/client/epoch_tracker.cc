@@ -148,6 +148,8 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = std::chrono::milliseconds(
         std::clamp<uint64_t>(body.writer_timeout_ms(), 1, std::numeric_limits<uint32_t>::max()));
+    session->min_map_version = body.map_version();
+    monitor_.observe_map_version(body.map_version());
     session->unfinished_rank_count += join->ranks.size();
     for (const auto& rank : join->ranks) {
       rank->epoch = session;

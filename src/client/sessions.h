@@ -46,6 +46,7 @@ struct EpochSession {
 
   // The remaining fields belong to the loop.
   Duration writer_timeout{};
+  uint64_t min_map_version = 0;  // Acknowledgements count only under a map that is this new.
   size_t unfinished_rank_count = 0;
   size_t pending_batch_count = 0;
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;

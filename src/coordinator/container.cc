@@ -137,6 +137,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                                                                : get_settings().writer_timeout_ms();
   wire::JoinEpochResponse response;
   response.set_highest_committed_epoch(get_committed_epoch());
+  response.set_map_version(epoch.get_open_map_version());
   response.set_writer_timeout_ms(
       epoch.join_ranks(request, timeout_ms, context.principal.credential_id));
   RETURN_IF_ERROR(add_dependencies(request, context));

@@ -91,10 +91,11 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (has_failed_) return;
     stored::LogEntry entry;
     if (!entry.ParseFromArray(command.data(), static_cast<int>(command.size())) ||
-        entry.format_version() != kFormatVersion) {
-      stop_with_error(make_error(ErrorCode::kVersionMismatch,
-                                 "log entry {} has format_version {}, and this program supports {}",
-                                 index, entry.format_version(), kFormatVersion));
+        !is_readable_format(entry.format_version())) {
+      stop_with_error(
+          make_error(ErrorCode::kVersionMismatch,
+                     "log entry {} has format_version {}, and this program supports 1 to {}", index,
+                     entry.format_version(), kFormatVersion));
       return;
     }
     Changes changes;

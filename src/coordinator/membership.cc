@@ -139,14 +139,14 @@ Status Membership::change_members(const stored::ChangeMembers& command,
     changed_servers.insert(addition.server());
   }
   for (const auto& promotion : command.promotions()) applied_count += promote_learner(promotion);
+  for (const auto& departure : command.departures()) applied_count += set_departure(departure);
   for (const auto& removal : command.removals()) {
     if (!remove_member(removal, is_complete)) continue;
     ++applied_count;
     changed_servers.insert(removal.server());
   }
   if (applied_count > 0) publish_map();
-  const int change_count =
-      command.additions_size() + command.promotions_size() + command.removals_size();
+  const int change_count = count_changes(command);
   if (applied_count == change_count) return {};
   return make_error(ErrorCode::kConflict, "{} of {} member changes are no longer valid",
                     change_count - applied_count, change_count);
@@ -169,14 +169,23 @@ bool Membership::add_learner(const stored::ChangeMembers::Addition& addition) {
   return true;
 }
 
+wire::Member* Membership::find_mutable_member(uint32_t group, uint32_t server) {
+  if (group >= get_group_count()) return nullptr;
+  auto& members = *map_.mutable_groups(group)->mutable_members();
+  const auto member = std::ranges::find(members, server, &wire::Member::server);
+  return member == members.end() ? nullptr : &*member;
+}
+
 bool Membership::promote_learner(const stored::ChangeMembers::Promotion& promotion) {
-  if (promotion.group() >= get_group_count()) return false;
-  for (wire::Member& member : *map_.mutable_groups(promotion.group())->mutable_members()) {
-    if (member.server() != promotion.server()) continue;
-    member.set_is_learner(false);
-    return true;
-  }
-  return false;
+  wire::Member* member = find_mutable_member(promotion.group(), promotion.server());
+  if (member) member->set_is_learner(false);
+  return member != nullptr;
+}
+
+bool Membership::set_departure(const stored::ChangeMembers::Departure& departure) {
+  wire::Member* member = find_mutable_member(departure.group(), departure.server());
+  if (member) member->set_departure_version(departure.is_cancelled() ? 0 : map_.version() + 1);
+  return member != nullptr;
 }
 
 bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
@@ -195,6 +204,7 @@ bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
   const auto removed = std::ranges::find(members, removal.server(), &wire::Member::server);
   if (removed == members.end()) return false;
   members.erase(removed);
+  processes_[removal.server()].set_removal_version(map_.version() + 1);
   for (wire::Member& member : members) {
     if (member.replaced_server() == removal.server()) member.clear_replaced_server();
   }

@@ -18,6 +18,11 @@ inline constexpr int kMaxServerCount = 1 << 16;
 // Returns null if `server` is not a member of `group`.
 const wire::Member* find_member(const wire::GroupEntry& group, uint32_t server);
 
+inline int count_changes(const stored::ChangeMembers& command) {
+  return command.additions_size() + command.promotions_size() + command.departures_size() +
+         command.removals_size();
+}
+
 // The cluster map and the incarnation of each server.
 class Membership {
  public:
@@ -55,6 +60,8 @@ class Membership {
  private:
   Status check_server_id(uint32_t server) const;
   bool add_learner(const stored::ChangeMembers::Addition& addition);
+  wire::Member* find_mutable_member(uint32_t group, uint32_t server);
+  bool set_departure(const stored::ChangeMembers::Departure& departure);
   bool promote_learner(const stored::ChangeMembers::Promotion& promotion);
   bool remove_member(const stored::ChangeMembers::Removal& removal,
                      CompletenessPredicate is_complete);

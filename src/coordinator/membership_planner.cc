@@ -14,14 +14,12 @@ constexpr int kOverloadLagTimeoutCount = 6;
 
 using Members = std::vector<const wire::Member*>;
 
+bool is_departing(const wire::Member& member) { return member.departure_version() != 0; }
+
 class Planner {
  public:
-  Planner(const LeaderContext& context, const ServerMonitor& monitor,
-          std::span<const uint64_t> change_versions)
-      : context_(context),
-        monitor_(monitor),
-        membership_(context.get_membership()),
-        change_versions_(change_versions) {
+  Planner(const LeaderContext& context, const ServerMonitor& monitor)
+      : context_(context), monitor_(monitor), membership_(context.get_membership()) {
     classify_servers();
     for (const auto& [id, container] : context.state.get_containers()) {
       for (const auto& [number, epoch] : container.get_open_epochs()) {
@@ -62,7 +60,8 @@ class Planner {
     }
     for (const auto& [group, kept] : unsettled_groups) {
       promote_learners(group);
-      if (!add_learner(group, kept, loads)) remove_member(group, kept);
+      const bool has_cancelled_departure = update_departures(group, kept);
+      if (!add_learner(group, kept, loads) && !has_cancelled_departure) remove_member(group, kept);
     }
     if (may_rebalance) rebalance_groups(std::move(settled_groups), loads);
     return std::move(plan_);
@@ -119,7 +118,8 @@ class Planner {
     return members.size() == kReplicaCount &&
            std::ranges::none_of(members, [this](const wire::Member& member) {
              const Server& server = servers_[member.server()];
-             return member.is_learner() || server.is_down || server.is_leaving;
+             return member.is_learner() || is_departing(member) || server.is_down ||
+                    server.is_leaving;
            });
   }
 
@@ -137,7 +137,7 @@ class Planner {
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       if (servers_[member.server()].is_leaving) continue;
-      ranking.emplace_back(is_being_replaced(member.server()),
+      ranking.emplace_back(is_departing(member) || is_being_replaced(member.server()),
                            !monitor_.is_caught_up(group, member), !servers_[member.server()].is_up,
                            member.assignment(), index);
     }
@@ -163,6 +163,46 @@ class Planner {
     }
   }
 
+  void add_departure(uint32_t group, const wire::Member& member, bool is_cancelled) {
+    context_.increment_metric(is_cancelled ? "cancelled_departures_total" : "departures_total");
+    auto& departure = *plan_.changes.add_departures();
+    departure.set_group(group);
+    departure.set_server(member.server());
+    departure.set_is_cancelled(is_cancelled);
+  }
+
+  // Cancels the departure of a member that is kept after all, or without which writes have no
+  // quorum, and returns whether there is one. A server that cannot return departs ahead of its
+  // rebuild, which then ends one map change sooner.
+  bool update_departures(uint32_t group, const Members& kept) {
+    const auto& members = membership_.get_group(group).members();
+    const bool has_quorum = std::ranges::count_if(members, [this](const wire::Member& member) {
+                              return !is_departing(member) && !servers_[member.server()].is_down;
+                            }) >= kMinCopyCount;
+    bool has_cancelled = false;
+    for (const wire::Member& member : members) {
+      const Server& server = servers_[member.server()];
+      if (!is_departing(member)) {
+        if (is_gone(member.server())) add_departure(group, member, false);
+      } else if (std::ranges::count(kept, &member) != 0 || (server.is_up && !has_quorum)) {
+        add_departure(group, member, true);
+        has_cancelled = true;
+      }
+    }
+    return has_cancelled;
+  }
+
+  bool is_gone(uint32_t server) const {
+    return !servers_[server].is_up &&
+           membership_.get_server(server).state() == wire::ServerEntry::REMOVED;
+  }
+
+  // A server that has yet to apply its removal from a group would acknowledge batches of the new
+  // assignment, and then drop them with the old one.
+  bool can_join_group(uint32_t server) const {
+    return monitor_.get_map_version(server) >= membership_.get_process(server).removal_version();
+  }
+
   bool add_learner(uint32_t group, const Members& kept, ServerLoads& loads) {
     const wire::GroupEntry& entry = membership_.get_group(group);
     if (entry.members_size() >= kMaxMemberCount) return false;
@@ -180,7 +220,7 @@ class Planner {
       for (const wire::Member* member : kept) peers.push_back(member->server());
     }
     const auto server = loads.choose_server(entry, peers, std::numeric_limits<int>::max());
-    if (!server) return false;
+    if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
     urgent_learner_count_ += blocks_commit;
     loads.add_load(*server, 1);
@@ -190,21 +230,24 @@ class Planner {
     return true;
   }
 
+  // The surplus member may hold one of the two acknowledged copies of an undecided epoch's batch.
+  // So it first departs, and is removed once the epochs that opened before that are decided.
   void remove_member(uint32_t group, const Members& kept) {
     const auto& members = membership_.get_group(group).members();
     if (members.size() <= kReplicaCount) return;
     // A full group sheds a dead member with two witnesses, to make room for a learner.
     const bool is_full = members.size() >= kMaxMemberCount;
+    const auto get_priority = [this](const wire::Member& member) {
+      return std::pair(!servers_[member.server()].is_up, is_departing(member));
+    };
     const wire::Member* surplus = nullptr;
     for (const wire::Member& member : members) {
       if (std::ranges::find(kept, &member) != kept.end()) continue;
-      if (!surplus || !servers_[member.server()].is_up) surplus = &member;
+      if (!surplus || get_priority(member) > get_priority(*surplus)) surplus = &member;
     }
     const int required_count =
         is_full && servers_[surplus->server()].is_down ? kMinCopyCount : kReplicaCount;
-    // The member may hold one of the two acknowledged copies of an undecided epoch's batch. One
-    // removal per epoch leaves the other.
-    if (oldest_open_version_ < change_versions_[group]) return;
+    if (oldest_open_version_ < surplus->departure_version()) return;
 
     stored::ChangeMembers::Removal removal;
     int caught_up_count = 0;
@@ -213,6 +256,12 @@ class Planner {
       ++caught_up_count;
       stored::Witness witness = monitor_.make_witness(group, *member);
       if (context_.state.is_complete(group, witness)) *removal.add_witnesses() = std::move(witness);
+    }
+    if (!is_departing(*surplus)) {
+      if (caught_up_count >= required_count && !is_gone(surplus->server())) {
+        add_departure(group, *surplus, false);
+      }
+      return;
     }
     if (removal.witnesses_size() < required_count) {
       plan_.has_delayed_removal |= caught_up_count >= required_count;
@@ -228,6 +277,7 @@ class Planner {
     const auto lagging_members = monitor_.find_lagging_members();
     std::erase_if(groups, [&](uint32_t group) { return lagging_members[group].any(); });
     for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups))) {
+      if (!can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
       addition.set_group(move.group);
@@ -241,7 +291,6 @@ class Planner {
   const LeaderContext& context_;
   const ServerMonitor& monitor_;
   const Membership& membership_;
-  std::span<const uint64_t> change_versions_;
   std::vector<Server> servers_;
   std::vector<uint32_t> domains_;
   bool has_missing_server_ = false;
@@ -254,22 +303,20 @@ class Planner {
 }  // namespace
 
 MembershipPlan plan_membership(const LeaderContext& context, const ServerMonitor& monitor,
-                               std::span<const uint64_t> change_versions, bool may_rebalance) {
-  return Planner(context, monitor, change_versions).make_plan(may_rebalance);
+                               bool may_rebalance) {
+  return Planner(context, monitor).make_plan(may_rebalance);
 }
 
 void MembershipDriver::handle_tick() {
   const Duration now = context_.get_time();
   if (is_change_proposed_ || (now < next_plan_time_ && !is_pausing_commits())) return;
   const Membership& membership = context_.get_membership();
-  change_versions_.resize(membership.get_group_count(), membership.get_map().version());
   const bool may_rebalance = now >= next_rebalance_time_;
   if (may_rebalance) next_rebalance_time_ = now + context_.settings.suspect_timeout;
   next_plan_time_ = now + context_.settings.heartbeat_interval;
 
-  MembershipPlan plan = plan_membership(context_, monitor_, change_versions_, may_rebalance);
-  const stored::ChangeMembers& changes = plan.changes;
-  if (changes.additions().empty() && changes.promotions().empty() && changes.removals().empty()) {
+  MembershipPlan plan = plan_membership(context_, monitor_, may_rebalance);
+  if (count_changes(plan.changes) == 0) {
     record_delay(plan.has_delayed_removal);
     return;
   }
@@ -279,31 +326,21 @@ void MembershipDriver::handle_tick() {
 
 void MembershipDriver::propose_plan(MembershipPlan plan) {
   const stored::ChangeMembers& changes = plan.changes;
-  context_.runtime.log(LogLevel::kInfo,
-                       "changing map version {}: {} additions, {} promotions, {} removals",
-                       changes.map_version(), changes.additions_size(), changes.promotions_size(),
-                       changes.removals_size());
+  context_.runtime.log(
+      LogLevel::kInfo,
+      "changing map version {}: {} additions, {} promotions, {} departures, {} removals",
+      changes.map_version(), changes.additions_size(), changes.promotions_size(),
+      changes.departures_size(), changes.removals_size());
   context_.increment_metric("member_removals_total", changes.removals_size());
-  std::vector<std::pair<uint32_t, int>> group_sizes;
-  const auto add_group = [&](uint32_t group) {
-    group_sizes.emplace_back(group, context_.get_membership().get_group(group).members_size());
-  };
-  for (const auto& addition : changes.additions()) add_group(addition.group());
-  for (const auto& removal : changes.removals()) add_group(removal.group());
   stored::Command command;
   *command.mutable_change_members() = std::move(plan.changes);
   is_change_proposed_ = true;
   context_.proposer.propose_command(
-      std::move(command), [this, group_sizes = std::move(group_sizes),
-                           has_delayed_removal = plan.has_delayed_removal](const Reply& reply) {
+      std::move(command),
+      [this, has_delayed_removal = plan.has_delayed_removal](const Reply& reply) {
         is_change_proposed_ = false;
         if (!reply.is_ok()) context_.increment_metric("refused_member_changes_total");
         record_delay(has_delayed_removal || !reply.is_ok());
-        const Membership& membership = context_.get_membership();
-        for (const auto& [group, size] : group_sizes) {
-          if (membership.get_group(group).members_size() == size) continue;
-          change_versions_[group] = membership.get_map().version();
-        }
       });
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <span>
-#include <vector>
+#include <optional>
 
 #include "coordinator/server_monitor.h"
 
@@ -14,10 +13,9 @@ struct MembershipPlan {
 };
 
 // Computes the next member changes from the map and the servers' reports alone, so that a new
-// leader continues any rebuild. `change_versions` holds, by group, a map version at or after the
-// group's last addition or removal.
+// leader continues any rebuild.
 MembershipPlan plan_membership(const LeaderContext& context, const ServerMonitor& monitor,
-                               std::span<const uint64_t> change_versions, bool may_rebalance);
+                               bool may_rebalance);
 
 // Proposes the plans, one at a time and at a bounded rate, since each sends the map to all servers.
 class MembershipDriver {
@@ -35,7 +33,6 @@ class MembershipDriver {
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
-  std::vector<uint64_t> change_versions_;
   bool is_change_proposed_ = false;
   Duration next_plan_time_{};
   Duration next_rebalance_time_{};

@@ -164,6 +164,60 @@ TEST_F(MembershipTest, RemovalWaitsForEpochsOpenedBeforeTheLearner) {
   EXPECT_EQ(list_loads()[0], 0);
 }
 
+TEST_F(MembershipTest, RemovalWaitsForEpochsOpenedBeforeTheDeparture) {
+  start_cluster(4, 8);
+  EXPECT_EQ(commit_epoch(1), 3);
+  allow_transfers(false);
+  set_server_state(0, "DRAINING");
+  simulation_.run_for(2s);
+  const Batches batches = write_epoch(2);
+  allow_transfers(true);
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_loads()[0], 6);
+  write_epoch(3);
+  EXPECT_EQ(finish_and_wait(2, batches).min_copy_count(), 3);
+  simulation_.run_for(2s);
+  EXPECT_EQ(list_loads()[0], 0);
+}
+
+TEST_F(MembershipTest, DrainEndsWhileAnEpochIsAlwaysOpen) {
+  start_cluster(4, 8);
+  Batches batches = write_epoch(1);
+  set_server_state(0, "DRAINING");
+  for (EpochNumber epoch = 1; epoch <= 3; ++epoch) {
+    simulation_.run_for(2s);
+    const Batches previous_batches = std::exchange(batches, write_epoch(epoch + 1));
+    ASSERT_EQ(finish_and_wait(epoch, previous_batches).min_copy_count(), 3);
+  }
+  EXPECT_EQ(list_loads()[0], 0);
+}
+
+TEST_F(MembershipTest, DepartureIsCancelledWhenWritesNeedTheMember) {
+  start_cluster(4, 1);
+  write_epoch(1);
+  const wire::GroupEntry group = get_map().groups(0);
+  set_server_state(group.members(0).server(), "DRAINING");
+  simulation_.run_for(2s);
+  EXPECT_NE(get_map().groups(0).members(0).departure_version(), 0);
+  servers_[group.members(1).server()]->stop_process();
+  servers_[group.members(2).server()]->stop_process();
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_map().groups(0).members(0).departure_version(), 0);
+}
+
+TEST_F(MembershipTest, ServerRejoinsOnlyAfterItHasAppliedItsRemoval) {
+  start_cluster(4, 8);
+  servers_[0]->max_reported_map_version = 1;
+  set_server_state(0, "DRAINING");
+  wait_until_settled();
+  set_server_state(0, "ACTIVE");
+  simulation_.run_for(5s);
+  EXPECT_EQ(list_loads()[0], 0);
+  servers_[0]->max_reported_map_version = std::numeric_limits<uint64_t>::max();
+  wait_until_settled();
+  EXPECT_THAT(list_loads(), Each(6));
+}
+
 TEST_F(MembershipTest, RemovingADeadServerEndsTheWaitForItsBatches) {
   start_cluster(4, 8);
   Batches batches = write_epoch(1);

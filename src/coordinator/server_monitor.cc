@@ -80,6 +80,7 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
     window_transferred_bytes_ += report.transferred_bytes() - session.transferred_bytes;
   }
   session.has_report = true;
+  session.map_version = report.map_version();
   session.used_bytes = report.used_bytes();
   session.available_bytes = report.available_bytes();
   session.transferred_bytes = report.transferred_bytes();

@@ -48,6 +48,11 @@ class ServerMonitor {
   }
   Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
   bool has_reported_incarnation(uint32_t server) const;
+  // The map version in its last report; 0 without a session.
+  uint64_t get_map_version(uint32_t server) const {
+    const std::optional<Session>& session = servers_[server].session;
+    return session ? session->map_version : 0;
+  }
   // As of the last tick.
   const std::vector<uint32_t>& get_suspected_servers() const { return suspected_servers_; }
 
@@ -81,6 +86,7 @@ class ServerMonitor {
   struct Session {
     uint64_t incarnation = 0;
     bool has_report = false;
+    uint64_t map_version = 0;
     std::map<uint64_t, ContainerProgress> containers;
     uint64_t progress_counter = 0;
     uint64_t used_bytes = 0;

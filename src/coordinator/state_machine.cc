@@ -56,9 +56,9 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
     return make_error(ErrorCode::kCorruption, "the snapshot of {} bytes does not parse",
                       snapshot.size());
   }
-  if (saved.format_version() != kFormatVersion) {
+  if (!is_readable_format(saved.format_version())) {
     return make_error(ErrorCode::kVersionMismatch,
-                      "the snapshot has format_version {}, and this program supports {}",
+                      "the snapshot has format_version {}, and this program supports 1 to {}",
                       saved.format_version(), kFormatVersion);
   }
   StateMachine state;

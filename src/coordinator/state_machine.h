@@ -10,7 +10,11 @@
 
 namespace epochstore::coordinator {
 
-inline constexpr uint32_t kFormatVersion = 1;  // Of stored.proto.
+// Of stored.proto. Every version since 1 is read.
+inline constexpr uint32_t kFormatVersion = 2;
+constexpr bool is_readable_format(uint32_t version) {
+  return version >= 1 && version <= kFormatVersion;
+}
 
 using Reply = Result<wire::Message>;
 

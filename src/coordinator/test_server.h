@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <vector>
@@ -23,6 +24,7 @@ class TestServer {
   bool can_transfer = true;
   bool is_full = false;
   bool installs_late = false;  // Reports durable_through one heartbeat late.
+  uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
   std::string catalog_conflict;
   wire::ClusterMap map;
   wire::ContainerDirective container;
@@ -127,6 +129,7 @@ class TestServer {
     wire::Message message;
     wire::ServerReport& report = *message.mutable_server_report();
     report.set_is_heartbeat(is_heartbeat);
+    report.set_map_version(std::min(map.version(), max_reported_map_version));
     report.set_progress_counter(progress_counter_ += reports_progress);
     wire::ContainerReport& progress = *report.add_containers();
     progress.set_container(1);

@@ -1,9 +1,11 @@
 // Scripted faults between the client core and production nodes. All durations are simulated.
 #include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
 #include "client/client_core.h"
 #include "coordinator/coordinator.h"
+#include "protocol/leader_channel.h"
 #include "server/server.h"
 #include "simulated_runtime/simulation.h"
 
@@ -21,9 +23,10 @@ const Selection kEverything = Hyperslab{{0}, {kArrayBytes}};
 
 class ClientFaultsTest : public testing::Test {
  protected:
-  void start_cluster(uint32_t server_count, Duration unreachable_timeout = 5min) {
+  void start_cluster(uint32_t server_count, Duration unreachable_timeout = 5min,
+                     uint32_t group_count = 16) {
     cluster_.coordinator_addresses = {"coordinator:1"};
-    cluster_.group_count = 16;
+    cluster_.group_count = group_count;
     for (uint32_t index = 0; index < server_count; ++index) {
       const SimulatedNode& node =
           *server_nodes_.emplace_back(&simulation_.add_node(fmt::format("server-{}", index)));
@@ -31,14 +34,17 @@ class ClientFaultsTest : public testing::Test {
     }
     coordinator_ = *run(coordinator::Coordinator::start(
         coordinator_node_, coordinator_node_.get_disk(), {cluster_, 0, "coordinator:1"}));
-    for (uint32_t index = 0; index < server_count; ++index) {
-      SimulatedNode& node = *server_nodes_[index];
-      servers_.push_back(*run(server::Server::start(
-          node, node.get_disk(), {cluster_, ServerId(index), node.get_name() + ":1"})));
-    }
+    servers_.resize(server_count);
+    for (uint32_t index = 0; index < server_count; ++index) start_server(index);
     simulation_.run_for(3s);
     core_.emplace(client_node_, cluster_, CoreOptions{kWriteBufferBytes, unreachable_timeout});
     container_ = *run(core_->create_container("test"));
+  }
+
+  void start_server(uint32_t index) {
+    SimulatedNode& node = *server_nodes_[index];
+    servers_[index] = *run(server::Server::start(
+        node, node.get_disk(), {cluster_, ServerId(index), node.get_name() + ":1"}));
   }
 
   template <typename T>
@@ -192,6 +198,70 @@ TEST_F(ClientFaultsTest, UnreachableQuorumAbortsWritesAndFailsReads) {
   disconnect_from_client(*server_nodes_[2]);
   EXPECT_EQ(verify_array().code(), ErrorCode::kTimeout);
 }
+
+// The parameter is whether the client's map predates the move.
+class GroupMoveTest : public ClientFaultsTest, public testing::WithParamInterface<bool> {
+ protected:
+  wire::Message call_leader(const std::string& text) {
+    wire::Message request;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+    LeaderChannel channel(coordinator_node_, cluster_);
+    Completion<Response> completion;
+    channel.call(std::move(request), {}, completion.make_callback());
+    return simulation_.run_task(std::move(completion))->message;
+  }
+
+  wire::GroupEntry get_group() { return call_leader("get_cluster_map <>").cluster_map().groups(0); }
+
+  void restart_server_on_empty_disk(uint32_t index) {
+    SimulatedNode& node = *server_nodes_[index];
+    node.crash(simulation::CrashKind::kPowerLoss);
+    servers_[index].reset();
+    node.get_disk().restore_image({});
+    node.restart();
+    start_server(index);
+  }
+};
+
+TEST_P(GroupMoveTest, RemovalAndOneServerLossKeepAnAcknowledgedBatch) {
+  start_cluster(4, 5min, /*group_count=*/1);
+  const uint32_t drained_server = get_group().members(0).server();
+  const uint32_t lost_server = get_group().members(1).server();
+  // Epoch 1 delays the removal until epoch 2 has written.
+  call_leader(
+      "join_epoch <container: 1 epoch: 1 run_id: 'other' writer_count: 1 "
+      "process <client_id: 1> ranks <session: 1>>");
+  call_leader(fmt::format("set_server_state <server: {} state: DRAINING>", drained_server));
+  simulation_.run_for(2s);
+  ASSERT_EQ(get_group().members_size(), 4);
+
+  for (uint32_t server = 0; server < 4; ++server) {
+    if (server == drained_server || server == lost_server) continue;
+    disconnect_from_client(*server_nodes_[server]);
+  }
+  const auto writer = open_epoch(2);
+  if (GetParam()) disconnect_from_client(coordinator_node_);
+  const auto array = *run(writer->require_array("array", kSpec));
+  const std::string bytes(kArrayBytes, 2);
+  const MemoryView source{bytes.data(), bytes.size()};
+  Completion<Status> write;
+  TaskScope tasks;
+  tasks.spawn(writer->write(*array, kEverything, source), write.make_callback());
+  simulation_.run_for(2s);
+  call_leader("abort_epoch <container: 1 epoch: 1>");
+  simulation_.run_for(2s);
+  ASSERT_EQ(get_group().members_size(), 3);
+
+  restart_server_on_empty_disk(lost_server);
+  for (const auto& node : simulation_.get_nodes()) {
+    simulation_.get_network().unblock_link(node->get_host(), client_node_.get_host());
+  }
+  EXPECT_TRUE(simulation_.run_task(std::move(write)).is_ok());
+  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
+  EXPECT_TRUE(verify_array().is_ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(HasOutdatedMap, GroupMoveTest, testing::Bool());
 
 TEST_F(ClientFaultsTest, CommitWhoseReplyWasLostReportsItsOutcomeLater) {
   start_cluster(3, /*unreachable_timeout=*/5s);

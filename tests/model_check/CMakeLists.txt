@@ -1,19 +1,20 @@
 # A missing spin fails these tests instead of skipping them.
-set(model ${PROJECT_SOURCE_DIR}/spec/replication.pml)
-
-function(add_model_check name expected_error_count)
+function(add_model_check name model expected_error_count)
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model}
                                 ${expected_error_count} ${ARGN})
   set_tests_properties(${name} PROPERTIES LABELS release_only)
 endfunction()
 
-add_model_check(model_check 0)
+foreach(model_name replication departure)
+  set(model ${PROJECT_SOURCE_DIR}/spec/${model_name}.pml)
+  add_model_check(model_check_${model_name} ${model} 0)
 
-# Each safeguard that the model can remove must be necessary.
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model})
-file(STRINGS ${model} switch_lines REGEX "^#ifdef WITHOUT_")
-foreach(line IN LISTS switch_lines)
-  string(REPLACE "#ifdef " "" switch "${line}")
-  string(TOLOWER ${switch} name)
-  add_model_check(model_check_${name} 1 -D${switch})
+  # Each safeguard that the model can remove must be necessary.
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model})
+  file(STRINGS ${model} switch_lines REGEX "^#ifdef WITHOUT_")
+  foreach(line IN LISTS switch_lines)
+    string(REPLACE "#ifdef " "" switch "${line}")
+    string(TOLOWER ${switch} name)
+    add_model_check(model_check_${name} ${model} 1 -D${switch})
+  endforeach()
 endforeach()

@@ -6,9 +6,14 @@ include(ProcessorCount)
 ProcessorCount(processor_count)
 if(EPOCHSTORE_SANITIZERS)
   set(simulator_arguments --seed-count 200)
+  set(membership_seed_count 50)
 else()
   set(simulator_arguments --seed-count 2000
       --required-counters ${CMAKE_CURRENT_SOURCE_DIR}/required_counters.txt)
+  set(membership_seed_count 500)
 endif()
 add_test(NAME simulator COMMAND epochstore-simulator ${simulator_arguments})
-set_tests_properties(simulator PROPERTIES PROCESSORS ${processor_count} TIMEOUT 1800)
+add_test(NAME simulator_membership COMMAND epochstore-simulator --profile membership
+         --seed-count ${membership_seed_count})
+set_tests_properties(simulator simulator_membership
+                     PROPERTIES PROCESSORS ${processor_count} TIMEOUT 1800)

@@ -106,6 +106,13 @@ MUTATIONS: dict[str, list[Edit]] = {
             "if (false) {",
         ),
     ],
+    "departure_wait": [
+        Edit(
+            "src/coordinator/membership_planner.cc",
+            "if (oldest_open_version_ < surplus->departure_version()) return;",
+            "",
+        )
+    ],
     "dependency_check": [
         Edit("src/coordinator/container.cc", "epoch.add_dependency(dependency);", "")
     ],
