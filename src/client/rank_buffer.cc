@@ -41,7 +41,8 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
   std::unique_lock lock(mutex_);
   record.order.sequence = record_count_++;
   if (record.key.size() + record.region.size() + payload_bytes >= kLargeRecordBytes) {
-    BatchBuilder builder;
+    BatchBuilder builder(buffer_.allocate_batches(
+        BatchBuilder::get_max_bytes(1, record.key.size() + record.region.size() + payload_bytes)));
     fill_payload(builder.add_record_with_space(record, payload_bytes));
     const size_t allocated_bytes = builder.get_capacity();
     OutgoingBatch batch = finish_batch(group, builder);
@@ -118,7 +119,7 @@ size_t RankBuffer::submit_staged(Entries entries) {
     allocated_bytes += plan.back().max_bytes;
   }
 
-  const Buffer allocation = Buffer::allocate(allocated_bytes);
+  const Buffer allocation = buffer_.allocate_batches(allocated_bytes);
   std::vector<OutgoingBatch> batches;
   batches.reserve(plan.size());
   for (size_t offset = 0; const PlannedBatch& planned : plan) {

@@ -43,6 +43,7 @@ class WriteBuffer {
  private:
   friend class RankBuffer;
 
+  Buffer allocate_batches(size_t size) { return runtime_.get_buffer_pool().allocate(size); }
   // `batches` share one allocation of `allocated_bytes`.
   void submit_batches(std::span<OutgoingBatch> batches, size_t allocated_bytes);
   // Returns a ticket for remove_rank().

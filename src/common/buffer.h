@@ -28,6 +28,8 @@ class Buffer {
   Buffer slice(size_t offset, size_t size) const;
 
  private:
+  friend class BufferPool;
+
   Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
 
   std::shared_ptr<char> data_;

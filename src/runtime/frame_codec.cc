@@ -58,7 +58,7 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(std::string_view& input)
       return make_error(ErrorCode::kCorruption, "frame header of {} bytes fails its checksum",
                         header_bytes_);
     }
-    if (payload_bytes_ != 0) payload_ = Buffer::allocate(payload_bytes_);
+    if (payload_bytes_ != 0) payload_ = payload_pool_.allocate(payload_bytes_);
     part_ = Part::kPayload;
   }
 

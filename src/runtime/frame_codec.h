@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/buffer.h"
+#include "common/buffer_pool.h"
 #include "epochstore/status.h"
 
 // frame: header size (4 bytes), payload size (4), checksum of the header seeded with both sizes
@@ -26,6 +26,8 @@ struct Frame {
 // Holds no memory between frames.
 class FrameDecoder {
  public:
+  explicit FrameDecoder(BufferPool& payload_pool) : payload_pool_(payload_pool) {}
+
   // Consumes `input` up to the end of the next frame, and returns that frame once it is complete.
   // Fails for an oversized or corrupt frame.
   Result<std::optional<Frame>> decode_frame(std::string_view& input);
@@ -39,6 +41,7 @@ class FrameDecoder {
   Status decode_prefix();
 
   enum class Part : uint8_t { kPrefix, kHeader, kPayload };
+  BufferPool& payload_pool_;
   Part part_ = Part::kPrefix;
   std::string bytes_;  // The prefix or the header, as far as it has arrived.
   uint32_t header_bytes_ = 0;

@@ -10,7 +10,8 @@ namespace {
 
 // Returns the encoding of the frames that decode before the first error.
 std::string decode_and_encode(std::string_view stream, size_t fragment_bytes) {
-  FrameDecoder decoder;
+  BufferPool pool(0);
+  FrameDecoder decoder(pool);
   std::string encoded;
   for (size_t offset = 0; offset < stream.size(); offset += fragment_bytes) {
     for (std::string_view input = stream.substr(offset, fragment_bytes); !input.empty();) {

@@ -19,7 +19,8 @@ RC_GTEST_PROP(FrameCodecTest, DecodesFramesFromAnyFragmentation,
               (const std::vector<HeaderAndPayload>& expected)) {
   std::string stream;
   for (const HeaderAndPayload& frame : expected) stream += encode_frame(frame);
-  FrameDecoder decoder;
+  BufferPool pool(0);
+  FrameDecoder decoder(pool);
   std::vector<HeaderAndPayload> actual;
   for (std::string_view remaining = stream; !remaining.empty();) {
     std::string_view input = remaining.substr(0, *rc::gen::inRange<size_t>(1, 100));
@@ -39,7 +40,8 @@ TEST(FrameCodecTest, ReturnsNoFrameAfterAnyBitFlipBeforeThePayload) {
     std::string corrupt = valid;
     corrupt[bit / 8] = static_cast<char>(corrupt[bit / 8] ^ (1 << (bit % 8)));
     std::string_view input = corrupt;
-    const Result<std::optional<Frame>> result = FrameDecoder().decode_frame(input);
+    BufferPool pool(0);
+    const Result<std::optional<Frame>> result = FrameDecoder(pool).decode_frame(input);
     EXPECT_TRUE(!result.is_ok() || !*result) << "bit " << bit;
   }
 }
@@ -53,7 +55,8 @@ TEST(FrameCodecTest, RefusesOversizedFramesAtThePrefix) {
     append_fixed(prefix, payload_bytes);
     prefix.resize(kFramePrefixBytes);
     std::string_view input = prefix;
-    EXPECT_EQ(FrameDecoder().decode_frame(input).status().code(), ErrorCode::kLimitExceeded);
+    BufferPool pool(0);
+    EXPECT_EQ(FrameDecoder(pool).decode_frame(input).status().code(), ErrorCode::kLimitExceeded);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string_view>
 
+#include "common/buffer_pool.h"
 #include "common/metrics.h"
 #include "common/task.h"
 #include "runtime/network.h"
@@ -41,6 +42,8 @@ class Runtime {
 
   virtual Network& get_network() = 0;
   virtual Metrics& get_metrics() = 0;
+  // Unlike the other functions, thread-safe.
+  virtual BufferPool& get_buffer_pool() = 0;
 
   virtual bool is_logging(LogLevel level) const = 0;
   virtual void write_log(LogLevel level, std::string_view message) = 0;

@@ -18,6 +18,9 @@
 namespace epochstore {
 namespace {
 
+constexpr size_t kBufferPoolBytes = size_t{256} << 20;
+constexpr auto kMemoryReleaseInterval = std::chrono::seconds(3);
+
 // A signal handler can reach the loop only through a global. The descriptor is never closed.
 int get_termination_event() {
   static const int event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
@@ -55,8 +58,9 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   EpollRuntime(SystemRuntimeOptions options, std::unique_ptr<EventLoop> loop)
       : options_(std::move(options)),
         loop_(std::move(loop)),
-        network_(*loop_, options_.credentials, metrics_) {
+        network_(*loop_, options_.credentials, metrics_, buffer_pool_) {
     metrics_.set_collector(collect_process_metrics);
+    release_idle_memory();
   }
   ~EpollRuntime() override { loop_->drop_callbacks(); }
 
@@ -71,6 +75,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   }
   Network& get_network() override { return network_; }
   Metrics& get_metrics() override { return metrics_; }
+  BufferPool& get_buffer_pool() override { return buffer_pool_; }
 
   bool is_logging(LogLevel level) const override { return level >= options_.log_level; }
   void write_log(LogLevel level, std::string_view message) override {
@@ -119,9 +124,16 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     if (eventfd_read(get_termination_event(), &ignored) == 0) on_termination_();
   }
 
+  void release_idle_memory() {
+    buffer_pool_.release_idle_memory();
+    release_timer_ = loop_->start_timer(kMemoryReleaseInterval, [this] { release_idle_memory(); });
+  }
+
   const SystemRuntimeOptions options_;
   std::unique_ptr<EventLoop> loop_;
   Metrics metrics_;
+  BufferPool buffer_pool_{kBufferPoolBytes};
+  std::unique_ptr<Timer> release_timer_;
   TcpNetwork network_;
   std::mt19937_64 random_ = make_random_generator();
   Callback<> on_termination_;

@@ -105,8 +105,9 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
   std::unique_ptr<Timer> retry_timer_;
 };
 
-TcpNetwork::TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics)
-    : context_{loop, credentials, metrics} {
+TcpNetwork::TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
+                       BufferPool& buffer_pool)
+    : context_{loop, credentials, metrics, buffer_pool} {
   // A client of 1,000 servers needs more than the usual soft limit of 1,024.
   const uint64_t limit = raise_descriptor_limit();
   max_socket_count_ = static_cast<double>(limit - std::min(limit / 2, kMaxReservedDescriptorCount));

@@ -12,7 +12,8 @@ namespace epochstore {
 // that has been idle for longest; its client reconnects when it next needs it.
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics);
+  TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
+             BufferPool& buffer_pool);
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(

@@ -19,6 +19,7 @@ struct SocketContext {
   EventLoop& loop;
   Credentials credentials;
   Metrics& metrics;
+  BufferPool& buffer_pool;
   double& sent_bytes = metrics.get_series("network_sent_bytes_total");
   double& received_bytes = metrics.get_series("network_received_bytes_total");
   double& sent_frames = metrics.get_series("network_sent_frames_total");
@@ -72,7 +73,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   ConnectionHandlers handlers_;
   std::unique_ptr<Timer> timer_;  // The handshake's timeout, then the report of a failure.
 
-  FrameDecoder decoder_;
+  FrameDecoder decoder_{context_.buffer_pool};
   uint64_t received_bytes_ = 0;
   Time last_send_time_;
 

@@ -76,7 +76,7 @@ void SegmentWriter::append_bytes(std::string_view bytes) {
   while (!bytes.empty()) {
     if (staging_.empty()) {
       // The buffer grows with the file, so that a small epoch stays cheap.
-      staging_ = Buffer::allocate_aligned(std::clamp(
+      staging_ = context_.runtime.get_buffer_pool().allocate_aligned(std::clamp(
           round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxStagingBytes));
     }
     const size_t count = std::min(bytes.size(), staging_.size() - staged_bytes_);

@@ -31,6 +31,7 @@ class SimulatedNode final : public Runtime, private Network {
   std::unique_ptr<Timer> start_timer(Duration delay, Callback<> callback) override;
   Network& get_network() override { return *this; }
   Metrics& get_metrics() override { return metrics_; }
+  BufferPool& get_buffer_pool() override { return buffer_pool_; }
   bool is_logging(LogLevel level) const override { return log_level_ && level >= *log_level_; }
   void write_log(LogLevel level, std::string_view message) override;
   // Records `error` and crashes the process.
@@ -65,6 +66,7 @@ class SimulatedNode final : public Runtime, private Network {
   Host host_;
   SimulatedDisk disk_;
   Metrics metrics_;
+  BufferPool buffer_pool_{0};  // A simulation is too short to reuse huge pages.
   Status stop_error_;
   Duration monotonic_clock_offset_;
   Duration wall_clock_offset_ = std::chrono::seconds(1'800'000'000);

@@ -1,0 +1,140 @@
+#include "common/buffer_pool.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <mutex>
+#include <utility>
+
+#if __has_include(<sanitizer/asan_interface.h>)
+#include <sanitizer/asan_interface.h>
+#else
+#define ASAN_POISON_MEMORY_REGION(address, size)
+#define ASAN_UNPOISON_MEMORY_REGION(address, size)
+#endif
+
+namespace epochstore {
+namespace {
+
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+// Rounding a smaller buffer up to whole blocks would waste over a third of them.
+constexpr size_t kMinPooledBytes = 2 * kDiskBlockBytes;
+
+}  // namespace
+
+// A best-fit allocator, which takes from the untouched end of the range last.
+class BufferPool::Arena {
+ public:
+  explicit Arena(size_t capacity_bytes)
+      : capacity_bytes_(round_up(capacity_bytes, kHugePageBytes)) {}
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+  ~Arena() {
+    if (base_ == nullptr) return;
+    ASAN_UNPOISON_MEMORY_REGION(base_, touched_end_);
+    munmap(mapping_, capacity_bytes_ + kHugePageBytes);
+  }
+
+  // Returns null if no free extent has `size` bytes.
+  char* allocate_extent(size_t size) {
+    const std::scoped_lock lock(mutex_);
+    if (mapping_ == nullptr) map_memory();
+    const auto best_fit = extents_by_size_.lower_bound({size, 0});
+    if (best_fit == extents_by_size_.end()) return nullptr;
+    const auto [free_bytes, offset] = *best_fit;
+    remove_free_extent(offset, free_bytes);
+    if (free_bytes > size) add_free_extent(offset + size, free_bytes - size);
+    recent_end_ = std::max(recent_end_, offset + size);
+    touched_end_ = std::max(touched_end_, recent_end_);
+    ASAN_UNPOISON_MEMORY_REGION(base_ + offset, size);
+    return base_ + offset;
+  }
+
+  void free_extent(char* address, size_t size) {
+    ASAN_POISON_MEMORY_REGION(address, size);
+    const std::scoped_lock lock(mutex_);
+    auto offset = static_cast<size_t>(address - base_);
+    if (const auto next = extents_by_offset_.find(offset + size);
+        next != extents_by_offset_.end()) {
+      size += next->second;
+      remove_free_extent(next->first, next->second);
+    }
+    if (const auto next = extents_by_offset_.lower_bound(offset);
+        next != extents_by_offset_.begin()) {
+      const auto [previous_offset, previous_size] = *std::prev(next);
+      if (previous_offset + previous_size == offset) {
+        remove_free_extent(previous_offset, previous_size);
+        offset = previous_offset;
+        size += previous_size;
+      }
+    }
+    add_free_extent(offset, size);
+  }
+
+  void release_idle_memory() {
+    const std::scoped_lock lock(mutex_);
+    const size_t retained_end = std::exchange(recent_end_, 0);
+    const size_t resident_end = round_up(touched_end_, kHugePageBytes);
+    for (const auto& [offset, size] : extents_by_offset_) {
+      const size_t start = round_up(std::max(offset, retained_end), kHugePageBytes);
+      const size_t end = std::min((offset + size) / kHugePageBytes * kHugePageBytes, resident_end);
+      if (start < end) madvise(base_ + start, end - start, MADV_DONTNEED);
+    }
+  }
+
+ private:
+  // After a failure, such as a limit on address space, the arena stays empty.
+  void map_memory() {
+    if (capacity_bytes_ == 0) return;
+    mapping_ = mmap(nullptr, capacity_bytes_ + kHugePageBytes, PROT_READ | PROT_WRITE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (mapping_ == MAP_FAILED) return;
+    const auto address = reinterpret_cast<uintptr_t>(mapping_);
+    base_ = static_cast<char*>(mapping_) + (round_up(address, kHugePageBytes) - address);
+    madvise(base_, capacity_bytes_, MADV_HUGEPAGE);
+    add_free_extent(0, capacity_bytes_);
+  }
+
+  void add_free_extent(size_t offset, size_t size) {
+    extents_by_offset_.emplace(offset, size);
+    extents_by_size_.emplace(size, offset);
+  }
+
+  void remove_free_extent(size_t offset, size_t size) {
+    extents_by_offset_.erase(offset);
+    extents_by_size_.erase({size, offset});
+  }
+
+  const size_t capacity_bytes_;
+  std::mutex mutex_;
+  void* mapping_ = nullptr;
+  char* base_ = nullptr;  // The first huge page boundary in `mapping_`.
+  // The free extents: from offset to size, and as pairs of size and offset.
+  absl::btree_map<size_t, size_t> extents_by_offset_;
+  absl::btree_set<std::pair<size_t, size_t>> extents_by_size_;
+  size_t touched_end_ = 0;  // Of all allocations.
+  size_t recent_end_ = 0;   // Of the allocations since release_idle_memory().
+};
+
+BufferPool::BufferPool(size_t capacity_bytes) : arena_(std::make_shared<Arena>(capacity_bytes)) {}
+
+Buffer BufferPool::allocate(size_t size) {
+  return size < kMinPooledBytes ? Buffer::allocate(size) : allocate_aligned(size);
+}
+
+Buffer BufferPool::allocate_aligned(size_t size) {
+  const size_t extent_bytes = round_up(std::max<size_t>(size, 1), kDiskBlockBytes);
+  char* const address = arena_->allocate_extent(extent_bytes);
+  if (address == nullptr) return Buffer::allocate_aligned(size);
+  const auto free_extent = [arena = arena_, extent_bytes](char* extent) {
+    arena->free_extent(extent, extent_bytes);
+  };
+  return {std::shared_ptr<char>(address, free_extent), size};
+}
+
+void BufferPool::release_idle_memory() { arena_->release_idle_memory(); }
+
+}  // namespace epochstore
