@@ -5,4 +5,5 @@ target_include_directories(epochstore_common PUBLIC
 target_compile_definitions(epochstore_common PUBLIC FMT_HEADER_ONLY)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(hash_avx512.cc PROPERTIES COMPILE_OPTIONS -mavx512f)
 endif()
