@@ -93,9 +93,9 @@ class TcpNetworkTest : public ::testing::Test {
     EXPECT_EQ(send(descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
   }
 
-  // Sends `bytes` after a valid handshake, closes, and returns the server's end.
-  const Endpoint& send_raw_stream(std::string_view bytes) {
-    const ScopedDescriptor descriptor = connect_raw_socket();
+  // The server's end is the last of `accepted_`.
+  ScopedDescriptor connect_authenticated_socket() {
+    ScopedDescriptor descriptor = connect_raw_socket();
     Handshake handshake(Handshake::Role::kInitiator, credentials_);
     const size_t expected_count = accepted_.size() + 1;
     EPOCHSTORE_CHECK(run_both_until([&] {
@@ -106,7 +106,12 @@ class TcpNetworkTest : public ::testing::Test {
       send_bytes(descriptor, handshake.take_output());
       return accepted_.size() == expected_count;
     }));
-    send_bytes(descriptor, bytes);
+    return descriptor;
+  }
+
+  // Sends `bytes` after a valid handshake, closes, and returns the server's end.
+  const Endpoint& send_raw_stream(std::string_view bytes) {
+    send_bytes(connect_authenticated_socket(), bytes);
     return accepted_.back();
   }
 
@@ -148,6 +153,21 @@ TEST_F(TcpNetworkTest, CoalescesTheFramesOfOneIteration) {
   for (int index = 0; index < 100; ++index) client.connection->send_frame("header", {});
   ASSERT_TRUE(run_until({client_.get()}, [&] { return !client.connection->get_queued_bytes(); }));
   EXPECT_EQ(call_count - initial_count, 1);
+}
+
+TEST_F(TcpNetworkTest, ReceivesASlowPayloadBelowTheLowWaterMark) {
+  const ScopedDescriptor descriptor = connect_authenticated_socket();
+  const Connection& connection = *accepted_.back().connection;
+  const std::string head(encode_frame_head("header", 1 << 20).view());
+  for (const std::string& part : {head, std::string("first"), std::string("second")}) {
+    const uint64_t expected_bytes = connection.get_received_bytes() + part.size();
+    send_bytes(descriptor, part);
+    ASSERT_TRUE(run_both_until([&] { return connection.get_received_bytes() == expected_bytes; }));
+  }
+  std::array<char, kFramePrefixBytes> liveness_frame{};
+  EXPECT_TRUE(run_both_until([&] {
+    return recv(descriptor.get(), liveness_frame.data(), kFramePrefixBytes, MSG_DONTWAIT) > 0;
+  }));
 }
 
 TEST_F(TcpNetworkTest, ResolvesHostNames) {

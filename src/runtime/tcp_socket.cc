@@ -16,7 +16,12 @@ namespace {
 constexpr auto kHandshakeTimeout = std::chrono::seconds(20);
 // A ping waits behind the peer's own large frames, so their receiver shows that it is alive.
 constexpr auto kLivenessInterval = std::chrono::milliseconds(50);
-constexpr size_t kMaxBytesPerIteration = size_t{1} << 20;  // Per socket, for fairness.
+constexpr size_t kMaxBytesPerIteration = size_t{4} << 20;  // Per socket, for fairness.
+// While at least kMinLowWaterBytes of a payload are missing, the socket is reported readable only
+// once they have arrived, or kMaxLowWaterBytes of them. That saves a wake-up per packet, and the
+// payload is still in the CPU cache when it is hashed.
+constexpr size_t kMinLowWaterBytes = size_t{16} << 10;
+constexpr size_t kMaxLowWaterBytes = size_t{1} << 20;
 constexpr size_t kMaxVectorCount = 1024;
 
 void set_socket_options(int descriptor) {
@@ -90,6 +95,7 @@ void TcpSocket::close() {
   is_closed_ = true;
   timer_.reset();
   flush_timer_.reset();
+  low_water_timer_.reset();
   output_.clear();
   output_index_ = queued_bytes_ = 0;
   if (activity_position_) context_.accepted_sockets.erase(*std::exchange(activity_position_, {}));
@@ -155,9 +161,27 @@ void TcpSocket::receive_available_bytes() {
     decode_input(buffer.view().substr(0, byte_count - payload_bytes));
     if (byte_count < payload.size() + buffer.size()) break;
   }
-  if (!decoder_.get_missing_payload().empty() && queued_bytes_ == 0 &&
+  if (is_closed_) return;
+  const size_t missing_bytes = decoder_.get_missing_payload().size();
+  set_low_water_mark(
+      missing_bytes < kMinLowWaterBytes ? 1 : std::min(missing_bytes, kMaxLowWaterBytes));
+  if (missing_bytes != 0 && queued_bytes_ == 0 &&
       std::chrono::steady_clock::now() - last_send_time_ > kLivenessInterval) {
     send_frame({}, {});
+  }
+}
+
+void TcpSocket::set_low_water_mark(size_t byte_count) {
+  const auto value = static_cast<int>(byte_count);
+  if (std::exchange(low_water_bytes_, value) == value) return;
+  ++context_.system_calls;
+  setsockopt(descriptor_.get(), SOL_SOCKET, SO_RCVLOWAT, &value, sizeof value);
+  if (value == 1) {
+    low_water_timer_.reset();
+  } else if (!low_water_timer_) {
+    // On a slow link, both ends must still see that the payload makes progress.
+    low_water_timer_ =
+        context_.loop.start_timer(kLivenessInterval, [this] { set_low_water_mark(1); });
   }
 }
 

@@ -53,6 +53,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
 
   void handle_events(uint32_t epoll_events) override;
   void receive_available_bytes();
+  void set_low_water_mark(size_t byte_count);
   void decode_input(std::string_view input);
   void advance_handshake(std::string_view& input);
   void send_frame(std::string_view header, BufferList payload);
@@ -76,6 +77,8 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   FrameDecoder decoder_{context_.buffer_pool};
   uint64_t received_bytes_ = 0;
   Time last_send_time_;
+  int low_water_bytes_ = 1;  // SO_RCVLOWAT.
+  std::unique_ptr<Timer> low_water_timer_;
 
   BufferList output_;
   size_t output_index_ = 0;  // Buffers before it have been sent.
