@@ -4,7 +4,8 @@ namespace epochstore::server {
 
 Completion<bool> WriteCredit::acquire_credit(uint64_t connection_id, size_t byte_count) {
   Completion<bool> completion;
-  if (try_acquire_credit(connection_id, byte_count)) {
+  if (queue_.empty() && has_capacity(byte_count)) {
+    add_grant(connection_id, byte_count);
     completion.make_callback()(true);
   } else {
     context_.increment_metric("write_credit_waits_total");
@@ -12,12 +13,6 @@ Completion<bool> WriteCredit::acquire_credit(uint64_t connection_id, size_t byte
     queue_[next_ticket_++] = connection_id;
   }
   return completion;
-}
-
-bool WriteCredit::try_acquire_credit(uint64_t connection_id, size_t byte_count) {
-  if (!queue_.empty() || !has_capacity(byte_count)) return false;
-  add_grant(connection_id, byte_count);
-  return true;
 }
 
 bool WriteCredit::consume_credit(uint64_t connection_id, size_t byte_count) {

@@ -17,8 +17,6 @@ class WriteCredit {
 
   // The result is false if the connection closed first. A `byte_count` of 0 only waits its turn.
   Completion<bool> acquire_credit(uint64_t connection_id, size_t byte_count);
-  // Grants only if no request waits.
-  bool try_acquire_credit(uint64_t connection_id, size_t byte_count);
   // Returns whether the connection's credit covered `byte_count`.
   bool consume_credit(uint64_t connection_id, size_t byte_count);
   // Whether a write without credit must wait its turn before it is acknowledged.

@@ -25,10 +25,6 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection,
                                  !co_await store_credit_.acquire_credit(connection.id, 0))) {
     co_return make_closed_error();
   }
-  if (request.next_credit_bytes() <= kMaxFramePayloadBytes &&
-      store_credit_.try_acquire_credit(connection.id, request.next_credit_bytes())) {
-    response.set_granted_credit_bytes(request.next_credit_bytes());
-  }
   response.set_map_version(context_.cluster.get_map().version());
   co_return reply;
 }
