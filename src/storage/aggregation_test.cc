@@ -218,8 +218,8 @@ TEST_F(AggregationTest, FreesDeletedValueAtAnalysisDeadline) {
 
 // Segments of inline values end at the limit on entry memory, each with records of every group.
 TEST_F(AggregationTest, MergesIndexSegmentsByGroup) {
-  constexpr uint32_t kGroupCount = 16;
-  constexpr size_t kKeysPerBatch = 100;
+  constexpr uint32_t kGroupCount = 400;  // So many that each output of the merge has several.
+  constexpr size_t kKeysPerBatch = 4;
   TestStore store(simulation_, "small-memory", {.memory_bytes = uint64_t{1} << 20});
   const auto get_value = [](uint32_t group, size_t index) {
     return fmt::format("{}", group + index);
@@ -246,7 +246,7 @@ TEST_F(AggregationTest, MergesIndexSegmentsByGroup) {
   const uint64_t read_bytes = store.get_disk().get_read_bytes();
   for (uint32_t group = 0; group < kGroupCount; ++group) {
     const std::shared_ptr<View> view = store->open_view({kContainer, GroupId(group)}, 40);
-    for (size_t index = 0; index < 40 * kKeysPerBatch; index += 97) {
+    for (size_t index = 0; index < 40 * kKeysPerBatch; index += 53) {
       const auto value = simulation_.run_task(view->get_value(kObject, make_put(index, {}).key));
       ASSERT_TRUE(*value);
       EXPECT_EQ((*value)->view(), get_value(group, index));

@@ -239,7 +239,8 @@ Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
 Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& state) {
   if (context_.runtime.get_time() < state.earliest_compaction_time) co_return false;
   const std::vector<SegmentUsage> usages = list_usages(container, state);
-  std::set<uint64_t> input_ids = choose_small_segments(context_, usages);
+  std::set<uint64_t> input_ids =
+      choose_small_segments(context_, usages, list_replicas(container).size());
   const bool should_scan_all =
       input_ids.empty() ||
       count_entries(usages, nullptr) <= kMaxScanRatio * count_entries(usages, &input_ids);

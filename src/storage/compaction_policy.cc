@@ -98,9 +98,11 @@ std::set<uint64_t> take_affordable(const StoreContext& context,
 }
 
 // A segment of tiny records ends early, at the limit on entry memory, and every replica must
-// consult it. A merge writes one group after another, so that each is in few of its outputs.
-bool is_shared_index_segment(const disk::SegmentInfo& info) {
-  return info.group_count() >= kTierWidth && 2 * info.index_offset() < get_stored_bytes(info);
+// consult it. A merge writes one group after another, so its outputs hold too few groups to be
+// chosen again.
+bool is_shared_index_segment(const disk::SegmentInfo& info, size_t replica_count) {
+  return info.group_count() >= std::max(kTierWidth, replica_count / 4) &&
+         2 * info.index_offset() < get_stored_bytes(info);
 }
 
 }  // namespace
@@ -145,7 +147,8 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
 }
 
 std::set<uint64_t> choose_small_segments(const StoreContext& context,
-                                         std::span<const SegmentUsage> usages) {
+                                         std::span<const SegmentUsage> usages,
+                                         size_t replica_count) {
   std::map<int, std::vector<SegmentUsage>> tiers;
   std::vector<SegmentUsage> index_segments;
   for (const SegmentUsage& usage : usages) {
@@ -156,7 +159,7 @@ std::set<uint64_t> choose_small_segments(const StoreContext& context,
         info.entry_memory_bytes() * kTierWidth <= context.get_max_entry_memory_bytes()) {
       const uint64_t block_count = usage.segment->get_size() / (2 * kDiskBlockBytes);
       tiers[static_cast<int>(std::bit_width(block_count)) / kTierBits].push_back(usage);
-    } else if (usage.live && is_shared_index_segment(info)) {
+    } else if (usage.live && is_shared_index_segment(info, replica_count)) {
       index_segments.push_back(usage);
     }
   }

@@ -33,8 +33,10 @@ bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsag
 // Chooses the segments with the most dead space, while the container has too much of it.
 std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
                                           std::span<const SegmentUsage> usages);
-// Chooses small segments of similar size, which bounds their count by a logarithm of the data.
+// Chooses small segments of similar size, which bounds their count by a logarithm of the data, or
+// segments that are mostly index and that many of the container's replicas share.
 std::set<uint64_t> choose_small_segments(const StoreContext& context,
-                                         std::span<const SegmentUsage> usages);
+                                         std::span<const SegmentUsage> usages,
+                                         size_t replica_count);
 
 }  // namespace epochstore::storage
