@@ -45,7 +45,11 @@ then it becomes one hyperslab per index. That threshold is reasoned, not tuned.
 - **`type(*)` for every Fortran value.** One assumed-type, assumed-rank argument replaces a generic
   per type and rank, and works for numeric sections, component sections and pointers. But gfortran
   12 describes a string passed through it as one `int8`: the value `'from Fortran'` was stored as
-  `'f'`, and the attribute `'K'` as 75. Values and attributes now have typed generics.
+  `'f'`, and the attribute `'K'` as 75. Values and attributes now have typed generics. The
+  fault is limited to scalar string expressions (literals and function results; variables are
+  described correctly), so it remained in `array%write` and `fill_value` for `int8` arrays. No
+  run-time check can tell such a string from an `int8`: `write` is now a typed generic too, and
+  `fill_value` is `class(*)`.
 - **Restoring Veros as its own HDF5 reader does.** That reader refills the cyclic ghost cells from
   the interior. Six restart variables, among them `w`, `du` and `dv`, then differed from an
   uninterrupted run. Keeping the stored outer ghost cells, and exchanging only between ranks, makes

@@ -35,30 +35,20 @@ contains
     type(*), intent(inout), target :: values(..)
     integer(int64), intent(in), optional :: start(:), count(:), step(:)
     integer, intent(out), optional :: status
-    type(c_array_spec) :: spec
-    type(memory_layout) :: layout
-    type(row_major_selection), target :: selection
-    integer :: code
-    call get_memory_layout(values, layout)
-    code = c_get_reader_spec(self%handle, spec)
-    call convert_transfer(spec, layout, start, count, step, selection, code)
-    if (code == epochstore_ok) code = c_read_array(self%handle, make_c_selection(selection), &
-      layout%data, get_byte_count(layout), selection%strides)
-    call finish_call(code, status)
+    call transfer_array(c_get_reader_spec, c_read_array, self%handle, values, start, count, step, &
+      status)
   end subroutine
 
   function get_shape(self) result(shape)
     class(epochstore_array_reader), intent(in) :: self
     integer(int64), allocatable :: shape(:)
-    type(c_array_spec) :: spec
-    call finish_call(c_get_reader_spec(self%handle, spec))
-    shape = get_spec_shape(spec)
+    shape = get_spec_shape(get_array_spec(c_get_reader_spec, self%handle))
   end function
 
   integer function get_data_type(self)
     class(epochstore_array_reader), intent(in) :: self
     type(c_array_spec) :: spec
-    call finish_call(c_get_reader_spec(self%handle, spec))
+    spec = get_array_spec(c_get_reader_spec, self%handle)
     get_data_type = spec%data_type
   end function
 

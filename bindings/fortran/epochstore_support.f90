@@ -232,15 +232,28 @@ contains
     end associate
   end subroutine
 
-  !> Builds the selection for a transfer of `layout`. Without `count`, that is the shape of the
-  !> values, extended with trailing dimensions of length 1.
-  subroutine convert_transfer(spec, layout, start, count, step, selection, code)
-    type(c_array_spec), intent(in) :: spec
-    type(memory_layout), intent(in) :: layout
+  type(c_array_spec) function get_array_spec(get_spec, handle) result(spec)
+    procedure(c_get_writer_spec) :: get_spec
+    type(c_ptr), intent(in) :: handle
+    call finish_call(get_spec(handle, spec))
+  end function
+
+  !> Reads or writes `values` through the C functions of a reader or a writer. Without `count`, the
+  !> selection has the shape of the values, extended with trailing dimensions of length 1.
+  subroutine transfer_array(get_spec, transfer_values, handle, values, start, count, step, status)
+    procedure(c_get_writer_spec) :: get_spec
+    procedure(c_write_array) :: transfer_values
+    type(c_ptr), intent(in) :: handle
+    type(*), target :: values(..)
     integer(int64), intent(in), optional :: start(:), count(:), step(:)
-    type(row_major_selection), intent(out) :: selection
-    integer, intent(inout) :: code
+    integer, intent(out), optional :: status
+    type(c_array_spec) :: spec
+    type(memory_layout) :: layout
+    type(row_major_selection), target :: selection
     integer(int64) :: default_count(max_rank)
+    integer :: code
+    call get_memory_layout(values, layout)
+    code = get_spec(handle, spec)
     call check_data_type('values', layout%data_type, spec%data_type, code)
     if (present(count)) then
       call convert_selection(spec, start, count, step, selection, code)
@@ -251,6 +264,9 @@ contains
         default_count(:min(int(spec%dimension_count), max_rank)), step, selection, code)
     end if
     if (code == epochstore_ok) call assign_strides(layout, selection, code)
+    if (code == epochstore_ok) code = transfer_values(handle, make_c_selection(selection), &
+      layout%data, get_byte_count(layout), selection%strides)
+    call finish_call(code, status)
   end subroutine
 
   !> Pairs the dimensions of the values with those of the selection, skipping any of length 1.

@@ -1,6 +1,6 @@
 !> One rank's updates to an open epoch. The module epochstore re-exports the types.
 module epochstore_writers
-  use, intrinsic :: iso_fortran_env, only: int8, int32, real32
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, real32
   use epochstore_support
   implicit none
   private
@@ -9,7 +9,12 @@ module epochstore_writers
   type, public :: epochstore_array_writer
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: write => write_array
+    !> Copies `values`, which may be any array section, to the elements from `start` (default 1).
+    ! Not assumed-type: through such an argument, gfortran 12 describes a string expression as int8.
+    generic :: write => write_int8, write_int16, write_int32, write_int64, write_real32, &
+      write_real64, write_complex64, write_complex128, write_bool
+    procedure, private :: write_int8, write_int16, write_int32, write_int64, write_real32, &
+      write_real64, write_complex64, write_complex128, write_bool
     procedure :: punch => punch_array
     procedure :: resize => resize_array
     procedure :: get_shape
@@ -28,7 +33,7 @@ module epochstore_writers
     type(c_ptr) :: handle = c_null_ptr
   contains
     procedure :: require_array, open_array, require_key_value, delete_object
-    ! Not assumed-type: through such an argument, gfortran 12 describes a string as an integer.
+    ! Not assumed-type, for the same reason as epochstore_array_writer%write.
     generic :: set_attribute => set_text_attribute, set_int32_attribute, set_int64_attribute, &
       set_real32_attribute, set_real64_attribute
     procedure, private :: set_text_attribute, set_int32_attribute, set_int64_attribute, &
@@ -41,22 +46,49 @@ module epochstore_writers
 
 contains
 
-  !> Copies `values`, which may be any array section, to the elements from `start` (default 1).
-  subroutine write_array(self, values, start, count, step, status)
-    class(epochstore_array_writer), intent(in) :: self
-    type(*), intent(in), target :: values(..)
-    integer(int64), intent(in), optional :: start(:), count(:), step(:)
-    integer, intent(out), optional :: status
-    type(c_array_spec) :: spec
-    type(memory_layout) :: layout
-    type(row_major_selection), target :: selection
-    integer :: code
-    call get_memory_layout(values, layout)
-    code = c_get_writer_spec(self%handle, spec)
-    call convert_transfer(spec, layout, start, count, step, selection, code)
-    if (code == epochstore_ok) code = c_write_array(self%handle, make_c_selection(selection), &
-      layout%data, get_byte_count(layout), selection%strides)
-    call finish_call(code, status)
+  subroutine write_int8(self, values, start, count, step, status)
+    integer(int8), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_int16(self, values, start, count, step, status)
+    integer(int16), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_int32(self, values, start, count, step, status)
+    integer(int32), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_int64(self, values, start, count, step, status)
+    integer(int64), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_real32(self, values, start, count, step, status)
+    real(real32), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_real64(self, values, start, count, step, status)
+    real(real64), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_complex64(self, values, start, count, step, status)
+    complex(real32), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_complex128(self, values, start, count, step, status)
+    complex(real64), intent(in), target :: values(..)
+    include 'write_array.inc'
+  end subroutine
+
+  subroutine write_bool(self, values, start, count, step, status)
+    logical(c_bool), intent(in), target :: values(..)
+    include 'write_array.inc'
   end subroutine
 
   !> Resets the selected elements to the fill value.
@@ -90,9 +122,7 @@ contains
   function get_shape(self) result(shape)
     class(epochstore_array_writer), intent(in) :: self
     integer(int64), allocatable :: shape(:)
-    type(c_array_spec) :: spec
-    call finish_call(c_get_writer_spec(self%handle, spec))
-    shape = get_spec_shape(spec)
+    shape = get_spec_shape(get_array_spec(c_get_writer_spec, self%handle))
   end function
 
   subroutine put_text(self, key, value, status)
@@ -129,7 +159,7 @@ contains
     integer(int64), intent(in) :: shape(:)
     type(epochstore_array_writer), intent(out) :: array
     integer(int64), intent(in), optional :: chunk_shape(:)
-    type(*), intent(in), optional, target :: fill_value(..)
+    class(*), intent(in), optional, target :: fill_value
     character(*), intent(in), optional :: dimension_names(:)
     integer, intent(out), optional :: status
     ! The extra element keeps c_loc valid for a scalar, which has no dimensions.
@@ -163,13 +193,35 @@ contains
   end subroutine
 
   subroutine set_fill_value(fill_value, spec, code)
-    type(*), intent(in), target :: fill_value(..)
+    class(*), intent(in), target :: fill_value
     type(c_array_spec), intent(inout) :: spec
     integer, intent(inout) :: code
     type(memory_layout) :: layout
-    call get_memory_layout(fill_value, layout)
+    select type (fill_value)
+    type is (integer(int8))
+      call get_memory_layout(fill_value, layout)
+    type is (integer(int16))
+      call get_memory_layout(fill_value, layout)
+    type is (integer(int32))
+      call get_memory_layout(fill_value, layout)
+    type is (integer(int64))
+      call get_memory_layout(fill_value, layout)
+    type is (real(real32))
+      call get_memory_layout(fill_value, layout)
+    type is (real(real64))
+      call get_memory_layout(fill_value, layout)
+    type is (complex(real32))
+      call get_memory_layout(fill_value, layout)
+    type is (complex(real64))
+      call get_memory_layout(fill_value, layout)
+    type is (logical(c_bool))
+      call get_memory_layout(fill_value, layout)
+    class default
+      call refuse_argument('fill_value has an unsupported type; expected ' // &
+        get_type_name(spec%data_type), code)
+      return
+    end select
     call check_data_type('fill_value', layout%data_type, spec%data_type, code)
-    if (layout%dimension_count /= 0) call refuse_argument('fill_value is not a scalar', code)
     spec%fill_value = layout%data
   end subroutine
 

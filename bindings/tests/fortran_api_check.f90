@@ -156,6 +156,9 @@ contains
     call check_error(epochstore_invalid_argument, 'start has length 1; expected 3')
     call array%write(values, count=[integer(int64) :: 4, 1, 1], status=status)
     call check_error(epochstore_invalid_argument, 'values has shape (2, 2)')
+    call epoch%require_array('text', epochstore_int8, [1_int64], array, fill_value='abc', &
+      status=status)
+    call check_error(epochstore_invalid_argument, 'fill_value has an unsupported type')
     call unopened%write(values, status=status)
     call check_error(epochstore_invalid_argument, 'writer is NULL')
   end subroutine

@@ -76,6 +76,17 @@ def test_fortran_and_python_exchange_data(container, install_prefix, output_dire
     }
 
 
+def test_fortran_write_of_a_string_does_not_compile(install_prefix, output_directory):
+    module_directory = next(install_prefix.rglob("epochstore.mod")).parent
+    source = output_directory / "write_scalar.f90"
+    command = ["gfortran", "-fsyntax-only", "-I", module_directory, source]
+    template = "use epochstore\ntype(epochstore_array_writer) :: array\ncall array%write({})\nend\n"
+    source.write_text(template.format("1_1"))
+    run_command(*command)
+    source.write_text(template.format("'abc'"))
+    assert "no matching specific binding" in run_command(*command, should_succeed=False)
+
+
 def test_killed_mpi_model_restarts_bit_identically(client, install_prefix, output_directory):
     run_command(
         *(

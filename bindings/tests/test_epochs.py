@@ -1,6 +1,7 @@
 """Epochs, snapshots, key-value objects, attributes and errors of the Python API."""
 
 import concurrent.futures
+import pickle
 import re
 from collections.abc import Mapping
 
@@ -199,3 +200,22 @@ def test_error_codes_agree_between_languages():
     python_names = {error.code: error.__name__ for error in epochstore.Error.__subclasses__()}
     for name, code in cpp_codes - {("ok", 0), ("interrupted", 16)}:
         assert python_names[code].lower() in (name, f"{name}error")
+
+
+def test_unpickling_refuses_a_recreated_container(client, container):
+    def commit_value(target, value):
+        with target.open_epoch(1) as epoch:
+            epoch.require_array("field", (1,))[0] = value
+            epoch.require_key_value("table")
+
+    commit_value(container, 1)
+    with container.acquire_snapshot() as snapshot:
+        array = snapshot.open_array("field")
+        handles = (container, snapshot, array, snapshot.open_key_value("table"))
+        pickles = [pickle.dumps(handle) for handle in handles]
+        assert pickle.loads(pickle.dumps(array))[0] == 1
+    client.delete_container(container.name)
+    commit_value(client.create_container(container.name), 2)
+    for data in pickles:
+        with pytest.raises(epochstore.NotFoundError, match="now belongs to another container"):
+            pickle.loads(data)

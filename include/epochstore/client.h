@@ -33,6 +33,9 @@ struct ClientOptions {
 class Container {
  public:
   const std::string& get_name() const;
+  // Equal in every process. A container that is created again under the same name, or in another
+  // cluster, has a different identity.
+  std::string get_identity() const;
 
   // Joins `epoch` as one rank; the first caller creates it.
   Result<Epoch> open_epoch(EpochNumber epoch, const EpochOptions& options) const;

@@ -1,5 +1,7 @@
 #include "epochstore/client.h"
 
+#include <fmt/ranges.h>
+
 #include "client/library_thread.h"
 
 namespace epochstore {
@@ -20,6 +22,11 @@ Result<Snapshot> wrap_snapshot(const std::shared_ptr<Client::State>& owner,
 }  // namespace
 
 const std::string& Container::get_name() const { return state_->container.get_name(); }
+
+std::string Container::get_identity() const {
+  return fmt::format("{:02x}/{}", fmt::join(state_->client->get_cluster_id(), ""),
+                     state_->container.get_id().value);
+}
 
 Result<Epoch> Container::open_epoch(EpochNumber epoch, const EpochOptions& options) const {
   Result<std::vector<Epoch>> epochs = open_epochs(epoch, {&options, 1});

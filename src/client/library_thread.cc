@@ -168,6 +168,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
 
   auto state = std::make_shared<State>();
   state->fork_count_ = get_fork_count();
+  state->cluster_id_ = config->credentials.cluster_id;
   state->loop_ = std::make_shared<Loop>(*std::move(runtime), *config, options);
   state->thread_ = std::make_unique<std::thread>(
       start_thread_without_signals([loop = state->loop_] { loop->run_until_shutdown(); }));

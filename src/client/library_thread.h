@@ -7,6 +7,7 @@
 
 #include "client/client_core.h"
 #include "epochstore/client.h"
+#include "runtime/credentials.h"
 
 // The threaded layer: it runs the core's event loop on a thread, and the core's tasks as blocking
 // calls.
@@ -30,6 +31,7 @@ struct Client::State {
   ~State();
 
   client::ClientCore& get_core() const;
+  const ClusterId& get_cluster_id() const { return cluster_id_; }
   Task<Result<Metrics::Values>> get_metrics() const;
 
   // In a forked child the library thread does not exist, and its locks may be held.
@@ -73,6 +75,7 @@ struct Client::State {
   std::shared_ptr<Loop> loop_;
   std::unique_ptr<std::thread> thread_;
   uint64_t fork_count_ = 0;
+  ClusterId cluster_id_{};
 };
 
 struct Container::State {

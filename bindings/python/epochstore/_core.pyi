@@ -81,6 +81,7 @@ class Snapshot:
     def release(self, timeout: float | None) -> None: ...
 
 class Container:
+    def get_identity(self) -> str: ...
     def open_epoch(
         self,
         epoch: int,

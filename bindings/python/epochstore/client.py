@@ -7,7 +7,7 @@ from typing import Any
 
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, NotFoundError
 from .reader import Snapshot
 from .writer import Epoch
 
@@ -86,7 +86,7 @@ class Container:
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Client.open_container, (self._client, self.name)
+        return _restore_container, (self._client, self.name, self._handle.get_identity())
 
     def __repr__(self) -> str:
         return f"<epochstore.Container {self.name!r}>"
@@ -157,6 +157,17 @@ def connect(
     # Worker processes that unpickle the client can have another working directory.
     absolute_path = path and os.path.join(os.getcwd(), path)
     return Client(absolute_path, (buffer_bytes, unreachable_timeout, connect_timeout))
+
+
+def _restore_container(client: Client, name: str, identity: str) -> Container:
+    container = client.open_container(name)
+    current_identity = container._handle.get_identity()
+    if current_identity != identity:
+        raise NotFoundError(
+            f"the pickled container {name!r} (identity {identity}) no longer exists; "
+            f"that name now belongs to another container (identity {current_identity})"
+        )
+    return container
 
 
 def _restore_client(config_path: str, options: _Options, origin_id: str) -> Client:

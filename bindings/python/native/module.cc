@@ -289,6 +289,7 @@ void bind_snapshot(nb::module_& module) {
 
 void bind_container(nb::module_& module) {
   nb::class_<Container>(module, "Container")
+      .def("get_identity", &Container::get_identity)
       .def(
           "open_epoch",
           [](const Container& self, EpochNumber epoch, const std::string& run_id, uint32_t rank,
