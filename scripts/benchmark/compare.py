@@ -1,40 +1,45 @@
 """Alternates the roofline, EpochStore and Ceph on the same workloads, and prints a table.
 
-Unknown options, such as --writers or --epochs, go to every checkpoint run.
+Unknown options, such as --writers or --epoch-bytes, go to every checkpoint run.
 """
 
 import argparse
-import json
-import signal
-import statistics
-import subprocess
 import sys
 import tempfile
-from collections import defaultdict
 from pathlib import Path
-from typing import Any
 
 from ceph import CephCluster
+from runner import (
+    BINARY_DIRECTORY,
+    STANDARD_SHAPE,
+    Column,
+    Report,
+    ResultTable,
+    merge_options,
+    run_benchmark,
+)
 
-Report = dict[str, Any]
-
-BINARY_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
-WORKLOAD = {
-    "--writers": "2000",
-    "--writer-processes": "50",
-    "--readers": "30",
-    "--epochs": "5",
-    "--epoch-bytes": "1000000000",
-}
-# Heading, path in the report, factor.
+# From the third epoch on, each commit also removes an old one.
+WORKLOAD = f"{STANDARD_SHAPE} --epochs 3 --value-bytes 256 --timeout-seconds 120"
+DEFAULT_EPOCH_BYTES = 1_000_000_000
+# At the default size, one epoch of these would take Ceph minutes or fill its OSDs.
+CEPH_EPOCH_BYTES = {"scatter": 20_000_000, "keys": 200_000_000}
 COLUMNS = [
-    ("write MB/s", "write_bytes_per_second", 1e-6),
-    ("checkpoint s", "checkpoint_seconds.median", 1),
-    ("server CPU s/GB", "server_cpu_seconds_per_gb", 1),
-    ("read p99 ms", "read_p99_seconds", 1e3),
-    ("restart MB/s", "restart_bytes_per_second", 1e-6),
-    ("write amplification", "write_amplification", 1),
-    ("server RSS MB", "servers.peak_resident_bytes", 1e-6),
+    Column("epochs", "committed_epoch_count"),
+    Column("MB each", "mean_epoch_bytes", 1e-6),
+    Column("measured s", "total_checkpoint_seconds"),
+    Column("write MB/s", "write_bytes_per_second", 1e-6),
+    Column("% roofline", "roofline_fraction", 100),
+    Column("checkpoint s", "checkpoint_seconds.median"),
+    Column("worst s", "checkpoint_seconds.max"),
+    Column("commit ms", "commit_seconds.median", 1e3),
+    Column("CPU s/GB", "server_cpu_seconds_per_gb"),
+    Column("read p99 ms", "read_p99_seconds", 1e3),
+    Column("restart MB/s", "restart_bytes_per_second", 1e-6),
+    Column("write amp.", "write_amplification"),
+    Column("space amp.", "space_amplification"),
+    Column("RSS MB", "servers.peak_resident_bytes", 1e-6),
+    Column("copies", "min_copy_count"),
 ]
 
 
@@ -44,103 +49,87 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--systems", default="roofline,epochstore,ceph")
     parser.add_argument("--baseline", type=Path, help="another version's epochstore-bench")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument(
+        "--seconds", type=float, default=30, help="minimum measured time of each run"
+    )
     parser.add_argument("--servers", type=int, default=12)
     parser.add_argument("--osd-bytes", type=int, default=3 << 30)
     parser.add_argument("--roofline-bytes", type=int, default=8 << 30)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--ceph-directory", type=Path, help="keeps Ceph's block files for reuse")
     parser.add_argument("--output", type=Path, help="appends each run's JSON as one line")
-    arguments, workload = parser.parse_known_args()
-    given_names = {word.partition("=")[0] for word in workload}
-    for name, value in WORKLOAD.items():
-        if name not in given_names:
-            workload += [name, value]
-    return arguments, workload
+    return parser.parse_known_args()
 
 
-def run_benchmark(executable: Path, *arguments: object) -> Report:
-    command = [str(executable), *map(str, arguments), "--json"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        try:
-            output = process.communicate()[0]
-        finally:
-            process.terminate()  # Unlike SIGKILL, this lets it remove its data.
-    if process.returncode != 0:
-        raise RuntimeError(f"exit code {process.returncode} from {' '.join(command)}")
-    report: Report = json.loads(output)
-    if report.get("min_copy_count", 3) != 3:
-        print(f"warning: an epoch had fewer than 3 copies: {' '.join(command)}", file=sys.stderr)
+def measure_roofline(arguments: argparse.Namespace) -> Report:
+    report = run_benchmark(
+        BINARY_DIRECTORY / "epochstore-bench",
+        *("roofline", "--directory", arguments.directory),
+        *("--disk-bytes", arguments.roofline_bytes, "--disk-seconds", arguments.seconds),
+    )
+    report["write_bytes_per_second"] = report.get("roofline_bytes_per_second")
+    report["restart_bytes_per_second"] = report.get("disk_read_bytes_per_second")
     return report
 
 
 def run_system(
-    system: str, pattern: str, arguments: argparse.Namespace, workload: list[str], ceph: CephCluster
+    system: str, pattern: str, arguments: argparse.Namespace, options: list[str], ceph: CephCluster
 ) -> Report:
-    executable = BINARY_DIRECTORY / "epochstore-bench"
-    location = ["--directory", arguments.directory]
-    if system == "roofline":
-        report = run_benchmark(
-            executable, "roofline", *location, "--disk-bytes", arguments.roofline_bytes
-        )
-        report["write_bytes_per_second"] = report["roofline_bytes_per_second"]
-        report["restart_bytes_per_second"] = report["disk_read_bytes_per_second"]
-        return report
-    workload = [*workload, "--pattern", pattern, "--value-bytes", "256"]
+    epoch_bytes = (CEPH_EPOCH_BYTES if system == "ceph" else {}).get(pattern, DEFAULT_EPOCH_BYTES)
+    workload = f"{WORKLOAD} --pattern {pattern} --epoch-bytes {epoch_bytes}"
+    # Versions that predate this option need --seconds 0.
+    if arguments.seconds:
+        workload += f" --min-checkpoint-seconds {arguments.seconds}"
+    options = merge_options(workload.split(), options)
     if system == "ceph":
         with ceph.run_daemons():
             paths = ["--config", ceph.config_path, "--pid-directory", ceph.state_directory]
-            return run_benchmark(BINARY_DIRECTORY / "epochstore-bench-rados", *paths, *workload)
-    executable = {"epochstore": executable, "baseline": arguments.baseline}[system]
-    return run_benchmark(
-        executable, "checkpoint", *location, "--servers", arguments.servers, *workload
-    )
+            return run_benchmark(BINARY_DIRECTORY / "epochstore-bench-rados", *paths, *options)
+    executables = {
+        "epochstore": BINARY_DIRECTORY / "epochstore-bench",
+        "baseline": arguments.baseline,
+    }
+    cluster = ["--directory", arguments.directory, "--servers", arguments.servers]
+    return run_benchmark(executables[system], "checkpoint", *cluster, *options)
 
 
-def format_cell(reports: list[Report], path: str, factor: float) -> str:
-    values = []
-    for report in reports:
-        value: Any = report
-        for name in path.split("."):
-            value = (value or {}).get(name)
-        if value is not None:
-            values.append(value * factor)
-    if not values:
-        return ""
-    median, lowest, highest = (
-        f"{value:.{0 if value >= 100 else 2}f}"
-        for value in (statistics.median(values), min(values), max(values))
-    )
-    return median if len(values) == 1 else f"{median} ({lowest}-{highest})"
+def add_derived_fields(report: Report, roofline: Report) -> None:
+    if not report.get("committed_epoch_count"):
+        return
+    report["mean_epoch_bytes"] = report["user_bytes"] / report["committed_epoch_count"]
+    if roofline_rate := roofline.get("write_bytes_per_second"):
+        report["roofline_fraction"] = report["write_bytes_per_second"] / roofline_rate
 
 
-def print_table(reports: dict[tuple[str, str], list[Report]]) -> None:
-    print("| pattern | system |", " | ".join(heading for heading, _, _ in COLUMNS), "|")
-    print("|---" * (len(COLUMNS) + 2) + "|")
-    for (pattern, system), runs in reports.items():
-        cells = (format_cell(runs, path, factor) for _, path, factor in COLUMNS)
-        print(f"| {pattern} | {system} |", " | ".join(cells), "|")
-
-
-def main() -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    arguments, workload = parse_arguments()
+def run_repeat(
+    arguments: argparse.Namespace, options: list[str], ceph: CephCluster, table: ResultTable
+) -> None:
     systems = arguments.systems.split(",") + (["baseline"] if arguments.baseline else [])
-    reports: dict[tuple[str, str], list[Report]] = defaultdict(list)
+    roofline: Report = {}
+    if "roofline" in systems:
+        systems.remove("roofline")
+        roofline = measure_roofline(arguments)
+        table.add_report("roofline", roofline)
+    for pattern in arguments.patterns.split(","):
+        for system in systems:
+            report = run_system(system, pattern, arguments, options, ceph)
+            add_derived_fields(report, roofline)
+            table.add_report(f"{pattern} {system}", report)
+
+
+def main() -> int:
+    arguments, options = parse_arguments()
+    table = ResultTable(COLUMNS, arguments.output)
     with tempfile.TemporaryDirectory(prefix="ceph-", dir=arguments.directory) as directory:
         ceph_directory = (arguments.ceph_directory or Path(directory)).resolve()
         ceph = CephCluster(ceph_directory, arguments.servers, arguments.osd_bytes)
-        for repeat in range(arguments.repeats):
-            seed = [] if "--seed" in workload else ["--seed", str(repeat + 1)]
-            for pattern in arguments.patterns.split(","):
-                for system in systems:
-                    print(f"run {repeat + 1}: {pattern}, {system}", file=sys.stderr)
-                    report = run_system(system, pattern, arguments, workload + seed, ceph)
-                    reports[pattern, system].append(report)
-                    if arguments.output:
-                        with arguments.output.open("a") as output:
-                            print(json.dumps({**report, "system": system}), file=output)
-    print_table(reports)
+        try:
+            for seed in range(1, arguments.repeats + 1):
+                run_repeat(arguments, merge_options(["--seed", str(seed)], options), ceph, table)
+        finally:
+            table.print_rows()
+    return int(table.has_error)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

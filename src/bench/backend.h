@@ -71,12 +71,14 @@ struct RoleUsage {
   uint32_t node_count = 0;
   double cpu_seconds = 0;
   double max_peak_resident_bytes = 0;
+  double total_peak_resident_bytes = 0;  // Of the current processes.
   double message_count = 0;
   double received_bytes = 0;
   double written_bytes = 0;
   double disk_read_bytes = 0;
   double disk_request_count = 0;
   double used_bytes = 0;
+  double aggregated_record_count = 0;
   double pending_aggregation_count = 0;
 };
 

@@ -67,8 +67,9 @@ class Driver {
     RETURN_IF_ERROR(deployment_.create_container(container_name_));
     RETURN_IF_ERROR(run_phase(Release::CONNECT));
     RETURN_IF_ERROR(run_checkpoints());
-    check_observed_epochs();
     measure_idle_usage();
+    if (options_.idle_read_seconds != 0) RETURN_IF_ERROR(run_idle_reads());
+    check_observed_epochs();
     RETURN_IF_ERROR(run_phase(Release::RELEASE_SNAPSHOTS));
     if (!options_.should_skip_restart) RETURN_IF_ERROR(run_restart());
     if (options_.should_measure_rebuild) {
@@ -91,6 +92,8 @@ class Driver {
       merge_results(measurements_.reads, arrival);
     });
   }
+
+  uint32_t get_step_count() const { return measurements_.steps.size(); }
 
   // A sample queries every node, so the interval grows with the cluster.
   double get_sample_interval() const {
@@ -115,7 +118,12 @@ class Driver {
     measurements_.initial_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
     start_time_ = measurements_.start_time = get_time();
     std::jthread sampler([this](const std::stop_token& stop) { record_timeline(stop); });
-    for (uint32_t step = 0; step < options_.step_count; ++step) RETURN_IF_ERROR(run_step(step));
+    double checkpoint_seconds = 0;
+    while (get_step_count() < options_.workload.step_count ||
+           checkpoint_seconds < options_.min_checkpoint_seconds) {
+      RETURN_IF_ERROR(run_step(get_step_count()));
+      checkpoint_seconds += measurements_.steps.back().get_seconds();
+    }
     sampler.request_stop();
     RETURN_IF_ERROR(run_phase(Release::STOP_READING));
     measurements_.checkpoint_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
@@ -207,7 +215,8 @@ class Driver {
     details["time"] = *fault.time - start_time_;
     details["end_time"] = std::max(*fault.abort_time, outcome.decision_time) - start_time_;
     details["abort_seconds"] = *fault.abort_time - *fault.time;
-    details["writer_timeout_seconds"] = options_.writer_timeout_ms / 1000.0;
+    details["abort_delay_seconds"] =
+        *fault.abort_time - *fault.time - options_.writer_timeout_ms / 1000.0;
     if (outcome.abort_reason) return;
     details["is_successor_ready"] = outcome.acknowledgement_time < *fault.abort_time;
     details["successor_commit_seconds"] = outcome.decision_time - *fault.abort_time;
@@ -226,8 +235,8 @@ class Driver {
   std::vector<uint32_t> list_retained_steps() const {
     const auto& held_steps = measurements_.reads.held_steps();
     std::set<uint32_t> steps(held_steps.begin(), held_steps.end());
-    for (uint32_t age = 1; age <= std::min(kRetainCount, options_.step_count); ++age) {
-      steps.insert(options_.step_count - age);
+    for (uint32_t age = 1; age <= std::min(kRetainCount, get_step_count()); ++age) {
+      steps.insert(get_step_count() - age);
     }
     return {steps.begin(), steps.end()};
   }
@@ -249,7 +258,15 @@ class Driver {
     measurements_.details["is_aggregation_idle"] = get_time() >= change_time + kIdleSeconds;
     measurements_.details["aggregation_drain_seconds"] = change_time - start_time;
     measurements_.idle_usage = usage;
+    measurements_.idle_time = change_time - start_time_;
     measurements_.retained_bytes = workload_->count_visible_bytes(list_retained_steps());
+  }
+
+  Status run_idle_reads() {
+    measurements_.idle_read_time = get_time() - start_time_;
+    RETURN_IF_ERROR(run_phase(Release::RESUME_READING));
+    sleep_seconds(options_.idle_read_seconds);
+    return run_phase(Release::STOP_READING);
   }
 
   Status run_restart() {
@@ -268,8 +285,7 @@ class Driver {
         {"server_message_count", after.message_count - before.message_count},
         {"disk_read_bytes", after.disk_read_bytes - before.disk_read_bytes},
         {"disk_request_count", after.disk_request_count - before.disk_request_count}};
-    measurements_.restart_bytes =
-        workload_->count_visible_bytes(std::vector{options_.step_count - 1});
+    measurements_.restart_bytes = workload_->count_visible_bytes(std::vector{get_step_count() - 1});
     return {};
   }
 

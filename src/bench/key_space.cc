@@ -37,6 +37,7 @@ std::optional<std::string> KeySpace::get_expected_value(History history, uint64_
 std::vector<uint64_t> KeySpace::choose_keys(Random& random, uint64_t run_count) const {
   constexpr uint64_t kRunLength = 16;
   const uint64_t key_count = get_key_count();
+  if (options_.growth_step_count != 0) return {random.generate_below(key_count)};
   std::vector<uint64_t> key_ids;
   for (uint64_t run = 0; run < run_count && key_count != 0; ++run) {
     // mix_bits(0) is 0, so the most popular run holds the hot keys.
@@ -66,7 +67,16 @@ uint64_t KeySpace::count_visible_bytes(std::span<const uint32_t> steps) const {
   return byte_count;
 }
 
+bool KeySpace::is_overwritten(uint64_t key_id) const {
+  return hash_numbers(options_.seed, key_id) % 10 == 0;
+}
+
 KeySpace::Operation KeySpace::get_operation(uint32_t step, uint64_t key_id) const {
+  if (options_.growth_step_count != 0) {
+    const uint64_t first_step = key_id % options_.growth_step_count;
+    const bool is_put = step == first_step || (step == first_step + 1 && is_overwritten(key_id));
+    return is_put ? Operation::kPut : Operation::kNone;
+  }
   if (!options_.has_deletions || key_id < options_.hot_key_count) return Operation::kPut;
   const uint64_t sample = hash_numbers(options_.seed, step, key_id) % 16;
   if (sample > 1) return Operation::kPut;
@@ -74,6 +84,11 @@ KeySpace::Operation KeySpace::get_operation(uint32_t step, uint64_t key_id) cons
 }
 
 std::optional<uint32_t> KeySpace::find_visible_step(uint32_t step, uint64_t key_id) const {
+  if (options_.growth_step_count != 0) {
+    const uint32_t first_step = key_id % options_.growth_step_count;
+    if (step < first_step) return std::nullopt;
+    return step > first_step && is_overwritten(key_id) ? first_step + 1 : first_step;
+  }
   while (step > 0 && get_operation(step, key_id) == Operation::kNone) --step;
   if (get_operation(step, key_id) == Operation::kPut) return step;
   return std::nullopt;

@@ -31,6 +31,9 @@ class KeySpace {
     uint32_t value_bytes = 0;  // 0: from 16 to 496.
     // Each step deletes 1/16 of the owned keys and leaves 1/16 unchanged.
     bool has_deletions = false;
+    // If not 0, step n creates the keys whose id is n modulo this count, so that every step spans
+    // the whole key range, and overwrites a tenth of the keys that step n - 1 created.
+    uint32_t growth_step_count = 0;
     bool has_rank_order = true;
   };
   static constexpr uint64_t kKeyBytes = 14;
@@ -43,7 +46,8 @@ class KeySpace {
 
   std::vector<KeyUpdate> list_updates(History history, uint32_t rank) const;
   std::optional<std::string> get_expected_value(History history, uint64_t key_id) const;
-  // Returns distinct ids in `run_count` Zipf-distributed runs.
+  // Returns distinct ids in `run_count` Zipf-distributed runs. A growing key space returns one
+  // uniformly distributed id instead, which defeats the servers' caches.
   std::vector<uint64_t> choose_keys(Random& random, uint64_t run_count) const;
   // Key and value bytes of the versions that are visible at one of the ascending `steps`.
   uint64_t count_visible_bytes(std::span<const uint32_t> steps) const;
@@ -51,6 +55,7 @@ class KeySpace {
  private:
   enum class Operation : uint8_t { kDelete, kNone, kPut };
 
+  bool is_overwritten(uint64_t key_id) const;
   Operation get_operation(uint32_t step, uint64_t key_id) const;
   std::optional<uint32_t> find_visible_step(uint32_t step, uint64_t key_id) const;
   uint64_t get_value_bytes(uint32_t step, uint64_t key_id) const;

@@ -75,6 +75,11 @@ std::optional<std::string> find_conflict(const CheckpointOptions& options) {
   if (removes_server && options.server_count < 5) {
     return "--fault lose-server and --measure-rebuild require at least 5 servers";
   }
+  if (options.min_checkpoint_seconds != 0 &&
+      (options.should_corrupt_write || options.workload.pattern == "records")) {
+    return "--corrupt-write and --pattern records need a fixed epoch count: omit "
+           "--min-checkpoint-seconds";
+  }
   if (options.should_measure_rebuild && options.should_skip_restart) {
     return "--measure-rebuild follows the restart phase: omit --skip-restart";
   }
@@ -110,8 +115,14 @@ void add_workload_options(CLI::App& command, CheckpointOptions& options) {
       .add_option("--epoch-interval-seconds", options.epoch_interval_seconds,
                   "Pause after each checkpoint, not counted in the checkpoint time")
       ->check(CLI::Range(0.0, 1e6));
-  command.add_option("--epochs", options.step_count, "Checkpoints to commit")
+  command.add_option("--epochs", workload.step_count, "Checkpoints to commit")
       ->check(CLI::Range(1U, 10'000'000U));
+  command.add_option("--min-checkpoint-seconds", options.min_checkpoint_seconds,
+                     "Commit further epochs until the checkpoint times add up to this");
+  command.add_option("--idle-read-seconds", options.idle_read_seconds,
+                     "Time for which the readers run again once aggregation is idle");
+  command.add_option("--series-steps", workload.series_step_count,
+                     "Time steps in a read of the append pattern; 0: all");
   command.add_option("--epoch-bytes", workload.epoch_bytes, "User bytes of a full checkpoint")
       ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 50));
   command.add_option("--value-bytes", workload.value_bytes, "Size of each value; 0: 16 to 496")
@@ -167,11 +178,11 @@ Status complete_options(CheckpointOptions& options) {
 uint64_t hash_options(const CheckpointOptions& options) {
   const WorkloadOptions& workload = options.workload;
   return hash_numbers(compute_hash64(workload.pattern), workload.writer_count, workload.epoch_bytes,
-                      workload.seed, workload.value_bytes, options.step_count,
+                      workload.seed, workload.value_bytes, workload.step_count,
                       options.writer_process_count, options.reader_count,
                       options.reader_process_count, options.restart_rank_count, options.chunk_bytes,
                       options.writer_timeout_ms, options.host_count, options.hot_position_count,
-                      options.has_ready_successor);
+                      options.has_ready_successor, workload.series_step_count);
 }
 
 }  // namespace epochstore::bench

@@ -31,7 +31,7 @@ std::string get_fault_name(Fault fault);
 // `epochstore-bench checkpoint --help` describes each field.
 struct CheckpointOptions {
   WorkloadOptions workload;
-  uint32_t step_count = 5;
+  double min_checkpoint_seconds = 0;
   double epoch_interval_seconds = 0;
   uint32_t writer_process_count = 0;
   uint32_t reader_count = 8;
@@ -39,6 +39,7 @@ struct CheckpointOptions {
   std::optional<uint32_t> holding_reader_count;
   double reads_per_second = 20;
   uint32_t hot_position_count = 0;
+  double idle_read_seconds = 0;
   uint32_t restart_rank_count = 0;
   bool should_skip_restart = false;
   bool should_corrupt_write = false;
@@ -72,7 +73,7 @@ struct CheckpointOptions {
     return fault == Fault::kPauseWriter || fault == Fault::kKillWriter;
   }
   bool has_node_fault() const { return fault != Fault::kNone && !has_writer_fault(); }
-  uint32_t get_fault_step() const { return step_count / 2; }
+  uint32_t get_fault_step() const { return workload.step_count / 2; }
 };
 
 // The options of every back end, and those that only EpochStore has.

@@ -1,4 +1,4 @@
-// The seven access patterns. docs/benchmark.md describes them.
+// The access patterns. docs/benchmark.md describes them.
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -12,6 +12,12 @@ namespace {
 
 uint64_t get_element_count(const WorkloadOptions& options) {
   return std::max<uint64_t>(options.epoch_bytes / kElementBytes, options.writer_count);
+}
+
+uint64_t get_put_count(const WorkloadOptions& options) {
+  const uint64_t value_bytes =
+      options.value_bytes != 0 ? options.value_bytes : KeySpace::kMeanValueBytes;
+  return std::max<uint64_t>(options.epoch_bytes / (KeySpace::kKeyBytes + value_bytes), 1);
 }
 
 // Returns a grid of square cells that has about `element_count` elements.
@@ -191,6 +197,8 @@ class ScatterWorkload final : public Workload {
     add_array({"cells", {run_count_ * mean_run_length_}});
   }
 
+  bool should_cache_writes() const override { return true; }
+
   std::vector<ArrayAccess> list_writes(uint32_t /*step*/, uint32_t rank) const override {
     const Range share = shares_.get_part(rank);
     if (share.get_length() == 0) return {};
@@ -244,10 +252,17 @@ class KeysWorkload final : public Workload {
  private:
   // A step puts 7 of 8 keys.
   static uint64_t get_key_count(const WorkloadOptions& options) {
-    const uint64_t value_bytes =
-        options.value_bytes != 0 ? options.value_bytes : KeySpace::kMeanValueBytes;
-    return options.epoch_bytes / (KeySpace::kKeyBytes + value_bytes) * 8 / 7;
+    return get_put_count(options) * 8 / 7;
   }
+};
+
+class RecordsWorkload final : public Workload {
+ public:
+  explicit RecordsWorkload(const WorkloadOptions& options)
+      : Workload(options, {.owned_key_count = get_put_count(options) * options.step_count,
+                           .growth_step_count = options.step_count}) {}
+
+  std::vector<ArrayAccess> list_writes(uint32_t, uint32_t) const override { return {}; }
 };
 
 // Step 0 writes both arrays in full. In each later step, two ranks write overlapping windows into
@@ -390,7 +405,9 @@ class AppendWorkload final : public Workload {
   // A time series of a square that shrinks as the series grows.
   ArrayAccess choose_read(Random& random, uint32_t step) const override {
     const auto array = static_cast<uint32_t>(random.generate_below(kArrayCount));
-    const uint64_t series_length = std::min<uint64_t>(step + 1, kReadElementCount);
+    const uint32_t step_count = get_options().series_step_count;
+    const auto series_length =
+        std::min<uint64_t>({step + 1, step_count != 0 ? step_count : step + 1, kReadElementCount});
     const auto side = static_cast<uint64_t>(std::sqrt(kReadElementCount / series_length));
     return {array, choose_box(random, list_arrays(step)[array].shape, {series_length, side, side})};
   }
@@ -425,6 +442,7 @@ const std::map<std::string, WorkloadFactory>& get_patterns() {
       {"interleaved", create_pattern<InterleavedWorkload>},
       {"scatter", create_pattern<ScatterWorkload>},
       {"keys", create_pattern<KeysWorkload>},
+      {"records", create_pattern<RecordsWorkload>},
       {"partial", create_pattern<PartialWorkload>},
       {"append", create_pattern<AppendWorkload>}};
   return patterns;

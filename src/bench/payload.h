@@ -28,16 +28,12 @@ constexpr double convert_to_fraction(uint64_t hash) {
   return static_cast<double>(hash >> 11) * 0x1p-53;
 }
 
-// Stores elements first_index, first_index + 1, ... of the sequence that `stream` identifies.
-inline void fill_payload(uint64_t stream, uint64_t first_index, std::span<uint64_t> elements) {
-  uint64_t counter = stream + first_index * kGoldenRatio;
-  // Baseline x86-64 has no 64-bit vector multiplication, and its emulation is slower than this.
-#pragma clang loop vectorize(disable) unroll_count(4)
-  for (uint64_t& element : elements) {
-    element = mix_bits(counter);
-    counter += kGoldenRatio;
-  }
-}
+// Stores elements first_index, first_index + 1, ... of the sequence that `stream` identifies. The
+// elements of one sequence are distinct.
+void fill_payload(uint64_t stream, uint64_t first_index, std::span<uint64_t> elements);
+// Stores the elements of that sequence at `indexes`, which has the size of `elements`.
+void gather_payload(uint64_t stream, std::span<const uint64_t> indexes,
+                    std::span<uint64_t> elements);
 
 class Random {
  public:

@@ -146,7 +146,10 @@ class ReaderRole final : public WorkerRole {
   explicit ReaderRole(WorkerContext& context) : context_(context) {}
 
   Status run_phase(const Release& release, Arrival& result) override {
-    if (release.phase() == Release::CONNECT) start_readers();
+    if (release.phase() == Release::CONNECT) create_readers();
+    if (release.phase() == Release::CONNECT || release.phase() == Release::RESUME_READING) {
+      start_readers();
+    }
     if (release.phase() == Release::STOP_READING) {
       is_stopping_ = true;
       for (std::future<Status>& status : statuses_) RETURN_IF_ERROR(status.get());
@@ -160,11 +163,18 @@ class ReaderRole final : public WorkerRole {
   }
 
  private:
-  void start_readers() {
+  void create_readers() {
     const CheckpointOptions& options = context_.options;
     for (uint32_t index = context_.process_index; index < options.reader_count;
          index += options.reader_process_count) {
-      Reader& reader = readers_.emplace_back(context_, index, is_stopping_);
+      readers_.emplace_back(context_, index, is_stopping_);
+    }
+  }
+
+  void start_readers() {
+    is_stopping_ = false;
+    statuses_.clear();
+    for (Reader& reader : readers_) {
       statuses_.push_back(std::async(std::launch::async, &Reader::read_until_stopped, &reader));
     }
   }

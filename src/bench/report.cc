@@ -57,6 +57,7 @@ void add_checkpoint_fields(Json& report, const Measurements& measurements) {
     min_copy_count = std::min(min_copy_count, step.min_copy_count);
     previous = &step;
   }
+  report["total_checkpoint_seconds"] = total_seconds;
   report["committed_epoch_count"] = measurements.steps.size();
   report["aborted_epoch_count"] = measurements.abort_reasons.size();
   report["min_copy_count"] = min_copy_count;
@@ -124,8 +125,13 @@ void add_read_fields(Json& report, const CheckpointOptions& options,
                      const Measurements& measurements) {
   report.update(summarize_reads(measurements, list_intervals(measurements.steps)));
   if (options.epoch_interval_seconds != 0 && !measurements.steps.empty()) {
-    const Interval last_pause{measurements.steps.back().end_time, INFINITY};
+    const Interval last_pause{measurements.steps.back().end_time,
+                              measurements.idle_read_time.value_or(INFINITY)};
     report["after_last_commit"] = summarize_reads(measurements, {&last_pause, 1});
+  }
+  if (measurements.idle_read_time) {
+    const Interval idle{*measurements.idle_read_time, INFINITY};
+    report["idle"] = summarize_reads(measurements, {&idle, 1});
   }
   report["restart_seconds"] = convert_to_json(measurements.restart_seconds);
   if (!measurements.restart_seconds) return;
@@ -164,6 +170,11 @@ void add_usage_fields(Json& report, const Measurements& measurements) {
       (peak_used_bytes - initial.servers.used_bytes) / retained_bytes;
   report["client_peak_resident_bytes"] = measurements.client_peak_resident_bytes;
   report["servers"] = describe_role(initial.servers, final.servers);
+  report["servers"]["total_peak_resident_bytes"] = idle.total_peak_resident_bytes;
+  report["servers"]["used_bytes"] = idle.used_bytes;
+  report["aggregated_records_per_second"] =
+      (idle.aggregated_record_count - initial.servers.aggregated_record_count) /
+      measurements.idle_time;
   report["coordinators"] = describe_role(initial.coordinators, final.coordinators);
 }
 

@@ -36,6 +36,8 @@ struct Measurements {
   Usage initial_usage;
   std::optional<Usage> checkpoint_usage;  // After the last commit.
   std::optional<Usage> idle_usage;        // Once aggregation is idle.
+  double idle_time = 0;                   // When it became idle.
+  std::optional<double> idle_read_time;   // When the readers resumed.
   uint64_t retained_bytes = 0;
   double writer_cpu_seconds = 0;
   uint64_t client_peak_resident_bytes = 0;

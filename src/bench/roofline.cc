@@ -52,14 +52,16 @@ Status measure_disk(const RooflineOptions& options, const std::filesystem::path&
   const uint64_t block_count =
       divide_rounding_up(options.disk_bytes, sizeof(Block) * options.thread_count);
   // A thinly provisioned disk is much slower on blocks that it has never stored, and a store soon
-  // reuses blocks. Only the fastest pass is therefore an upper bound.
+  // reuses blocks. The first pass is therefore not an upper bound.
   std::vector<double> write_seconds;
-  for (int pass = 0; pass < kWritePassCount; ++pass) {
+  double rewrite_seconds = 0;
+  for (int pass = 0; pass < kWritePassCount || rewrite_seconds < options.disk_seconds; ++pass) {
     const auto seconds = run_concurrently(options.thread_count, [&](size_t index) {
       return write_file(directory / std::to_string(index), block_count, hash_numbers(index, pass));
     });
     RETURN_IF_ERROR(seconds);
     write_seconds.push_back(*seconds);
+    if (pass != 0) rewrite_seconds += *seconds;
   }
   const auto read_seconds = run_concurrently(options.thread_count, [&](size_t index) {
     return read_file(directory / std::to_string(index));
@@ -67,7 +69,11 @@ Status measure_disk(const RooflineOptions& options, const std::filesystem::path&
   RETURN_IF_ERROR(read_seconds);
   const auto byte_count = static_cast<double>(block_count * sizeof(Block) * options.thread_count);
   report["disk_first_write_bytes_per_second"] = byte_count / write_seconds.front();
-  report["disk_write_bytes_per_second"] = byte_count / std::ranges::min(write_seconds);
+  const double min_seconds = std::ranges::min(write_seconds);
+  const double mean_seconds = rewrite_seconds / static_cast<double>(write_seconds.size() - 1);
+  report["disk_fastest_write_bytes_per_second"] = byte_count / min_seconds;
+  report["disk_write_bytes_per_second"] =
+      byte_count / (options.disk_seconds != 0 ? mean_seconds : min_seconds);
   report["disk_read_bytes_per_second"] = byte_count / *read_seconds;
   return {};
 }

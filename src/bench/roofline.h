@@ -11,6 +11,7 @@ namespace epochstore::bench {
 struct RooflineOptions {
   std::filesystem::path directory = "/var/tmp";
   uint64_t disk_bytes = uint64_t{8} << 30;  // 0 omits the disk.
+  double disk_seconds = 0;  // Of sustained rewriting. 0: the fastest of three passes counts.
   uint32_t thread_count = 12;
   std::vector<std::string> addresses;  // One per host. Empty omits the network.
   uint32_t host_index = 0;

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <algorithm>
-
 #include "bench/clock.h"
 #include "common/error.h"
 
@@ -55,19 +53,17 @@ Result<double> Verifier::verify_array(const ArrayAccess& read, Arrival& result) 
   RETURN_IF_ERROR(snapshot_->read_array(read, actual_));
   const double seconds = get_time() - start_time;
 
-  expected_.resize(actual_.size());
-  workload_->fill_expected_elements(history_, read, array.shape, expected_);
-  if (actual_ == expected_) {
+  const auto mismatch = workload_->find_mismatch(history_, read, array.shape, actual_);
+  if (!mismatch) {
     result.set_verified_bytes(result.verified_bytes() + actual_.size() * kElementBytes);
     return seconds;
   }
-  const auto [actual, expected] = std::ranges::mismatch(actual_, expected_);
   const auto& box = std::get<Hyperslab>(read.selection);
   record_violation(
       result,
       fmt::format("epoch {}, array {}, start {}, count {}: element {} is {:#x}, expected {:#x}",
-                  history_.back(), array.name, box.start, box.count, actual - actual_.begin(),
-                  *actual, *expected));
+                  history_.back(), array.name, box.start, box.count, mismatch->offset,
+                  actual_[mismatch->offset], mismatch->expected_element));
   return seconds;
 }
 

@@ -36,7 +36,6 @@ class Verifier {
   std::vector<EpochNumber> history_;
   std::vector<ArrayDefinition> arrays_;
   std::vector<uint64_t> actual_;
-  std::vector<uint64_t> expected_;
 };
 
 }  // namespace epochstore::bench

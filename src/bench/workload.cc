@@ -1,7 +1,9 @@
 #include "bench/workload.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <cstring>
 
 namespace epochstore::bench {
 
@@ -63,18 +65,35 @@ std::vector<ArrayAccess> Workload::list_restart_reads(uint32_t step, uint32_t ra
 void Workload::fill_written_elements(EpochNumber epoch, const ArrayAccess& write,
                                      const Shape& shape, std::span<uint64_t> elements) const {
   const uint64_t stream = get_stream(epoch, write.array, write.variant);
+  if (const auto* list = std::get_if<IndexList>(&write.selection)) {
+    gather_payload(stream, list->indexes, elements);
+    return;
+  }
   visit_runs(write.selection, shape, [&](uint64_t first_index, uint64_t length) {
     fill_payload(stream, first_index, elements.first(length));
     elements = elements.subspan(length);
   });
 }
 
-void Workload::fill_expected_elements(History history, const ArrayAccess& read, const Shape& shape,
-                                      std::span<uint64_t> elements) const {
+std::optional<Mismatch> Workload::find_mismatch(History history, const ArrayAccess& read,
+                                                const Shape& shape,
+                                                std::span<const uint64_t> elements) const {
+  std::array<uint64_t, 1024> buffer;  // Stays in the first-level cache.
+  std::optional<Mismatch> mismatch;
+  uint64_t offset = 0;
   visit_runs(read.selection, shape, [&](uint64_t first_index, uint64_t length) {
-    fill_expected_row(history, read.array, first_index, elements.first(length));
-    elements = elements.subspan(length);
+    for (uint64_t begin = 0; begin < length && !mismatch; begin += buffer.size()) {
+      const std::span expected(buffer.data(), std::min(length - begin, buffer.size()));
+      const std::span actual = elements.subspan(offset, expected.size());
+      fill_expected_row(history, read.array, first_index + begin, expected);
+      if (std::memcmp(actual.data(), expected.data(), actual.size_bytes()) != 0) {
+        const auto position = std::ranges::mismatch(expected, actual).in1;
+        mismatch = Mismatch{offset + (position - expected.begin()), *position};
+      }
+      offset += expected.size();
+    }
   });
+  return mismatch;
 }
 
 uint64_t Workload::count_visible_bytes(std::span<const uint32_t> steps) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ struct WorkloadOptions {
   uint64_t epoch_bytes = 200'000'000;
   uint64_t seed = 1;
   uint32_t value_bytes = 0;
+  uint32_t step_count = 5;
+  uint32_t series_step_count = 0;  // Of a read of `append`. 0: all steps.
   // Whether the store resolves overlapping writes by rank. If not, they carry equal bytes.
   bool has_rank_order = true;
 };
@@ -38,6 +41,11 @@ struct ArrayAccess {
   uint32_t variant = 0;  // Distinguishes the payloads of writes that overlap within an epoch.
 };
 
+struct Mismatch {
+  uint64_t offset = 0;  // Among the selected elements.
+  uint64_t expected_element = 0;
+};
+
 // What every rank writes in every step, and therefore what every read must return. Immutable.
 class Workload {
  public:
@@ -46,17 +54,20 @@ class Workload {
   const KeySpace& get_key_space() const { return key_space_; }
   virtual std::vector<ArrayDefinition> list_arrays(uint32_t /*step*/) const { return arrays_; }
   virtual std::vector<ArrayAccess> list_writes(uint32_t step, uint32_t rank) const = 0;
+  // Whether list_writes() is costly and ignores the step, so that a writer should call it once.
+  virtual bool should_cache_writes() const { return false; }
   // Returns a Zipf-distributed box of about 64 KiB. The workload must have arrays.
   virtual ArrayAccess choose_read(Random& random, uint32_t step) const;
   // Returns the share of `rank` when `rank_count` ranks read all arrays.
   std::vector<ArrayAccess> list_restart_reads(uint32_t step, uint32_t rank,
                                               uint32_t rank_count) const;
 
-  // These two store one element per selected element; `shape` is the array's at that step.
+  // These two take one element per selected element; `shape` is the array's at that step.
   void fill_written_elements(EpochNumber epoch, const ArrayAccess& write, const Shape& shape,
                              std::span<uint64_t> elements) const;
-  void fill_expected_elements(History history, const ArrayAccess& read, const Shape& shape,
-                              std::span<uint64_t> elements) const;
+  std::optional<Mismatch> find_mismatch(History history, const ArrayAccess& read,
+                                        const Shape& shape,
+                                        std::span<const uint64_t> elements) const;
 
   // User bytes of the versions that are visible at one of the ascending `steps`.
   uint64_t count_visible_bytes(std::span<const uint32_t> steps) const;

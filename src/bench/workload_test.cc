@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <array>
 #include <numeric>
 #include <set>
 
@@ -153,6 +154,38 @@ TEST(WorkloadTest, CheckpointHasTheRequestedSize) {
         factory({.pattern = pattern, .writer_count = 2000, .epoch_bytes = 100'000'000});
     const uint64_t byte_count = workload->count_visible_bytes(std::vector<uint32_t>{0});
     EXPECT_NEAR(static_cast<double>(byte_count), 1e8, 3e6) << pattern;
+  }
+}
+
+RC_GTEST_PROP(PayloadTest, FillMatchesGatherOfSingleElements,
+              (uint64_t stream, uint32_t first_index)) {
+  std::vector<uint64_t> elements(*rc::gen::inRange(0U, 200U));
+  fill_payload(stream, first_index, elements);
+  for (size_t offset = 0; offset < elements.size(); ++offset) {
+    const uint64_t index = first_index + offset;
+    uint64_t element = 0;
+    gather_payload(stream, {&index, 1}, {&element, 1});
+    RC_ASSERT(element == elements[offset]);
+  }
+}
+
+// The differences of successive elements would expose a payload that delta coding can compress.
+TEST(PayloadTest, EveryByteOfTheElementsAndTheirDifferencesIsUniform) {
+  constexpr double kExpectedCount = 1024;
+  std::vector<uint64_t> elements(size_t{256} * 1024);
+  fill_payload(hash_numbers(1), 0, elements);
+  for (int difference_order = 0; difference_order < 3; ++difference_order) {
+    for (int shift = 0; shift < 64; shift += 8) {
+      std::array<double, 256> counts{};
+      for (const uint64_t element : elements) ++counts[(element >> shift) & 0xff];
+      double chi_square = 0;
+      for (const double count : counts) {
+        chi_square += (count - kExpectedCount) * (count - kExpectedCount) / kExpectedCount;
+      }
+      // With 255 degrees of freedom, 400 is six standard deviations above the mean.
+      EXPECT_LT(chi_square, 400) << "order " << difference_order << ", shift " << shift;
+    }
+    std::adjacent_difference(elements.begin(), elements.end(), elements.begin());
   }
 }
 

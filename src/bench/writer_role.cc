@@ -21,6 +21,7 @@ class WriterRole final : public WorkerRole {
       : context_(context), options_(context.options), workload_(*context.workload) {}
 
   Status run_phase(const Release& release, Arrival& result) override {
+    if (release.phase() == Release::CONNECT) cache_writes();
     if (release.phase() == Release::RESTART) return read_checkpoint(result);
     if (release.phase() != Release::CHECKPOINT) return {};
     if (release.abandoned_epoch() == 0 || context_.is_replacement) {
@@ -45,6 +46,15 @@ class WriterRole final : public WorkerRole {
 
   Range get_ranks(uint32_t rank_count) const {
     return get_even_part(rank_count, options_.writer_process_count, context_.process_index);
+  }
+
+  // Like a model, which computes its decomposition before the first checkpoint.
+  void cache_writes() {
+    if (!workload_.should_cache_writes()) return;
+    const Range ranks = get_ranks(options_.workload.writer_count);
+    for (uint32_t rank = ranks.begin; rank < ranks.end; ++rank) {
+      cached_writes_[rank] = workload_.list_writes(0, rank);
+    }
   }
 
   bool is_victim() const {
@@ -78,7 +88,7 @@ class WriterRole final : public WorkerRole {
     const Range ranks = get_ranks(options_.workload.writer_count);
     arrays_ = workload_.list_arrays(step);
     has_pending_corruption_ = options_.should_corrupt_write && context_.process_index == 0 &&
-                              step + 1 == options_.step_count;
+                              step + 1 == options_.workload.step_count;
     auto writer = context_.session->open_epoch(epoch, ranks, arrays_, commits,
                                                /*is_independent=*/release.abandoned_epoch() != 0);
     RETURN_IF_ERROR(writer);
@@ -93,7 +103,9 @@ class WriterRole final : public WorkerRole {
   }
 
   Status write_arrays(EpochWriter& writer, History history, uint32_t rank, Arrival& result) {
-    for (const ArrayAccess& write : workload_.list_writes(history.size() - 1, rank)) {
+    std::vector<ArrayAccess> writes;
+    if (cached_writes_.empty()) writes = workload_.list_writes(history.size() - 1, rank);
+    for (const ArrayAccess& write : cached_writes_.empty() ? writes : cached_writes_.at(rank)) {
       const uint64_t element_count = count_elements(write.selection);
       if (buffer_.size() < element_count) buffer_.resize(element_count);
       const std::span elements(buffer_.data(), element_count);
@@ -186,6 +198,7 @@ class WriterRole final : public WorkerRole {
   const CheckpointOptions& options_;
   const Workload& workload_;
   std::vector<ArrayDefinition> arrays_;
+  std::map<uint32_t, std::vector<ArrayAccess>> cached_writes_;  // By rank.
   std::vector<uint64_t> buffer_;
   bool has_failed_ = false;
   bool has_pending_corruption_ = false;

@@ -69,6 +69,18 @@ class BenchTestCase(unittest.TestCase):
 
 
 class PatternTest(BenchTestCase):
+    def test_records_are_read_when_idle(self):
+        report = self.run_verified_checkpoint(pattern="records", idle_read_seconds=0.5)
+        self.assertGreater(report["idle"]["read_count"], 0)
+        servers = report["servers"]
+        self.assertGreater(servers["total_peak_resident_bytes"], servers["peak_resident_bytes"])
+
+    def test_epochs_continue_until_the_minimum_checkpoint_time(self):
+        report = self.wait_for_report(self.start_checkpoint(epochs=1, min_checkpoint_seconds=2))
+        seconds = [epoch["checkpoint_seconds"] for epoch in report["epochs"]]
+        self.assertGreaterEqual(sum(seconds), 2)
+        self.assertLess(sum(seconds[:-1]), 2)
+
     def test_patterns(self):
         for pattern in ("tiles", "blocks", "interleaved", "scatter", "keys", "partial", "append"):
             with self.subTest(pattern):

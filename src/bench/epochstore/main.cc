@@ -13,6 +13,8 @@ void add_roofline_options(CLI::App& command, RooflineOptions& options) {
   command.option_defaults()->always_capture_default();
   command.add_option("--directory", options.directory, "A directory on the disk to measure");
   command.add_option("--disk-bytes", options.disk_bytes, "Bytes to write and read; 0: none");
+  command.add_option("--disk-seconds", options.disk_seconds,
+                     "Report the mean rate of rewriting for this long; 0: the fastest pass");
   command.add_option("--threads", options.thread_count, "Files, each with one 4 MiB request")
       ->check(CLI::Range(1U, 1024U));
   command.add_option("--hosts", options.addresses, "HOST:PORT of every host, comma-separated")

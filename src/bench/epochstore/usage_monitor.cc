@@ -11,6 +11,7 @@ void add_counters(RoleUsage& total, const RoleUsage& usage) {
   total.cpu_seconds += usage.cpu_seconds;
   total.message_count += usage.message_count;
   total.received_bytes += usage.received_bytes;
+  total.aggregated_record_count += usage.aggregated_record_count;
   total.written_bytes += usage.written_bytes;
   total.disk_read_bytes += usage.disk_read_bytes;
   total.disk_request_count += usage.disk_request_count;
@@ -30,6 +31,7 @@ RoleUsage parse_node_usage(const wire::NodeStatus& status) {
       {"storage_written_bytes_total", &RoleUsage::written_bytes},
       {"disk_read_bytes_total", &RoleUsage::disk_read_bytes},
       {"disk_requests_total", &RoleUsage::disk_request_count},
+      {"storage_aggregated_record_count_total", &RoleUsage::aggregated_record_count},
       {"storage_used_bytes", &RoleUsage::used_bytes},
       {"storage_aggregation_pending", &RoleUsage::pending_aggregation_count}};
   RoleUsage usage;
@@ -69,6 +71,7 @@ Usage UsageMonitor::sample_usage(double timeout_seconds) {
     ++total.node_count;
     add_counters(total, node.exited_processes);
     add_counters(total, node.current_process);
+    total.total_peak_resident_bytes += node.current_process.max_peak_resident_bytes;
     if (!node.is_removed) total.used_bytes += node.current_process.used_bytes;
     if (response->is_ok()) {
       total.pending_aggregation_count += node.current_process.pending_aggregation_count;

@@ -61,9 +61,9 @@ class RadosDeployment final : public Deployment {
       ++usage.node_count;
       usage.cpu_seconds += read_cpu_seconds(directory);
       usage.written_bytes += read_labelled_number(directory / "io", "write_bytes:");
-      usage.max_peak_resident_bytes =
-          std::max(usage.max_peak_resident_bytes,
-                   1024 * read_labelled_number(directory / "status", "VmHWM:"));
+      const double resident_bytes = 1024 * read_labelled_number(directory / "status", "VmHWM:");
+      usage.max_peak_resident_bytes = std::max(usage.max_peak_resident_bytes, resident_bytes);
+      usage.total_peak_resident_bytes += resident_bytes;
     }
     return {.servers = usage};
   }
