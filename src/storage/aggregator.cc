@@ -229,7 +229,8 @@ Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   const bool should_analyze =
       state.needs_analysis &&
       (context_.runtime.get_time() >= get_analysis_deadline(state, usages) ||
-       should_analyze_now(context_, usages, estimate_hidden_bytes(state, usages)));
+       should_analyze_now(context_, usages, estimate_hidden_bytes(state, usages),
+                          state.unproductive_analysis_count));
   if (should_analyze) co_await analyze_container(container, state);
   const bool has_compacted = co_await run_compaction(container, state);
   if (!should_analyze && !has_compacted) schedule_next_step(state, usages);
@@ -323,7 +324,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     const Replica replica = table_.get_replica(id);
     if (replica.state.is_damaged) continue;
     const std::vector<EpochNumber> views = list_views(state, replica);
-    LivenessScan scan(reader_, replica.segments, id.group, views);
+    LivenessScan scan(reader_, replica.segments, id.group, views, &region_cache_);
     LiveCountMap live_counts;
     const Status status = co_await scan_replica(id.group, scan, &live_counts, nullptr);
     table_.check_for_damage(id, replica.generation, status);
@@ -350,6 +351,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     }
   }
 
+  const size_t segment_count = list_usages(container, state).size();
   // All at once, so that one manifest write covers them.
   for (const Removal& removal : removals) {
     if (!apply_removal(removal, {})) continue;
@@ -361,6 +363,8 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
       if (!scanned_ids[id].contains(segment->info.id())) live_sizes.erase(segment->info.id());
     }
   }
+  const bool has_freed_segment = list_usages(container, state).size() < segment_count;
+  state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;
   state.live_sizes = std::move(live_sizes);
   state.analysis_time = context_.runtime.get_time();

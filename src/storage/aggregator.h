@@ -40,7 +40,8 @@ class Aggregator {
     // From the last analysis.
     Time analysis_time = Time::min();
     EpochNumber analyzed_epoch = 0;
-    std::map<uint64_t, LiveSize> live_sizes;  // By segment id.
+    uint64_t unproductive_analysis_count = 0;  // Since the last one that freed a segment.
+    std::map<uint64_t, LiveSize> live_sizes;   // By segment id.
     std::map<EpochNumber, uint64_t> retained_bytes;
   };
 
@@ -86,6 +87,7 @@ class Aggregator {
   StoreContext& context_;
   ReplicaTable& table_;
   SegmentReader& reader_;
+  DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
   std::map<ContainerId, ContainerState> containers_;
   bool is_running_ = false;
   uint64_t scan_cost_ = 0;  // Since the last yield, across replicas.

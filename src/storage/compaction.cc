@@ -9,25 +9,33 @@ namespace {
 
 // Larger records gain little from a merge, in index size or in disk reads.
 constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
+constexpr size_t kOutputsPerYield = 2048;
 constexpr auto kBusyDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
+void Compactor::queue_output(GroupId group, const std::string& sort_key) {
+  if (queued_count_ == outputs_.size()) outputs_.emplace_back();
+  Output& output = outputs_[queued_count_++];
+  output.group = group;
+  output.sort_key = sort_key;
+}
+
 void Compactor::add_key(GroupId group, const LiveKey& key) {
-  const size_t first_index = queue_.size();
+  const size_t first_index = queued_count_;
   std::map<int, size_t> merge_indexes;  // By view.
   for (const LiveVersion& version : key.versions) {
     if (!input_ids_.contains(version.entry.segment->info.id())) continue;
     queued_bytes_ += get_read_cost(version.entry);
-    size_t index = queue_.size();
+    size_t index = queued_count_;
     if (key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
         version.payload_bytes <= kMaxMergedRecordBytes) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
     }
-    if (index == queue_.size()) queue_.push_back({group, key.sort_key});
-    queue_[index].versions.push_back(version);
+    if (index == queued_count_) queue_output(group, key.sort_key);
+    outputs_[index].versions.push_back(version);
   }
-  if (queue_.size() != first_index) {
+  if (queued_count_ != first_index) {
     for (const Buffer& block : key.blocks) blocks_.try_emplace(block.data(), block);
   }
 }
@@ -61,8 +69,10 @@ Task<Status> Compactor::copy_queued_versions() {
   const auto is_verbatim = [](const Output& output) {
     return output.versions.size() == 1 && output.versions.front().runs.empty();
   };
+  const std::span<Output> queue = std::span(outputs_).first(queued_count_);
   std::vector<Entry> entries;
-  for (const Output& output : queue_) {
+  entries.reserve(queue.size());
+  for (const Output& output : queue) {
     if (is_verbatim(output)) entries.push_back(output.versions.front().entry);
   }
   const Result<BufferList> payloads =
@@ -70,7 +80,8 @@ Task<Status> Compactor::copy_queued_versions() {
   CO_RETURN_IF_ERROR(payloads);
 
   size_t index = 0;
-  for (const Output& output : queue_) {
+  size_t output_count = 0;
+  for (Output& output : queue) {
     if (is_verbatim(output)) {
       const Entry& entry = entries[index];
       sink_.add_record(output.group, output.sort_key,
@@ -82,8 +93,11 @@ Task<Status> Compactor::copy_queued_versions() {
       CO_RETURN_IF_ERROR(co_await write_assembled_record(output));
     }
     if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
+    if (++output_count % kOutputsPerYield == 0) co_await context_.runtime.sleep_for({});
+    output.versions.clear();
+    if (output.versions.capacity() > 1) output.versions.shrink_to_fit();
   }
-  queue_.clear();
+  queued_count_ = 0;
   blocks_.clear();
   queued_bytes_ = 0;
   co_return Status();

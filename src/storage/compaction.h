@@ -33,13 +33,15 @@ class Compactor {
     std::vector<LiveVersion> versions;  // More than one are merged.
   };
 
+  void queue_output(GroupId group, const std::string& sort_key);
   Task<Status> write_assembled_record(const Output& output);
 
   StoreContext& context_;
   SegmentReader& reader_;
   const std::set<uint64_t> input_ids_;
   RecordSink sink_;
-  std::vector<Output> queue_;
+  std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
+  size_t queued_count_ = 0;
   std::unordered_map<const char*, Buffer> blocks_;  // Keeps them alive; never iterated.
   size_t queued_bytes_ = 0;
 };

@@ -12,14 +12,18 @@ constexpr double kBusySpaceRatio = 2;
 constexpr double kIdleSpaceRatio =
     1.19;  // Leaves 1% of the target of 1.2 for manifests and padding.
 constexpr double kFullDiskSpaceRatio = 1.1;
-// Compaction frees this fraction more than it must, so that it does not follow every small epoch.
-constexpr double kHysteresisFraction = 0.01;
+// Compaction frees this fraction of the live size more than it must, so that it does not follow
+// every small epoch.
+constexpr double kBusyHysteresisFraction = 0.5;
+constexpr double kIdleHysteresisFraction = 0.01;
 constexpr double kMinDeadFraction = 0.02;
 
-// An analysis is due when this fraction of a container may have died; the lower fraction applies
-// if the container could then exceed its space limit.
+// An analysis is due when this fraction of a container may have died, if analyses free its
+// segments. The lower fraction applies if the container could exceed its space limit, or the disk
+// fill up.
 constexpr double kAnalysisFraction = 0.25;
 constexpr double kAnalysisFractionAtLimit = 0.01;
+constexpr uint64_t kMaxUnproductiveAnalysisCount = 4;
 
 constexpr uint64_t kMinStepSegmentCount = 4;
 constexpr uint64_t kStepBytesPerEntry = 64;
@@ -116,13 +120,15 @@ bool is_nearly_full(const StoreContext& context) {
 }
 
 bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
-                        uint64_t hidden_bytes) {
+                        uint64_t hidden_bytes, uint64_t unproductive_analysis_count) {
   const SpaceTotals totals = sum_analyzed_space(usages);
   const auto hidden = static_cast<double>(hidden_bytes);
-  const double fraction = totals.stored_bytes + hidden > get_space_limit(context, totals)
-                              ? kAnalysisFractionAtLimit
-                              : kAnalysisFraction;
-  return hidden > fraction * totals.stored_bytes;
+  if (totals.stored_bytes + hidden > get_space_limit(context, totals) ||
+      hidden_bytes > context.get_available_bytes() / 8) {
+    return hidden > kAnalysisFractionAtLimit * totals.stored_bytes;
+  }
+  return unproductive_analysis_count < kMaxUnproductiveAnalysisCount &&
+         hidden > kAnalysisFraction * totals.stored_bytes;
 }
 
 std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
@@ -130,7 +136,9 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
   const SpaceTotals totals = sum_analyzed_space(usages);
   double excess_bytes = totals.stored_bytes - get_space_limit(context, totals);
   if (excess_bytes <= 0) return {};
-  excess_bytes += kHysteresisFraction * totals.rewritten_bytes;
+  excess_bytes += (context.is_busy() && !is_nearly_full(context) ? kBusyHysteresisFraction
+                                                                 : kIdleHysteresisFraction) *
+                  totals.rewritten_bytes;
 
   std::vector<SegmentUsage> sorted(usages.begin(), usages.end());
   std::ranges::sort(sorted, std::greater(), [](const SegmentUsage& usage) {

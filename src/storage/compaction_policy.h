@@ -25,8 +25,9 @@ bool is_nearly_full(const StoreContext& context);
 
 // Whether an analysis is worth its cost, which is proportional to all entries of the container.
 // Up to `hidden_bytes` of the versions that the last one found live may have died since.
+// The last `unproductive_analysis_count` analyses freed no segment.
 bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
-                        uint64_t hidden_bytes);
+                        uint64_t hidden_bytes, uint64_t unproductive_analysis_count);
 
 // Both return the ids of segments to rewrite together, or none.
 

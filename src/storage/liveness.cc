@@ -3,13 +3,32 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/hash.h"
 
 namespace epochstore::storage {
 
+bool DisjointRegionCache::are_disjoint(const KeyVersions& versions, size_t write_count) {
+  const auto writes = std::span(versions.entries).first(write_count);
+  uint64_t hash = write_count;
+  for (const Entry& write : writes) hash = compute_hash64(write.region, hash);
+  hashes_.resize(slot_count_);
+  uint64_t& slot = hashes_[hash % slot_count_];
+  if (slot == hash) return true;
+
+  const KeyVersions newest{versions.sort_key, {writes.begin(), writes.end()}};
+  const std::vector<VisiblePart> parts =
+      find_visible_parts(newest, {}, writes.front().order.epoch, get_enclosing_runs(newest));
+  const auto is_whole = [](const VisiblePart& part) { return part.runs == part.entry_runs; };
+  if (parts.size() != write_count || !std::ranges::all_of(parts, is_whole)) return false;
+  slot = hash;
+  return true;
+}
+
 LivenessScan::LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
-                           std::vector<EpochNumber> views)
+                           std::vector<EpochNumber> views, DisjointRegionCache* region_cache)
     : cursor_(reader, segments, make_group_scan(group)),
       views_(std::move(views)),
+      region_cache_(region_cache),
       held_bytes_(views_.size()) {}
 
 int LivenessScan::get_view_index(EpochNumber epoch) const {
@@ -86,6 +105,52 @@ bool LivenessScan::hides_older_version(const Entry& tombstone, const RunList& ru
                      });
 }
 
+// `entry` is the element of versions_.entries that `version` copies.
+void LivenessScan::add_visible_version(LiveVersion version, const Entry& entry, const RunList& runs,
+                                       LiveKey& key) {
+  if (entry.kind == RecordKind::kPunch || entry.kind == RecordKind::kDeleteKey) {
+    keep_or_drop_tombstone(std::move(version), hides_older_version(entry, runs), key);
+  } else {
+    key.versions.push_back(std::move(version));
+  }
+}
+
+// Most keys are replaced as a whole: a value by one entry, and a checkpoint's chunk by disjoint
+// writes to the same regions in each epoch. Returns 0 for any other history.
+size_t LivenessScan::count_entries_per_replacement() const {
+  const std::vector<Entry>& entries = versions_.entries;
+  if (!object_versions_.entries.empty()) return 0;
+  if (std::ranges::all_of(entries, is_key_update)) return 1;
+  size_t count = 1;
+  while (count < entries.size() && entries[count].order.epoch == entries[0].order.epoch) ++count;
+  if (entries.size() % count != 0 || (count > 1 && region_cache_ == nullptr)) return 0;
+  for (size_t first_index = 0; first_index < entries.size(); first_index += count) {
+    for (size_t index = 0; index < count; ++index) {
+      const Entry& entry = entries[first_index + index];
+      if (entry.kind != RecordKind::kWrite || entry.region != entries[index].region ||
+          entry.order.epoch != entries[first_index].order.epoch) {
+        return 0;
+      }
+    }
+  }
+  return count == 1 || region_cache_->are_disjoint(versions_, count) ? count : 0;
+}
+
+// Each view shows the newest replacement at or below it, which has `entry_count` entries.
+void LivenessScan::evaluate_replacements(size_t entry_count, LiveKey& key) {
+  auto newer_view_index = static_cast<int>(views_.size());
+  for (std::span<const Entry> entries = versions_.entries; !entries.empty();
+       entries = entries.subspan(entry_count)) {
+    const int view_index = get_view_index(entries.front().order.epoch);
+    if (view_index == newer_view_index) continue;
+    for (const Entry& entry : entries.first(entry_count)) {
+      add_visible_version({entry, {}, entry.payload_bytes, view_index}, entry, {}, key);
+      if (view_index >= 0) held_bytes_[newer_view_index - 1] += entry.payload_bytes;
+    }
+    if (view_index >= 0) newer_view_index = view_index;
+  }
+}
+
 // Adds the versions that first appear in the view, and charges what it hides to the view before.
 void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key) {
   const EpochNumber epoch = views_[view_index];
@@ -95,12 +160,8 @@ void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, 
                                bool is_whole) {
     visible_bytes_[&entry - versions_.entries.data()] = payload_bytes;
     if (get_view_index(entry.order.epoch) != view_index) return;
-    LiveVersion version{entry, is_whole ? RunList() : runs, payload_bytes, view_index};
-    if (entry.kind == RecordKind::kPunch || entry.kind == RecordKind::kDeleteKey) {
-      keep_or_drop_tombstone(std::move(version), hides_older_version(entry, runs), key);
-    } else {
-      key.versions.push_back(std::move(version));
-    }
+    add_visible_version({entry, is_whole ? RunList() : runs, payload_bytes, view_index}, entry,
+                        runs, key);
   };
 
   if (const Entry* const entry = find_visible_update(versions_, object_versions_, epoch)) {
@@ -119,17 +180,12 @@ void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, 
 
 void LivenessScan::evaluate_key(LiveKey& key) {
   key.sort_key = versions_.sort_key;
-  key.blocks = versions_.blocks;
+  key.blocks.swap(versions_.blocks);
   key.can_merge = object_versions_.entries.empty();
   const std::vector<Entry>& entries = versions_.entries;
 
-  // Most keys of a large container have a single version.
-  if (const Entry& entry = entries.front();
-      entries.size() == 1 && object_versions_.entries.empty() &&
-      (entry.kind == RecordKind::kWrite || entry.kind == RecordKind::kPut)) {
-    key.versions.push_back({entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)});
-    if (key.versions.back().view_index >= 0) held_bytes_.back() += entry.payload_bytes;
-    return;
+  if (const size_t entry_count = count_entries_per_replacement(); entry_count != 0) {
+    return evaluate_replacements(entry_count, key);
   }
 
   const auto affects_any_version = [&](const Entry& eraser) {

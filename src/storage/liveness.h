@@ -23,6 +23,20 @@ struct LiveKey {
   bool can_merge = false;
 };
 
+// Remembers, by hash, lists of regions that do not overlap. Each checkpoint repeats a chunk's list,
+// so an analysis rarely has to expand it.
+class DisjointRegionCache {
+ public:
+  explicit DisjointRegionCache(size_t slot_count) : slot_count_(std::max<size_t>(slot_count, 1)) {}
+
+  // Whether the first `write_count` of `versions`, which are the writes of one epoch, are disjoint.
+  bool are_disjoint(const KeyVersions& versions, size_t write_count);
+
+ private:
+  const size_t slot_count_;
+  std::vector<uint64_t> hashes_;  // Direct-mapped; allocated at the first use.
+};
+
 // Scans one replica and decides which versions the preserved views need.
 //
 // A version that is hidden in the first view at or after its epoch is hidden in every later one. A
@@ -31,9 +45,10 @@ struct LiveKey {
 class LivenessScan {
  public:
   // `views` ascend; versions above the last are left alone. Unless `views` is empty,
-  // `segments` are all of the replica's.
+  // `segments` are all of the replica's. A hash collision in `region_cache` keeps hidden bytes,
+  // so a scan that merges records must not pass one.
   LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
-               std::vector<EpochNumber> views);
+               std::vector<EpochNumber> views, DisjointRegionCache* region_cache = nullptr);
 
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
   // follow its other keys. Returns false at the end.
@@ -50,6 +65,10 @@ class LivenessScan {
   int get_view_index(EpochNumber epoch) const;
   std::vector<int> list_changing_views() const;
   void evaluate_key(LiveKey& key);
+  size_t count_entries_per_replacement() const;
+  void evaluate_replacements(size_t entry_count, LiveKey& key);
+  void add_visible_version(LiveVersion version, const Entry& entry, const RunList& runs,
+                           LiveKey& key);
   void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);
   bool hides_older_version(const Entry& tombstone, const RunList& runs) const;
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
@@ -57,6 +76,7 @@ class LivenessScan {
 
   VersionCursor cursor_;
   const std::vector<EpochNumber> views_;
+  DisjointRegionCache* const region_cache_;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
   KeyVersions object_versions_;
