@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/radix_sort.h"
+#include "common/radix_sort.h"
 #include "protocol/record.h"
 
 namespace epochstore::client {

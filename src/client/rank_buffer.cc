@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/radix_sort.h"
+#include "common/radix_sort.h"
 
 namespace epochstore::client {
 namespace {
@@ -14,6 +14,7 @@ constexpr size_t kMaxBlockBytes = size_t{64} << 10;
 // Lets the servers work while a rank stages more.
 constexpr size_t kMaxStagedBytes = size_t{8} << 20;
 constexpr size_t kAllocationBytes = size_t{96} << 10;
+constexpr uint32_t kGroupsPerPage = 128;
 
 }  // namespace
 
@@ -132,9 +133,15 @@ size_t RankBuffer::submit_staged(Entries entries) {
   return entry_count;
 }
 
+uint32_t RankBuffer::take_batch_sequence(GroupId group) {
+  std::vector<uint32_t>& counts = batch_counts_[group.value / kGroupsPerPage];
+  counts.resize(kGroupsPerPage);
+  return counts[group.value % kGroupsPerPage]++;
+}
+
 OutgoingBatch RankBuffer::finish_batch(GroupId group, BatchBuilder& builder) {
   const EpochSession& epoch = *session_->epoch;
-  const BatchKey key{session_->rank, session_->id, static_cast<uint32_t>(digest_.batch_count)};
+  const BatchKey key{session_->rank, session_->id, take_batch_sequence(group)};
   Batch batch = builder.finish({epoch.container->id, epoch.epoch, group, key});
   digest_.add_hash(batch.hash);
   return {session_, group, std::move(batch.bytes)};

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -55,6 +56,7 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   void flush_staged();
   // Encodes and submits a prefix of `entries`, which are sorted by group; returns its length.
   size_t submit_staged(Entries entries);
+  uint32_t take_batch_sequence(GroupId group);
   OutgoingBatch finish_batch(GroupId group, BatchBuilder& builder);
   void release_staged();
 
@@ -67,6 +69,8 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   size_t staged_bytes_ = 0;  // As charged to the write buffer.
   uint64_t ticket_ = 0;      // 0 while nothing is staged.
   uint64_t record_count_ = 0;
+  // Per group, in pages, because a rank may write to a few of 10,000 groups or to all of them.
+  std::map<uint32_t, std::vector<uint32_t>> batch_counts_;
   Digest digest_;
 };
 

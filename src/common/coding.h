@@ -15,6 +15,8 @@ static_assert(std::endian::native == std::endian::little);
 
 inline constexpr size_t kMaxVarintBytes = 10;
 
+inline size_t get_varint_size(uint64_t value) { return (std::bit_width(value | 1) * 9 + 64) / 64; }
+
 // Returns the address after the last byte written.
 inline char* write_varint(char* output, uint64_t value) {
   for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);

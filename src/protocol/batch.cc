@@ -28,6 +28,34 @@ Hash128 read_hash(ByteReader& reader) {
   return {high, reader.read_fixed<uint64_t>()};
 }
 
+std::array<uint64_t, 5> list_varint_fields(const BatchHeader& header) {
+  return {header.container.value, header.epoch, header.group.value, header.key.rank,
+          header.key.sequence};
+}
+
+// Any encoding of the records but BatchBuilder's is longer, so comparing sizes detects it.
+bool validate_and_count_records(Batch& batch) {
+  size_t canonical_size = kBatchPrefixBytes + sizeof batch.header.key.session;
+  for (const uint64_t value : list_varint_fields(batch.header)) {
+    canonical_size += get_varint_size(value);
+  }
+  ObjectId previous_object;
+  uint64_t previous_sequence = 0;
+  RecordReader records(batch);
+  for (; records.read_next(); ++batch.record_count) {
+    const Record& record = records.get_record();
+    if (!is_valid_record(record) || record.order.sequence < previous_sequence) return false;
+    canonical_size += 1 + (record.object != previous_object ? kHashBytes : 0) +
+                      get_varint_size(record.order.sequence - previous_sequence);
+    for (const size_t size : {record.key.size(), record.region.size(), record.payload.size()}) {
+      canonical_size += get_varint_size(size) + size;
+    }
+    previous_object = record.object;
+    previous_sequence = record.order.sequence;
+  }
+  return !records.has_failed() && batch.record_count != 0 && canonical_size == batch.bytes.size();
+}
+
 }  // namespace
 
 Result<size_t> get_batch_size(std::string_view bytes) {
@@ -67,10 +95,7 @@ Result<Batch> decode_batch(const Buffer& bytes) {
   header.key.sequence = reader.read_varint<uint32_t>();
   batch.encoded_records = reader.get_remaining();
 
-  bool is_valid = !batch.encoded_records.empty() && header.epoch != 0 && header.epoch <= kMaxEpoch;
-  RecordReader records(batch);
-  while (is_valid && records.read_next()) is_valid = is_valid_record(records.get_record());
-  if (!is_valid || records.has_failed()) {
+  if (header.epoch == 0 || header.epoch > kMaxEpoch || !validate_and_count_records(batch)) {
     return make_error(ErrorCode::kCorruption, "batch {} of rank {} in epoch {} is malformed",
                       header.key.sequence, header.key.rank, header.epoch);
   }
@@ -137,6 +162,7 @@ char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_b
   output = write_length_prefixed(output, record.region);
   output = write_varint(output, payload_bytes);
 
+  ++record_count_;
   previous_object_ = record.object;
   previous_sequence_ = record.order.sequence;
   size_ = static_cast<size_t>(output - records) + payload_bytes;
@@ -146,8 +172,7 @@ char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_b
 Batch BatchBuilder::finish(const BatchHeader& header) {
   std::array<char, kMaxHeaderBytes> fields{};
   char* fields_end = write_fixed(fields.data(), header.key.session);
-  for (const uint64_t value : {header.container.value, header.epoch, uint64_t{header.group.value},
-                               uint64_t{header.key.rank}, uint64_t{header.key.sequence}}) {
+  for (const uint64_t value : list_varint_fields(header)) {
     fields_end = write_varint(fields_end, value);
   }
   const size_t header_bytes = kBatchPrefixBytes + static_cast<size_t>(fields_end - fields.data());
@@ -162,6 +187,7 @@ Batch BatchBuilder::finish(const BatchHeader& header) {
   batch.hash = compute_hash128(batch.bytes.view().substr(kHashBytes));
   write_hash(batch.bytes.data(), batch.hash);
   batch.encoded_records = batch.bytes.view().substr(header_bytes);
+  batch.record_count = record_count_;
   *this = {};
   return batch;
 }

@@ -11,13 +11,14 @@
 #include "epochstore/status.h"
 #include "protocol/record.h"
 
-// A batch is one rank's records for one group. The client encodes it once, and the same bytes
-// cross the network and reach the disk.
+// A batch is one rank's records for one group. Its encoding is canonical, so a server that stores
+// only the header and the records can reproduce the bytes and the hash.
 namespace epochstore {
 
 inline constexpr size_t kMaxBatchBytes = size_t{140} << 20;
 
-// Identifies a batch within its container and epoch.
+// Identifies a batch within its container, epoch and group. A rank numbers its batches for each
+// group from 0, which lets a server store their keys as one range.
 struct BatchKey {
   uint32_t rank = 0;
   uint64_t session = 0;
@@ -38,6 +39,7 @@ struct Batch {
   Hash128 hash;  // Covers the header and the records.
   Buffer bytes;  // The whole encoding.
   std::string_view encoded_records;
+  uint32_t record_count = 0;
 };
 
 // Returns the encoded size of the batch that starts `bytes`, from its first kBatchPrefixBytes.
@@ -92,6 +94,7 @@ class BatchBuilder {
   size_t size_ = 0;
   ObjectId previous_object_;
   uint64_t previous_sequence_ = 0;
+  uint32_t record_count_ = 0;
 };
 
 }  // namespace epochstore

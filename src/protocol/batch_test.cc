@@ -53,6 +53,34 @@ TEST(Batch, DetectsEveryBitFlipAndTruncation) {
   }
 }
 
+// Returns the encoding of `batch` with other records, and a matching size and hash.
+Buffer replace_records(const Batch& batch, std::string_view encoded_records) {
+  std::string bytes(
+      batch.bytes.view().substr(0, batch.bytes.size() - batch.encoded_records.size()));
+  bytes += encoded_records;
+  write_fixed(bytes.data() + sizeof(Hash128), static_cast<uint32_t>(bytes.size()));
+  const Hash128 hash = compute_hash128(std::string_view(bytes).substr(sizeof(Hash128)));
+  write_fixed(write_fixed(bytes.data(), hash.high), hash.low);
+  return Buffer::copy_from(bytes);
+}
+
+TEST(Batch, RefusesEncodingThatCannotBeRebuilt) {
+  const Batch batch = build_batch({.kind = RecordKind::kPut});
+  const auto encode_put = [](const std::string& tag_and_object, uint64_t sequence_delta) {
+    std::string encoded = tag_and_object;
+    append_varint(encoded, sequence_delta);
+    return encoded + std::string(3, '\0');
+  };
+  const auto is_accepted = [&](const std::string& records) {
+    return decode_batch(replace_records(batch, records)).is_ok();
+  };
+  EXPECT_TRUE(is_accepted(encode_put("\x03", 2) + encode_put("\x03", 0)));
+  EXPECT_FALSE(is_accepted(encode_put("\x03\x82", 0))) << "an overlong varint";
+  EXPECT_FALSE(is_accepted(encode_put("\x83" + std::string(16, '\0'), 2))) << "a repeated object";
+  EXPECT_FALSE(is_accepted(encode_put("\x03", 2) + encode_put("\x03", UINT64_MAX)))
+      << "a decreasing sequence";
+}
+
 TEST(Batch, RefusesPayloadThatDoesNotMatchItsRegion) {
   const std::string region = encode_region({{0, 4}});
   EXPECT_TRUE(decode_batch(build_batch({.region = region, .payload = "four"}).bytes).is_ok());

@@ -13,6 +13,11 @@ struct Digest {
   Hash128 sum;
 
   void add_hash(const Hash128& hash) { *this += Digest{1, hash}; }
+  void remove_hash(const Hash128& hash) {
+    --batch_count;
+    sum.high -= hash.high + (sum.low < hash.low ? 1 : 0);
+    sum.low -= hash.low;
+  }
 
   Digest& operator+=(const Digest& other) {
     batch_count += other.batch_count;

@@ -28,6 +28,8 @@ Task<BatchFetcher::Outcome> BatchFetcher::fetch_missing_batches(ReplicaId replic
   std::vector<BatchKey> missing_keys;
   std::ranges::set_difference(*source_keys, context_.store.list_batches(replica, epoch),
                               std::back_inserter(missing_keys));
+  // Batches with close sequences share segments at the source.
+  std::ranges::stable_sort(missing_keys, {}, &BatchKey::sequence);
   for (std::span<const BatchKey> keys = missing_keys; !keys.empty();) {
     const auto permit = co_await fetches_.acquire_permit();
     // Twice the clients' budget, so that the next epoch's writes cannot starve a repair.

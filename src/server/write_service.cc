@@ -68,9 +68,8 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
   context_.client_write_bytes += payload.size();
   context_.increment_metric("client_write_bytes_total", payload.size());
 
-  BatchListCache cache;
   for (uint32_t index = 0; index < batches->size(); ++index) {
-    const Status status = append_batch(principal, (*batches)[index], cache);
+    const Status status = append_batch(principal, (*batches)[index]);
     if (status.is_ok()) continue;
     context_.increment_metric("refused_batches_total");
     auto& refusal = *response.add_refusals();
@@ -80,8 +79,7 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
   return batches;
 }
 
-Status WriteService::append_batch(const Principal& principal, const Batch& batch,
-                                  BatchListCache& cache) {
+Status WriteService::append_batch(const Principal& principal, const Batch& batch) {
   const BatchHeader& header = batch.header;
   const ClusterState& cluster = context_.cluster;
   RETURN_IF_ERROR(check_container_access(principal, header.container));
@@ -102,20 +100,13 @@ Status WriteService::append_batch(const Principal& principal, const Batch& batch
                       context_.id, header.group, cluster.get_map().version());
   }
   if (container != nullptr && container->seals.contains(header.epoch)) {
-    if (has_batch(header, cache)) return {};
+    if (context_.store.has_batch(header)) return {};
     return make_error(ErrorCode::kEpochClosed, "epoch {} is sealed", header.epoch);
   }
 
   Status status = context_.store.append_batch(batch);
   if (status.code() == ErrorCode::kIoError) return {ErrorCode::kUnavailable, status.message()};
   return status;
-}
-
-bool WriteService::has_batch(const BatchHeader& header, BatchListCache& cache) const {
-  const ReplicaId replica{header.container, header.group};
-  const auto [entry, is_new] = cache.try_emplace({replica, header.epoch});
-  if (is_new) entry->second = context_.store.list_batches(replica, header.epoch);
-  return std::ranges::binary_search(entry->second, header.key);
 }
 
 }  // namespace epochstore::server

@@ -29,14 +29,10 @@ class WriteService {
   void remove_connection(uint64_t connection_id);
 
  private:
-  // The pending batches of sealed epochs, listed once per request.
-  using BatchListCache = std::map<std::pair<ReplicaId, EpochNumber>, std::vector<BatchKey>>;
-
   Result<std::vector<Batch>> append_batches(const Principal& principal,
                                             const wire::WriteRequest& request,
                                             const Buffer& payload, wire::WriteResponse& response);
-  Status append_batch(const Principal& principal, const Batch& batch, BatchListCache& cache);
-  bool has_batch(const BatchHeader& header, BatchListCache& cache) const;
+  Status append_batch(const Principal& principal, const Batch& batch);
 
   ServerContext& context_;
   WriteRelay relay_;

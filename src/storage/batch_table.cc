@@ -1,49 +1,117 @@
 #include "storage/batch_table.h"
 
 #include "common/coding.h"
+#include "storage/batch_key_set.h"
 
+// All counts and integers without a size are varints, and strings have a varint length.
+// table:   session count; per session its rank and id (8 bytes); per group its id and section
+// section: a string of the digest's sum (16 bytes); the count of catalog records, each with name,
+//          rank, sequence and value; then batches
+// batch:   session index, sequence, size, packed entry count; then the position of each packed
+//          entry, or the file offset if there is none
 namespace epochstore::storage {
+namespace {
 
-void append_batch_summary(std::string& table, const BatchSummary& summary) {
-  for (const uint64_t value : {summary.key.session, summary.hash.high, summary.hash.low}) {
-    append_fixed(table, value);
+void append_section(std::string& output, const BatchSection& section, SessionTable& sessions) {
+  append_fixed(output, section.digest.sum.high);
+  append_fixed(output, section.digest.sum.low);
+  append_varint(output, section.catalog_updates.size());
+  for (const auto& [name, update] : section.catalog_updates) {
+    append_length_prefixed(output, name);
+    append_varint(output, update.order.rank);
+    append_varint(output, update.order.sequence);
+    append_length_prefixed(output, update.value);
   }
-  for (const uint32_t value :
-       {summary.group.value, summary.key.rank, summary.key.sequence, summary.size}) {
-    append_varint(table, value);
+  const size_t header_bytes = output.size();
+  output.resize(header_bytes +
+                (5 * section.batches.size() + section.entry_positions.size()) * kMaxVarintBytes);
+  char* end = output.data() + header_bytes;
+  for (const StoredBatch& batch : section.batches) {
+    end = write_varint(end, sessions.intern_value({batch.key.rank, batch.key.session}));
+    end = write_varint(write_varint(end, batch.key.sequence), batch.size);
+    end = write_varint(end, batch.packed_entry_count);
+    if (batch.packed_entry_count == 0) {
+      end = write_varint(end, batch.offset);
+      continue;
+    }
+    for (const uint32_t position : section.get_entry_positions(batch)) {
+      end = write_varint(end, position);
+    }
   }
-  append_varint(table, summary.catalog_updates.size());
-  for (const auto& [name, update] : summary.catalog_updates) {
-    append_length_prefixed(table, name);
-    append_varint(table, update.order.sequence);
-    append_length_prefixed(table, update.value);
-  }
+  output.resize(static_cast<size_t>(end - output.data()));
 }
 
-std::optional<std::vector<BatchSummary>> decode_batch_table(std::string_view table,
-                                                            EpochNumber epoch) {
-  std::vector<BatchSummary> summaries;
-  ByteReader reader(table);
-  for (uint64_t offset = 0; !reader.is_at_end(); offset += summaries.back().size) {
-    BatchSummary& summary = summaries.emplace_back();
-    summary.offset = offset;
-    for (uint64_t* field : {&summary.key.session, &summary.hash.high, &summary.hash.low}) {
-      *field = reader.read_fixed<uint64_t>();
-    }
-    for (uint32_t* field :
-         {&summary.group.value, &summary.key.rank, &summary.key.sequence, &summary.size}) {
-      *field = reader.read_varint<uint32_t>();
-    }
-    if (summary.size > kMaxBatchBytes) reader.set_failed();
-    for (uint64_t count = reader.read_varint(); count != 0 && !reader.has_failed(); --count) {
-      auto& [name, update] = summary.catalog_updates.emplace_back();
-      name = reader.read_length_prefixed();
-      update.order = {epoch, summary.key.rank, reader.read_varint()};
-      update.value = reader.read_length_prefixed();
+std::optional<BatchSection> decode_section(std::string_view encoded, EpochNumber epoch,
+                                           std::span<const RankSessionId> sessions) {
+  ByteReader reader(encoded);
+  BatchSection section;
+  section.digest.sum.high = reader.read_fixed<uint64_t>();
+  section.digest.sum.low = reader.read_fixed<uint64_t>();
+  for (uint64_t count = reader.read_varint(); count != 0 && !reader.has_failed(); --count) {
+    auto& [name, update] = section.catalog_updates.emplace_back();
+    name = reader.read_length_prefixed();
+    update.order = {epoch, reader.read_varint<uint32_t>(), reader.read_varint()};
+    update.value = reader.read_length_prefixed();
+  }
+  while (!reader.is_at_end()) {
+    const uint64_t session_index = reader.read_varint();
+    if (session_index >= sessions.size()) return std::nullopt;
+    StoredBatch& batch = section.batches.emplace_back();
+    batch.key = {sessions[session_index].rank, sessions[session_index].session,
+                 reader.read_varint<uint32_t>()};
+    batch.size = reader.read_varint<uint32_t>();
+    batch.packed_entry_count = reader.read_varint<uint32_t>();
+    if (batch.size > kMaxBatchBytes) return std::nullopt;
+    batch.offset =
+        batch.packed_entry_count == 0 ? reader.read_varint() : section.entry_positions.size();
+    for (uint32_t count = batch.packed_entry_count; count != 0 && !reader.has_failed(); --count) {
+      section.entry_positions.push_back(reader.read_varint<uint32_t>());
     }
   }
+  section.digest.batch_count = section.batches.size();
   if (reader.has_failed()) return std::nullopt;
-  return summaries;
+  return section;
+}
+
+}  // namespace
+
+std::string encode_batch_table(const BatchTable& table) {
+  SessionTable sessions;
+  std::string sections;
+  std::string encoded_section;
+  for (const auto& [group, section] : table) {
+    encoded_section.clear();
+    append_section(encoded_section, section, sessions);
+    append_varint(sections, group.value);
+    append_length_prefixed(sections, encoded_section);
+  }
+  std::string encoded;
+  append_varint(encoded, sessions.get_values().size());
+  for (const RankSessionId& sender : sessions.get_values()) {
+    append_varint(encoded, sender.rank);
+    append_fixed(encoded, sender.session);
+  }
+  return encoded + sections;
+}
+
+std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumber epoch,
+                                             std::optional<GroupId> only_group) {
+  ByteReader reader(encoded);
+  std::vector<RankSessionId> sessions;
+  for (uint64_t count = reader.read_varint(); count != 0 && !reader.has_failed(); --count) {
+    sessions.push_back({reader.read_varint<uint32_t>(), reader.read_fixed<uint64_t>()});
+  }
+  BatchTable table;
+  while (!reader.is_at_end()) {
+    const GroupId group(reader.read_varint<uint32_t>());
+    const std::string_view encoded_section = reader.read_length_prefixed();
+    if (only_group && group != *only_group) continue;
+    std::optional<BatchSection> section = decode_section(encoded_section, epoch, sessions);
+    if (!section) return std::nullopt;
+    table[group] = *std::move(section);
+  }
+  if (reader.has_failed()) return std::nullopt;
+  return table;
 }
 
 }  // namespace epochstore::storage

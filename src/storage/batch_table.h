@@ -1,27 +1,48 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "protocol/batch.h"
 #include "protocol/catalog.h"
+#include "protocol/digest.h"
 
 namespace epochstore::storage {
 
-// What the store keeps in memory of a pending batch. A full segment ends with a table of these, so
-// that a restart need not read its batches.
-struct BatchSummary {
-  GroupId group;
+// A batch in a segment. A *verbatim* batch is stored as it was encoded. Of a *packed* batch, only
+// the payloads and the index entries are stored.
+struct StoredBatch {
   BatchKey key;
-  Hash128 hash;
+  uint32_t size = 0;                // Of its encoding.
+  uint32_t packed_entry_count = 0;  // 0 for a verbatim batch.
+  // Verbatim: in the file. Packed: of its first element in BatchSection::entry_positions.
   uint64_t offset = 0;
-  uint32_t size = 0;
-  std::vector<std::pair<std::string, CatalogUpdate>> catalog_updates;
 };
 
-void append_batch_summary(std::string& table, const BatchSummary& summary);
-std::optional<std::vector<BatchSummary>> decode_batch_table(std::string_view table,
-                                                            EpochNumber epoch);
+using CatalogUpdateList = std::vector<std::pair<std::string, CatalogUpdate>>;
+
+// One group's batches in one segment.
+struct BatchSection {
+  Digest digest;
+  CatalogUpdateList catalog_updates;
+  std::vector<StoredBatch> batches;
+  // For each record of a packed batch, its position among the group's index entries.
+  std::vector<uint32_t> entry_positions;
+
+  std::span<const uint32_t> get_entry_positions(const StoredBatch& packed_batch) const {
+    return std::span(entry_positions).subspan(packed_batch.offset, packed_batch.packed_entry_count);
+  }
+};
+
+// Lets a restart register a segment's batches, and a repair find them.
+using BatchTable = std::map<GroupId, BatchSection>;
+
+std::string encode_batch_table(const BatchTable& table);
+// Skips all sections but that of `only_group`, if it is given.
+std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumber epoch,
+                                             std::optional<GroupId> only_group = {});
 
 }  // namespace epochstore::storage

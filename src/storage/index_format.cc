@@ -12,10 +12,6 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr size_t kBlockBytes = size_t{16} << 10;
-// Every so many entries, one has its whole key, which allows a binary search.
-constexpr size_t kRestartInterval = 32;
-constexpr uint8_t kInlineFlag = 0x80;
 constexpr size_t kFilterBitsPerKey = 12;
 constexpr unsigned kFilterProbeCount = 6;
 
@@ -24,18 +20,9 @@ size_t get_filter_bit(uint64_t key_hash, unsigned probe, size_t filter_bytes) {
   return (uint64_t{mixed} * filter_bytes * 8) >> 32;
 }
 
-// Eight bytes of `key` as a big-endian number, padded with zeros.
-uint64_t get_key_word(std::string_view key, size_t depth) {
-  uint64_t word = 0;
-  if (depth + sizeof word <= key.size()) {
-    std::memcpy(&word, key.data() + depth, sizeof word);
-  } else if (depth < key.size()) {
-    std::memcpy(&word, key.data() + depth, key.size() - depth);
-  }
-  return __builtin_bswap64(word);
-}
+}  // namespace
 
-std::string make_filter(const std::vector<uint64_t>& key_hashes) {
+std::string make_filter(std::span<const uint64_t> key_hashes) {
   std::string filter(key_hashes.size() * kFilterBitsPerKey / 8 + 8, '\0');
   for (const uint64_t key_hash : key_hashes) {
     for (unsigned probe = 0; probe < kFilterProbeCount; ++probe) {
@@ -45,8 +32,6 @@ std::string make_filter(const std::vector<uint64_t>& key_hashes) {
   }
   return filter;
 }
-
-}  // namespace
 
 std::string make_group_prefix(GroupId group) {
   std::string prefix;
@@ -68,6 +53,12 @@ std::string make_sort_key(GroupId group, const ObjectId& object, std::string_vie
   return sort_key;
 }
 
+ObjectId get_sort_key_object(std::string_view sort_key) {
+  ByteReader reader(sort_key.substr(kGroupPrefixBytes));
+  const uint64_t high = __builtin_bswap64(reader.read_fixed<uint64_t>());
+  return {high, __builtin_bswap64(reader.read_fixed<uint64_t>())};
+}
+
 uint32_t compute_piece_checksum(std::string_view piece) {
   return static_cast<uint32_t>(compute_hash64(piece));
 }
@@ -79,125 +70,6 @@ bool may_contain_key(const disk::Directory::Block& block, uint64_t key_hash) {
     if ((filter[bit / 8] >> bit % 8 & 1) == 0) return false;
   }
   return true;
-}
-
-void IndexBuilder::add_record(std::string_view sort_key, const Record& record,
-                              uint64_t payload_offset) {
-  Slot slot{0, arena_.size(), static_cast<uint32_t>(sort_key.size())};
-  char fields[1 + 4 * kMaxVarintBytes];
-  const bool is_inline = is_inline_size(record.payload.size());
-  const auto tag =
-      static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | (is_inline ? kInlineFlag : 0));
-  char* end = write_varint(write_fixed(fields, tag), record.order.epoch);
-  end = write_varint(write_varint(end, record.order.rank), record.order.sequence);
-  end = write_varint(end, record.region.size());
-  arena_.append(sort_key).append(fields, end - fields).append(record.region);
-  if (is_inline) {
-    append_length_prefixed(arena_, record.payload);
-  } else {
-    end = write_varint(write_varint(fields, payload_offset), record.payload.size());
-    arena_.append(fields, end - fields);
-    for (size_t offset = 0; offset < record.payload.size(); offset += kPieceBytes) {
-      append_fixed(arena_, compute_piece_checksum(record.payload.substr(offset, kPieceBytes)));
-    }
-    external_payload_bytes_ += record.payload.size();
-  }
-  slot.body_bytes = static_cast<uint32_t>(arena_.size() - slot.offset - slot.key_bytes);
-  slots_.push_back(slot);
-  cost_bytes_ += get_entry_cost(sort_key, record.payload.size());
-  has_object_erasers_ |= erases_object(record.kind);
-  min_epoch_ = std::min(min_epoch_, record.order.epoch);
-}
-
-// Ascends as the order key descends, for all but extreme keys. Readers do not rely on that, but it
-// spares them a sort.
-uint64_t IndexBuilder::get_order_word(const Slot& slot) const {
-  ByteReader reader({&arena_[slot.offset + slot.key_bytes + 1], slot.body_bytes - 1});
-  const uint64_t epoch = reader.read_varint() - min_epoch_;
-  const uint64_t rank = reader.read_varint();
-  return ~((epoch << 44) + (rank << 22) + reader.read_varint());
-}
-
-// Sorts by one word of the keys at a time: they share long prefixes, which a comparison of whole
-// keys would fetch from the arena again and again. The keys are equal before `depth`.
-void IndexBuilder::sort_slots(std::span<Slot> slots, size_t depth) {
-  const auto is_before = [](const Slot& left, const Slot& right) {
-    return left.sort_word != right.sort_word ? left.sort_word < right.sort_word
-                                             : left.offset < right.offset;
-  };
-  const bool has_more_bytes =
-      std::ranges::any_of(slots, [&](const Slot& slot) { return slot.key_bytes > depth; });
-  if (!has_more_bytes) {
-    for (Slot& slot : slots) slot.sort_word = get_order_word(slot);
-    // The keys can still differ in their count of trailing zeros.
-    std::ranges::sort(slots, [&](const Slot& left, const Slot& right) {
-      return left.key_bytes != right.key_bytes ? left.key_bytes < right.key_bytes
-                                               : is_before(left, right);
-    });
-    return;
-  }
-  for (Slot& slot : slots) slot.sort_word = get_key_word(get_key(slot), depth);
-  if (!std::ranges::is_sorted(slots, is_before)) std::ranges::sort(slots, is_before);
-  while (!slots.empty()) {
-    size_t count = 1;
-    while (count < slots.size() && slots[count].sort_word == slots[0].sort_word) ++count;
-    if (count > 1) sort_slots(slots.first(count), depth + sizeof(uint64_t));
-    slots = slots.subspan(count);
-  }
-}
-
-std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo& info) {
-  sort_slots(slots_, 0);
-  std::string index;
-  disk::Directory directory;
-  std::vector<uint64_t> key_hashes;
-  std::vector<uint32_t> restart_offsets;
-  size_t block_entry_count = 0;
-  std::string_view previous_key;
-  size_t block_offset = 0;
-  uint32_t group_count = 0;
-  for (const Slot& slot : slots_) {
-    const std::string_view key = get_key(slot);
-    const auto common_bytes =
-        static_cast<size_t>(std::ranges::mismatch(key, previous_key).in1 - key.begin());
-    if (common_bytes < kGroupPrefixBytes) ++group_count;
-    const bool is_restart = block_entry_count++ % kRestartInterval == 0;
-    if (is_restart) restart_offsets.push_back(static_cast<uint32_t>(index.size() - block_offset));
-    const size_t shared_bytes = is_restart ? 0 : common_bytes;
-    if (key_hashes.empty() || key != previous_key) key_hashes.push_back(compute_hash64(key));
-    append_varint(index, shared_bytes);
-    append_length_prefixed(index, key.substr(shared_bytes));
-    index.append(arena_, slot.offset + slot.key_bytes, slot.body_bytes);
-    previous_key = key;
-    if (index.size() - block_offset < kBlockBytes && &slot != &slots_.back()) continue;
-
-    for (const uint32_t offset : restart_offsets) append_fixed(index, offset);
-    append_fixed(index, static_cast<uint32_t>(restart_offsets.size()));
-    restart_offsets.clear();
-    block_entry_count = 0;
-    disk::Directory::Block& block = *directory.add_blocks();
-    block.set_last_key(key.data(), key.size());
-    block.set_offset(block_offset);
-    block.set_size(static_cast<uint32_t>(index.size() - block_offset));
-    block.set_checksum(compute_hash64(std::string_view(index).substr(block_offset)));
-    block.set_filter(make_filter(key_hashes));
-    key_hashes.clear();
-    block_offset = index.size();
-  }
-
-  const std::string encoded_directory = directory.SerializeAsString();
-  info.set_has_object_erasers(has_object_erasers_);
-  info.set_min_epoch(min_epoch_);
-  info.set_index_offset(index_offset);
-  info.set_directory_offset(index_offset + index.size());
-  info.set_directory_size(encoded_directory.size());
-  info.set_directory_checksum(compute_hash64(encoded_directory));
-  info.set_entry_count(slots_.size());
-  info.set_entry_memory_bytes(get_memory_bytes());
-  info.set_cost_bytes(cost_bytes_ + index_offset - external_payload_bytes_);
-  info.set_group_count(group_count);
-  index += encoded_directory;
-  return index;
 }
 
 BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key) {

@@ -28,6 +28,7 @@ std::string make_group_prefix(GroupId group);
 void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& object,
                      std::string_view key);
 std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key = {});
+ObjectId get_sort_key_object(std::string_view sort_key);
 
 // One version of a key. The views point into an index block.
 struct Entry {
@@ -46,46 +47,19 @@ inline bool erases_object(RecordKind kind) {
 }
 
 // The space that a version is taken to occupy, for deciding what to compact.
+inline uint64_t get_entry_cost(size_t key_bytes, uint64_t payload_bytes) {
+  return key_bytes + 16 + payload_bytes;
+}
 inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes) {
-  return sort_key.size() - kObjectPrefixBytes + 16 + payload_bytes;
+  return get_entry_cost(sort_key.size() - kObjectPrefixBytes, payload_bytes);
 }
 
+// The encoding of a block is described in index_format.cc.
+inline constexpr uint8_t kInlineFlag = 0x80;
+
 uint32_t compute_piece_checksum(std::string_view piece);
+std::string make_filter(std::span<const uint64_t> key_hashes);
 bool may_contain_key(const disk::Directory::Block& block, uint64_t key_hash);
-
-// Collects a segment's entries in any order, and encodes its index.
-class IndexBuilder {
- public:
-  // `record.payload` is inline, or at `payload_offset` in the segment; `record.object` and `key`
-  // are unused.
-  void add_record(std::string_view sort_key, const Record& record, uint64_t payload_offset);
-  size_t get_memory_bytes() const { return arena_.size() + slots_.size() * sizeof(Slot); }
-  size_t get_entry_count() const { return slots_.size(); }
-
-  // Returns the blocks and the directory. Describes them in `info`, as placed at `index_offset`.
-  std::string encode_index(uint64_t index_offset, disk::SegmentInfo& info);
-
- private:
-  struct Slot {
-    uint64_t sort_word = 0;  // Lets the sort compare slots without touching the arena.
-    size_t offset = 0;
-    uint32_t key_bytes = 0;
-    uint32_t body_bytes = 0;
-  };
-  std::string_view get_key(const Slot& slot) const {
-    return {&arena_[slot.offset], slot.key_bytes};
-  }
-
-  uint64_t get_order_word(const Slot& slot) const;
-  void sort_slots(std::span<Slot> slots, size_t depth);
-
-  std::string arena_;
-  std::vector<Slot> slots_;
-  uint64_t external_payload_bytes_ = 0;
-  uint64_t cost_bytes_ = 0;
-  bool has_object_erasers_ = false;
-  EpochNumber min_epoch_ = ~EpochNumber{0};
-};
 
 class BlockDecoder {
  public:

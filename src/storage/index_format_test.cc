@@ -4,6 +4,9 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <map>
+
+#include "storage/index_builder.h"
 
 namespace epochstore::storage {
 namespace {
@@ -38,6 +41,43 @@ RC_GTEST_PROP(IndexFormatTest, SeekFindsFirstKeyNotBelowStart, ()) {
   std::ranges::sort(keys);
   keys.erase(keys.begin(), std::ranges::lower_bound(keys, start_key));
   RC_ASSERT(decoded_keys == keys);
+}
+
+RC_GTEST_PROP(IndexFormatTest, PositionsIdentifyEntriesWithinTheirGroup, ()) {
+  const auto keys =
+      *rc::gen::nonEmpty(rc::gen::container<std::vector<std::string>>(generate_key()));
+  IndexBuilder builder;
+  std::vector<std::string> sort_keys;
+  for (const std::string& key : keys) {
+    const ObjectId object{*rc::gen::inRange<uint64_t>(0, 2), *rc::gen::inRange<uint64_t>(0, 2)};
+    sort_keys.push_back(make_sort_key(GroupId(*rc::gen::inRange(0U, 3U)), object, key));
+    // Large regions make several blocks.
+    builder.add_record(sort_keys.back(),
+                       {.order = {1, 0, sort_keys.size() - 1}, .region = std::string(900, 'r')}, 0);
+  }
+  disk::SegmentInfo info;
+  std::vector<uint32_t> positions;
+  const std::string index = builder.encode_index(0, info, &positions);
+  disk::Directory directory;
+  RC_ASSERT(directory.ParseFromString(index.substr(info.directory_offset())));
+
+  std::map<std::string, uint32_t> group_entry_counts;
+  std::vector<std::string> decoded_keys;
+  for (const disk::Directory::Block& block : directory.blocks()) {
+    for (BlockDecoder decoder(std::string_view(index).substr(block.offset(), block.size()), {});
+         decoder.read_next();) {
+      const std::string& key = decoded_keys.emplace_back(decoder.get_key());
+      const uint64_t record_index = decoder.get_entry().order.sequence;
+      RC_ASSERT(key == sort_keys.at(record_index));
+      RC_ASSERT(may_contain_key(block, compute_hash64(key)));
+      const uint32_t expected_position = group_entry_counts[key.substr(0, kGroupPrefixBytes)]++;
+      RC_ASSERT(positions[record_index] == expected_position);
+    }
+    RC_ASSERT(block.last_key() == decoded_keys.back());
+  }
+  std::ranges::sort(sort_keys);
+  RC_ASSERT(decoded_keys == sort_keys);
+  RC_ASSERT(info.group_count() == group_entry_counts.size());
 }
 
 }  // namespace

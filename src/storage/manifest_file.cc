@@ -11,7 +11,8 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr uint32_t kStorageVersion = 3;
+constexpr uint32_t kStorageVersion = 4;
+constexpr uint32_t kMinStorageVersion = 3;
 constexpr size_t kSequenceBytes = 8;
 constexpr size_t kHeaderBytes = kDiskFrameHeaderBytes + kSequenceBytes;
 
@@ -40,8 +41,8 @@ StoredManifest decode_manifest(const Buffer& file) {
 
 Status make_version_error(uint32_t version) {
   return make_error(ErrorCode::kVersionMismatch,
-                    "the data directory has storage format version {}; expected {}", version,
-                    kStorageVersion);
+                    "the data directory has storage format version {}; expected {} to {}", version,
+                    kMinStorageVersion, kStorageVersion);
 }
 
 }  // namespace
@@ -79,7 +80,9 @@ Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileI
     newest = stored;
     next_file_index_ = 1 - index;
   }
-  if (newest.version != kStorageVersion) co_return make_version_error(newest.version);
+  if (newest.version < kMinStorageVersion || newest.version > kStorageVersion) {
+    co_return make_version_error(newest.version);
+  }
   sequence_ = newest.sequence;
   disk::Manifest manifest;
   if (!manifest.ParseFromArray(newest.body.data(), static_cast<int>(newest.body.size()))) {

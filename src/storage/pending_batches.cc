@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/placement.h"
+#include "storage/batch_reader.h"
 
 namespace epochstore::storage {
 namespace {
@@ -10,8 +12,33 @@ namespace {
 constexpr uint64_t kMaxWindowBytes = uint64_t{12} << 20;
 // Bounds what slow writers leave for the flush at seal.
 constexpr auto kWindowDelay = std::chrono::milliseconds(250);
+// A smaller window is written verbatim, which a scan can recover before the segment is finished.
+constexpr size_t kMinPackedWindowBytes = size_t{128} << 10;
+// Packed batches survive a crash only in a finished segment, so it ends when they stop arriving.
+constexpr auto kPackedSegmentDelay = std::chrono::seconds(2);
+constexpr size_t kMaxWindowBatchBytes = size_t{128} << 10;
+// These bound the memory of packing, and by how much a segment exceeds its limits.
+constexpr size_t kMaxPackBytes = size_t{1} << 20;
+constexpr size_t kMaxPackRecordCount = 8192;
+
+// For any other batch, framing and a disk request per batch are cheaper than another copy.
+bool should_use_window(const Batch& batch) {
+  constexpr size_t kSmallBatchBytes = size_t{8} << 10;
+  constexpr size_t kSmallRecordBytes = size_t{2} << 10;
+  return batch.bytes.size() <=
+         std::clamp(batch.record_count * kSmallRecordBytes, kSmallBatchBytes, kMaxWindowBatchBytes);
+}
 
 }  // namespace
+
+void PendingBatches::Part::set_summary(BatchSection& stored_section) {
+  digest = stored_section.digest;
+  catalog_updates = std::move(stored_section.catalog_updates);
+  for (const StoredBatch& batch : stored_section.batches) {
+    min_sequence = std::min(min_sequence, batch.key.sequence);
+    max_sequence = std::max(max_sequence, batch.key.sequence);
+  }
+}
 
 const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
                                                         EpochNumber epoch) const {
@@ -21,26 +48,14 @@ const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
   return group != position->second.groups.end() ? &group->second : nullptr;
 }
 
-BatchLocation* PendingBatches::find_batch(ReplicaId replica, EpochNumber epoch,
-                                          const BatchKey& key) {
-  const auto position = epochs_.find({replica.container, epoch});
-  if (position == epochs_.end()) return nullptr;
-  const auto group = position->second.groups.find(replica.group);
-  return group != position->second.groups.end() ? group->second.batches.find_batch(key) : nullptr;
+PendingBatches::Group& PendingBatches::get_or_add_group(ReplicaId replica, EpochNumber epoch) {
+  Epoch& state = epochs_[{replica.container, epoch}];
+  return state.groups.try_emplace(replica.group, state.sessions).first->second;
 }
 
-// `group` already has the batch's key.
-void PendingBatches::add_batch(Group& group, const std::shared_ptr<Segment>& segment,
-                               BatchSummary summary) {
-  const disk::SegmentInfo& info = segment->info;
-  *group.batches.find_batch(summary.key) = {summary.key, info.id(), summary.offset, summary.size};
-  Part& part = group.parts[info.id()];
-  if (!part.segment) {
-    part.segment = segment;
-    ++segment->pending_group_count;
-  }
-  part.digest.add_hash(summary.hash);
-  std::ranges::move(summary.catalog_updates, std::back_inserter(part.catalog_updates));
+bool PendingBatches::has_batch(const BatchHeader& header) const {
+  const Group* const group = find_group({header.container, header.group}, header.epoch);
+  return group != nullptr && group->keys.contains_key(header.key);
 }
 
 Status PendingBatches::append_batch(const Batch& batch) {
@@ -51,21 +66,23 @@ Status PendingBatches::append_batch(const Batch& batch) {
     return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
                       header.epoch, installed_through);
   }
-  if (find_batch({header.container, header.group}, header.epoch, header.key) != nullptr) return {};
-  if (batch.bytes.size() + window_.get_memory_bytes() > context_.get_available_bytes()) {
+  if (has_batch(header)) return {};
+  if (batch.bytes.size() + window_bytes_ > context_.get_available_bytes()) {
     context_.count_event("storage_no_space_total");
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
                       batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes());
   }
 
   context_.last_append_time = context_.runtime.get_time();
-  epochs_[{header.container, header.epoch}].groups[header.group].batches.insert_batch({header.key});
-  if (batch.bytes.size() > BatchWindow::kMaxBatchBytes) {
-    write_batch(batch);
+  Group& group = get_or_add_group({header.container, header.group}, header.epoch);
+  group.keys.insert_key(header.key);
+  if (!should_use_window(batch)) {
+    const EpochKey key{header.container, header.epoch};
+    write_verbatim(key, epochs_.at(key), group, batch);
     return {};
   }
-  window_.add_batch(batch);
-  if (window_.get_memory_bytes() >= std::min(kMaxWindowBytes, context_.options.memory_bytes / 16)) {
+  add_to_window(group, batch);
+  if (window_bytes_ >= get_max_window_bytes()) {
     write_window();
   } else if (!window_timer_) {
     window_timer_ = context_.runtime.start_timer(kWindowDelay, [this] { write_window(); });
@@ -73,68 +90,170 @@ Status PendingBatches::append_batch(const Batch& batch) {
   return {};
 }
 
-void PendingBatches::write_window() {
+size_t PendingBatches::get_max_window_bytes() const {
+  return std::min(kMaxWindowBytes, context_.options.memory_bytes / 16);
+}
+
+// Copies `batch`, which may share its buffer with a much larger frame.
+void PendingBatches::add_to_window(Group& group, const Batch& batch) {
+  const size_t size = batch.bytes.size();
+  if (window_free_space_.size() < size) {
+    window_free_space_ = Buffer::allocate(
+        std::max(size, std::clamp(window_bytes_, size_t{16} << 10, 8 * kMaxWindowBatchBytes)));
+  }
+  Buffer bytes = window_free_space_.slice(0, size);
+  window_free_space_ = window_free_space_.slice(size, window_free_space_.size() - size);
+  std::copy_n(batch.bytes.data(), size, bytes.data());
+  const std::string_view records = bytes.view().substr(size - batch.encoded_records.size());
+  group.window.push_back({batch.header, batch.hash, std::move(bytes), records, batch.record_count});
+  window_bytes_ += size + sizeof(Batch);
+}
+
+void PendingBatches::write_window(std::optional<EpochKey> flushed_epoch) {
   window_timer_.reset();
-  for (const Batch& batch : window_.take_batches()) {
-    const BatchHeader& header = batch.header;
-    // The batch may have been discarded meanwhile, and even appended again.
-    const BatchLocation* const location =
-        find_batch({header.container, header.group}, header.epoch, header.key);
-    if (location != nullptr && location->segment_id == 0) write_batch(batch);
+  if (window_bytes_ == 0) return;
+  const bool is_large = window_bytes_ >= std::min(kMinPackedWindowBytes, get_max_window_bytes());
+  window_bytes_ = 0;
+  window_free_space_ = {};
+  for (auto& [key, epoch] : epochs_) {
+    for (auto& [id, group] : epoch.groups) {
+      const std::vector<Batch> batches = std::exchange(group.window, {});
+      if (is_large || key == flushed_epoch) {
+        write_packed(key, epoch, group, batches);
+      } else {
+        for (const Batch& batch : batches) write_verbatim(key, epoch, group, batch);
+      }
+    }
   }
 }
 
-void PendingBatches::write_batch(const Batch& batch) {
-  const BatchHeader& header = batch.header;
-  const EpochKey key{header.container, header.epoch};
-  Epoch& epoch = epochs_.at(key);
+SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch, Group& group) {
   if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
-  if (!epoch.writer) {
-    epoch.writer = std::make_unique<SegmentWriter>(context_, header.container, header.epoch);
+  if (!epoch.writer)
+    epoch.writer = std::make_unique<SegmentWriter>(context_, key.first, key.second);
+  const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
+  if (const auto [part, is_new] = group.parts.try_emplace(segment->info.id()); is_new) {
+    part->second.segment = segment;
+    ++segment->pending_group_count;
   }
-  add_batch(epoch.groups.at(header.group), epoch.writer->get_segment(),
-            epoch.writer->add_batch(batch));
+  return *epoch.writer;
+}
+
+void PendingBatches::write_verbatim(const EpochKey& key, Epoch& epoch, Group& group,
+                                    const Batch& batch) {
+  prepare_writer(key, epoch, group).add_batch(batch);
   if (epoch.writer->is_full()) close_segment(key, epoch);
 }
 
-void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segment,
-                                           std::vector<BatchSummary> summaries) {
-  const EpochNumber epoch = segment->info.batch_epoch();
-  for (BatchSummary& summary : summaries) {
-    const ReplicaId replica{ContainerId(segment->info.container()), summary.group};
-    if (epoch <= table_.get_replica(replica).state.installed_through ||
-        find_batch(replica, epoch, summary.key) != nullptr) {
-      continue;
+void PendingBatches::write_packed(const EpochKey& key, Epoch& epoch, Group& group,
+                                  std::span<const Batch> batches) {
+  const size_t max_bytes = std::min(kMaxPackBytes, context_.options.segment_bytes / 4 + 1);
+  while (!batches.empty()) {
+    size_t batch_count = 0;
+    for (size_t byte_count = 0, record_count = 0;
+         batch_count < batches.size() && byte_count < max_bytes &&
+         record_count < kMaxPackRecordCount;
+         ++batch_count) {
+      byte_count += batches[batch_count].bytes.size();
+      record_count += batches[batch_count].record_count;
     }
-    Group& group = epochs_[{replica.container, epoch}].groups[replica.group];
-    group.batches.insert_batch({summary.key});
-    add_batch(group, segment, std::move(summary));
-    context_.count_event("storage_recovered_batches_total");
+    prepare_writer(key, epoch, group).add_packed_batches(batches.first(batch_count));
+    batches = batches.subspan(batch_count);
+    if (epoch.writer->is_full()) {
+      close_segment(key, epoch);
+    } else {
+      epoch.close_timer = context_.runtime.start_timer(
+          kPackedSegmentDelay, [this, key] { close_segment(key, epochs_.at(key)); });
+    }
   }
-  if (segment->pending_group_count != 0) table_.list_pending_segment(segment);
 }
 
-void PendingBatches::forget_segment(Segment& segment) {
-  segment.pending_group_count = 0;
-  const ContainerId container(segment.info.container());
-  const auto epoch = epochs_.find({container, segment.info.batch_epoch()});
-  if (epoch == epochs_.end()) return;
-  const uint64_t segment_id = segment.info.id();
-  for (auto& [id, group] : epoch->second.groups) {
-    if (group.parts.erase(segment_id) != 0) group.batches.erase_segment(segment_id);
+Task<Status> PendingBatches::subtract_duplicates(const Segment& segment, GroupId id,
+                                                 BatchSection& section) {
+  const Group* const group =
+      find_group({ContainerId(segment.info.container()), id}, segment.info.batch_epoch());
+  std::vector<size_t> indexes;
+  size_t byte_count = 0;
+  for (size_t index = 0; group != nullptr && index < section.batches.size(); ++index) {
+    if (group->keys.contains_key(section.batches[index].key)) {
+      indexes.push_back(index);
+      byte_count += section.batches[index].size;
+    }
+    if (byte_count < kScanReadBytes && index + 1 < section.batches.size()) continue;
+    const Result<std::vector<Batch>> batches =
+        co_await read_stored_batches(context_, reader_, segment, id, section, indexes);
+    CO_RETURN_IF_ERROR(batches);
+    for (const Batch& batch : *batches) {
+      section.digest.remove_hash(batch.hash);
+      for (RecordReader reader(batch); reader.read_next();) {
+        const auto update = std::ranges::find_if(section.catalog_updates, [&](const auto& other) {
+          const Record& record = reader.get_record();
+          return record.object == kCatalogObject && other.second.order == record.order &&
+                 other.first == record.key;
+        });
+        if (update != section.catalog_updates.end()) section.catalog_updates.erase(update);
+      }
+    }
+    indexes.clear();
+    byte_count = 0;
   }
-  std::erase_if(epoch->second.groups,
-                [](const auto& group) { return group.second.batches.get_all().empty(); });
-  if (epoch->second.groups.empty()) epochs_.erase(epoch);
-  table_.report_change(container);
+  co_return Status();
+}
+
+Task<Status> PendingBatches::add_recovered_batches(std::shared_ptr<Segment> segment,
+                                                   BatchTable table) {
+  const EpochNumber epoch = segment->info.batch_epoch();
+  for (auto& [id, section] : table) {
+    const ReplicaId replica{ContainerId(segment->info.container()), id};
+    if (epoch <= table_.get_replica(replica).state.installed_through) continue;
+    const Status status = co_await subtract_duplicates(*segment, id, section);
+    if (status.code() == ErrorCode::kCorruption) continue;
+    CO_RETURN_IF_ERROR(status);
+    if (section.digest.batch_count == 0) continue;
+
+    Group& group = get_or_add_group(replica, epoch);
+    group.has_duplicates |= section.digest.batch_count != section.batches.size();
+    for (const StoredBatch& batch : section.batches) {
+      if (!group.keys.contains_key(batch.key)) group.keys.insert_key(batch.key);
+    }
+    Part& part = group.parts[segment->info.id()];
+    part.segment = segment;
+    ++segment->pending_group_count;
+    part.set_summary(section);
+    if (segment->info.batch_table_size() == 0) {
+      part.section = std::make_shared<BatchSection>(std::move(section));
+    }
+    context_.runtime.get_metrics().increment("storage_recovered_batches_total",
+                                             static_cast<double>(part.digest.batch_count));
+  }
+  if (segment->pending_group_count != 0) table_.list_pending_segment(segment);
+  co_return Status();
+}
+
+void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSection* section) {
+  const ReplicaId replica{ContainerId(segment.info.container()), id};
+  const EpochNumber epoch = segment.info.batch_epoch();
+  if (find_group(replica, epoch) == nullptr) return;
+  Group& group = get_or_add_group(replica, epoch);
+  if (group.parts.erase(segment.info.id()) == 0) return;
+  --segment.pending_group_count;
+  const bool can_erase_keys = section != nullptr && !group.has_duplicates;
+  if (can_erase_keys) {
+    for (const StoredBatch& batch : section->batches) group.keys.erase_key(batch.key);
+  }
+  if (!can_erase_keys || group.keys.is_empty()) discard_epochs(replica, epoch, epoch);
+  table_.report_change(replica.container);
 }
 
 void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
   closing_segments_[{key, epoch.writer->get_segment()->info.id()}];
   tasks_.spawn(finish_segment(key, std::move(epoch.writer)));
+  epoch.close_timer.reset();
 }
 
 Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
+  // Any other segment usually ends at a seal, so it is pending only briefly.
+  const bool should_list = writer->is_full();
   const Status status = co_await writer->finish();
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
@@ -142,9 +261,19 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
   if (!status.is_ok()) {
     context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
                          status.to_string());
-    forget_segment(segment);
-  } else if (segment.info.batch_table_size() != 0) {
+  } else if (should_list) {
     table_.list_pending_segment(writer->get_segment());
+  }
+  for (auto& [id, section] : std::exchange(writer->get_batch_table(), {})) {
+    const Group* const group = find_group({key.first, id}, key.second);
+    if (group == nullptr || !group->parts.contains(segment.info.id())) continue;
+    if (status.is_ok()) {
+      get_or_add_group({key.first, id}, key.second)
+          .parts.at(segment.info.id())
+          .set_summary(section);
+    } else {
+      forget_part(id, segment, &section);
+    }
   }
   auto waiters = closing_segments_.extract({key, segment.info.id()});
   for (Callback<Status>& waiter : waiters.mapped()) waiter(status);
@@ -152,8 +281,8 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
 }
 
 Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch) {
-  write_window();
   const EpochKey key{container, epoch};
+  write_window(key);
   if (const auto position = epochs_.find(key);
       position != epochs_.end() && position->second.writer) {
     close_segment(key, position->second);
@@ -208,48 +337,91 @@ std::set<ReplicaId> PendingBatches::list_replicas() const {
 }
 
 std::vector<BatchKey> PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch) const {
-  std::vector<BatchKey> keys;
-  if (const Group* const group = find_group(replica, epoch)) {
-    for (const BatchLocation& location : group->batches.get_all()) keys.push_back(location.key);
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr ? group->keys.list_keys() : std::vector<BatchKey>();
+}
+
+Task<Result<std::vector<PendingBatches::Source>>> PendingBatches::locate_batches(
+    ReplicaId replica, EpochNumber epoch, std::span<const BatchKey> keys, size_t max_bytes) {
+  std::vector<Source> sources;
+  const Group* const group = find_group(replica, epoch);
+  if (group == nullptr || keys.empty()) co_return sources;
+  const auto [min_key, max_key] = std::ranges::minmax(keys, {}, &BatchKey::sequence);
+  for (const auto& [id, part] : group->parts) {
+    if (part.min_sequence <= max_key.sequence && part.max_sequence >= min_key.sequence &&
+        part.segment->is_durable) {
+      sources.push_back({part.segment, part.section});
+    }
   }
-  std::ranges::sort(keys);
-  return keys;
+
+  struct Location {
+    Source* source = nullptr;
+    size_t batch_index = 0;
+  };
+  std::map<BatchKey, Location> locations;
+  for (const BatchKey& key : keys) locations[key];
+  for (Source& source : sources) {
+    if (!source.section) {
+      Result<BatchTable> table =
+          co_await load_batch_table(context_, *source.segment, replica.group);
+      if (table.status().code() == ErrorCode::kCorruption) {
+        forget_part(replica.group, *source.segment, nullptr);
+      }
+      CO_RETURN_IF_ERROR(table);
+      source.section = std::make_shared<BatchSection>(std::move((*table)[replica.group]));
+    }
+    bool is_needed = false;
+    for (size_t index = 0; index < source.section->batches.size(); ++index) {
+      const auto location = locations.find(source.section->batches[index].key);
+      if (location == locations.end() || location->second.source != nullptr) continue;
+      location->second = {&source, index};
+      is_needed = true;
+    }
+    if (!is_needed) source.section.reset();
+  }
+
+  size_t total_bytes = 0;
+  for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
+    const auto [source, batch_index] = locations.at(keys[key_index]);
+    if (source == nullptr) break;
+    const StoredBatch& batch = source->section->batches[batch_index];
+    // The memory of the read: a disk block for a verbatim batch, or the entries of a packed one.
+    total_bytes += batch.packed_entry_count == 0
+                       ? std::max<size_t>(batch.size, kDiskBlockBytes)
+                       : batch.size + batch.packed_entry_count * sizeof(Entry);
+    if (key_index != 0 && total_bytes > max_bytes) break;
+    source->batch_indexes.push_back(batch_index);
+    source->key_indexes.push_back(key_index);
+  }
+  std::erase_if(sources, [](const Source& source) { return source.key_indexes.empty(); });
+  co_return sources;
 }
 
 Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNumber epoch,
                                                       std::vector<BatchKey> keys,
                                                       size_t max_bytes) {
   CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
-  const Group* const group = find_group(replica, epoch);
-  SegmentList segments;
-  std::vector<Completion<Result<Buffer>>> reads;
-  size_t total_bytes = 0;
-  for (const BatchKey& key : keys) {
-    const BatchLocation* const found = find_batch(replica, epoch, key);
-    if (found == nullptr || found->segment_id == 0) break;
-    const BatchLocation& location = *found;
-    total_bytes += std::max<size_t>(location.size, kDiskBlockBytes);
-    segments.push_back(group->parts.at(location.segment_id).segment);
-    if (!segments.back()->is_durable || (!reads.empty() && total_bytes > max_bytes)) break;
-    reads.push_back(
-        context_.disk.read_file(segments.back()->get_name(), location.offset, location.size));
-  }
-  if (reads.empty()) {
+  const Result<std::vector<Source>> sources =
+      co_await locate_batches(replica, epoch, keys, max_bytes);
+  CO_RETURN_IF_ERROR(sources);
+  if (sources->empty()) {
     co_return make_error(ErrorCode::kUnavailable, "group {} has no such batch of epoch {}",
                          replica.group, epoch);
   }
-  BufferList batches;
-  for (Completion<Result<Buffer>>& read : reads) {
-    const Result<Buffer> data = co_await read;
-    CO_RETURN_IF_ERROR(data);
-    if (const Result<Batch> batch = decode_batch(*data); !batch.is_ok()) {
-      context_.count_event("storage_checksum_errors_total");
-      forget_segment(*segments[batches.size()]);
-      co_return batch.status();
+  BufferList encodings;
+  for (const Source& source : *sources) {
+    const Result<std::vector<Batch>> batches = co_await read_stored_batches(
+        context_, reader_, *source.segment, replica.group, *source.section, source.batch_indexes);
+    if (batches.status().code() == ErrorCode::kCorruption) {
+      forget_part(replica.group, *source.segment, source.section.get());
     }
-    batches.push_back(*data);
+    CO_RETURN_IF_ERROR(batches);
+    encodings.resize(std::max(encodings.size(), source.key_indexes.back() + 1));
+    for (size_t index = 0; index < batches->size(); ++index) {
+      encodings[source.key_indexes[index]] = (*batches)[index].bytes;
+    }
   }
-  co_return batches;
+  co_return encodings;
 }
 
 std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_updates(

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "storage/batch_locations.h"
-#include "storage/batch_window.h"
+#include "storage/batch_key_set.h"
 #include "storage/replica_table.h"
+#include "storage/segment_reader.h"
 #include "storage/segment_writer.h"
 
 namespace epochstore::storage {
@@ -12,18 +12,19 @@ namespace epochstore::storage {
 // The batches of epochs that are not installed yet; see Store for the contracts.
 class PendingBatches {
  public:
-  PendingBatches(StoreContext& context, ReplicaTable& table) : context_(context), table_(table) {}
+  PendingBatches(StoreContext& context, ReplicaTable& table, SegmentReader& reader)
+      : context_(context), table_(table), reader_(reader) {}
 
   Status append_batch(const Batch& batch);
   // Registers the batches of a durable segment that are neither installed nor already pending.
-  void add_recovered_batches(const std::shared_ptr<Segment>& segment,
-                             std::vector<BatchSummary> summaries);
+  Task<Status> add_recovered_batches(std::shared_ptr<Segment> segment, BatchTable table);
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch);
   Task<Status> flush_all();
 
   Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const;
   std::map<EpochNumber, std::vector<GroupId>> list_epochs(ContainerId container) const;
   std::set<ReplicaId> list_replicas() const;
+  bool has_batch(const BatchHeader& header) const;
   std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const;
   Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
                                         std::vector<BatchKey> keys, size_t max_bytes);
@@ -37,38 +38,74 @@ class PendingBatches {
   void discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last);
 
  private:
-  // One group's batches in one segment.
+  // One group's batches in one segment. All but `segment` is set once that is durable.
   struct Part {
     std::shared_ptr<Segment> segment;
     Digest digest;
-    std::vector<std::pair<std::string, CatalogUpdate>> catalog_updates;
+    CatalogUpdateList catalog_updates;
+    uint32_t min_sequence = UINT32_MAX;
+    uint32_t max_sequence = 0;
+    std::shared_ptr<const BatchSection> section;  // Only if the segment has no batch table.
+
+    void set_summary(BatchSection& stored_section);
   };
   struct Group {
-    BatchLocations batches;
+    explicit Group(SessionTable& sessions) : keys(sessions) {}
+
+    BatchKeySet keys;
+    // Small batches wait here, so that those of one group become adjacent on disk. In arrival
+    // order, a read would cost one disk request per batch (journal/storage-layout.md).
+    std::vector<Batch> window;
     std::map<uint64_t, Part> parts;  // By segment id.
+    bool has_duplicates = false;     // A restart found a batch in two segments.
   };
   struct Epoch {
+    SessionTable sessions;
     std::map<GroupId, Group> groups;
     std::unique_ptr<SegmentWriter> writer;
+    std::unique_ptr<Timer> close_timer;
   };
   using EpochKey = std::pair<ContainerId, EpochNumber>;
+  // Where a repair reads batches from.
+  struct Source {
+    std::shared_ptr<Segment> segment;
+    std::shared_ptr<const BatchSection> section;
+    std::vector<size_t> batch_indexes;
+    std::vector<size_t> key_indexes;
+  };
 
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
-  BatchLocation* find_batch(ReplicaId replica, EpochNumber epoch, const BatchKey& key);
-  void write_batch(const Batch& batch);
-  void write_window();
-  void add_batch(Group& group, const std::shared_ptr<Segment>& segment, BatchSummary summary);
-  // Forgets the batches in a segment that could not be made durable, or is damaged.
-  void forget_segment(Segment& segment);
+  Group& get_or_add_group(ReplicaId replica, EpochNumber epoch);
+  void add_to_window(Group& group, const Batch& batch);
+  // Returns the epoch's writer, whose segment becomes a part of `group`.
+  SegmentWriter& prepare_writer(const EpochKey& key, Epoch& epoch, Group& group);
+  void write_verbatim(const EpochKey& key, Epoch& epoch, Group& group, const Batch& batch);
+  void write_packed(const EpochKey& key, Epoch& epoch, Group& group,
+                    std::span<const Batch> batches);
+  // Packs the batches of `flushed_epoch` even if the window is small.
+  void write_window(std::optional<EpochKey> flushed_epoch = {});
+  size_t get_max_window_bytes() const;
   void close_segment(const EpochKey& key, Epoch& epoch);
   Task<> finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer);
+  // Forgets the group's batches in a segment that could not be made durable, or is damaged.
+  // Without their `section`, it forgets all of the group's batches of that epoch.
+  void forget_part(GroupId id, Segment& segment, const BatchSection* section);
+
+  // Removes the batches that are already pending from the digest and the catalog updates.
+  Task<Status> subtract_duplicates(const Segment& segment, GroupId id, BatchSection& section);
+  // Returns the sources of a prefix of `keys` that has about `max_bytes`.
+  Task<Result<std::vector<Source>>> locate_batches(ReplicaId replica, EpochNumber epoch,
+                                                   std::span<const BatchKey> keys,
+                                                   size_t max_bytes);
 
   StoreContext& context_;
   ReplicaTable& table_;
+  SegmentReader& reader_;
   std::map<EpochKey, Epoch> epochs_;
   // The segments being finished, each with the calls of flush_epoch() that wait for it.
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
-  BatchWindow window_;
+  Buffer window_free_space_;
+  size_t window_bytes_ = 0;  // The memory of all groups' windows.
   std::unique_ptr<Timer> window_timer_;
   TaskScope tasks_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "storage/batch_reader.h"
 
 namespace epochstore::storage {
 namespace {
@@ -10,20 +11,42 @@ namespace {
 constexpr size_t kScanWindowBytes = size_t{4} << 20;
 
 struct ScanResult {
+  // Both cover only the verbatim batches.
   IndexBuilder index;
-  std::vector<BatchSummary> batches;
-  uint64_t end_offset = 0;  // Of the last valid batch.
+  BatchTable table;
+  uint64_t end_offset = 0;  // Of the last valid batch or frame.
+  std::optional<Trailer> trailer;
 };
 
-// Reads the segment's batches up to the first invalid one: a crash may have torn the rest, and
-// peers supply whatever is missing.
-Task<Result<ScanResult>> scan_batches(StoreContext& context, std::shared_ptr<Segment> segment) {
+// Returns whether `bytes`, a whole batch or frame, is valid.
+bool scan_element(const Buffer& bytes, const disk::SegmentInfo& info, FrameChain& chain,
+                  ScanResult& scan) {
+  if (const std::optional<Frame> frame = chain.decode_frame(bytes.view())) {
+    if (frame->type != FrameType::kTrailer) return true;
+    scan.trailer = decode_trailer(frame->body, info);
+    return scan.trailer.has_value();
+  }
+  const Result<Batch> batch = decode_batch(bytes);
+  if (!batch.is_ok() || batch->header.container.value != info.container() ||
+      batch->header.epoch != info.batch_epoch()) {
+    return false;
+  }
+  chain.add_batch(*batch);
+  index_batch(*batch, scan.end_offset, scan.index, scan.table);
+  return true;
+}
+
+// Reads the segment up to its trailer, or to the first invalid batch or frame: a crash may have
+// torn the rest, and peers supply whatever is missing.
+Task<Result<ScanResult>> scan_segment(StoreContext& context, std::shared_ptr<Segment> segment) {
   ScanResult scan;
+  FrameChain chain(segment->info.id());
   Buffer window;
-  while (true) {
-    const Result<size_t> size = get_batch_size(window.view());
-    if (window.size() >= kBatchPrefixBytes && !size.is_ok()) break;
-    const size_t needed_bytes = size.is_ok() ? *size : kBatchPrefixBytes;
+  while (!scan.trailer) {
+    const std::optional<size_t> size = get_element_size(window.view());
+    if (window.size() >= kFramePrefixBytes && !size) break;
+    const size_t needed_bytes = size.value_or(kFramePrefixBytes);
+    if (scan.end_offset + needed_bytes > segment->get_size()) break;
     if (window.size() < needed_bytes) {
       Result<Buffer> data = co_await context.disk.read_file(
           segment->get_name(), scan.end_offset, std::max(needed_bytes, kScanWindowBytes));
@@ -32,14 +55,9 @@ Task<Result<ScanResult>> scan_batches(StoreContext& context, std::shared_ptr<Seg
       if (window.size() < needed_bytes) break;
       continue;
     }
-    const Result<Batch> batch = decode_batch(window);
-    if (!batch.is_ok() || batch->header.container.value != segment->info.container() ||
-        batch->header.epoch != segment->info.batch_epoch()) {
-      break;
-    }
-    scan.batches.push_back(index_batch(*batch, scan.end_offset, scan.index));
-    scan.end_offset += *size;
-    window = window.slice(*size, window.size() - *size);
+    if (!scan_element(window.slice(0, needed_bytes), segment->info, chain, scan)) break;
+    scan.end_offset += needed_bytes;
+    window = window.slice(needed_bytes, window.size() - needed_bytes);
   }
   co_return scan;
 }
@@ -60,51 +78,48 @@ Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder&
 Task<Status> recover_listed_segment(StoreContext& context, PendingBatches& pending,
                                     std::shared_ptr<Segment> segment) {
   const disk::SegmentInfo& info = segment->info;
-  const uint64_t table_offset = info.directory_offset() + info.directory_size();
-  if (segment->get_size() < table_offset) co_return Status();
-  if (info.batch_table_size() != 0 && info.batch_table_size() <= segment->get_size()) {
-    const Result<Buffer> table =
-        co_await context.disk.read_file(segment->get_name(), table_offset, info.batch_table_size());
-    CO_RETURN_IF_ERROR(table);
-    if (compute_hash64(table->view()) == info.batch_table_checksum()) {
-      if (auto batches = decode_batch_table(table->view(), info.batch_epoch())) {
-        pending.add_recovered_batches(segment, *std::move(batches));
-        co_return Status();
-      }
-    }
+  if (segment->get_size() < info.directory_offset() + info.directory_size()) co_return Status();
+  if (info.batch_table_size() != 0) {
+    Result<BatchTable> table = co_await load_batch_table(context, *segment);
+    if (table.is_ok()) co_return co_await pending.add_recovered_batches(segment, *std::move(table));
+    if (table.status().code() != ErrorCode::kCorruption) co_return table.status();
+    segment->info.clear_batch_table_size();
   }
-  Result<ScanResult> scan = co_await scan_batches(context, segment);
+  Result<ScanResult> scan = co_await scan_segment(context, segment);
   CO_RETURN_IF_ERROR(scan);
-  // After a damaged batch, the index would show records that no digest covers.
-  if (scan->index.get_entry_count() == info.entry_count()) {
-    pending.add_recovered_batches(segment, std::move(scan->batches));
-  }
-  co_return Status();
+  // With a damaged or packed batch, the index would show records that no digest covers.
+  if (scan->index.get_entry_count() != info.entry_count()) co_return Status();
+  co_return co_await pending.add_recovered_batches(segment, std::move(scan->table));
+}
+
+// Makes an index of the scanned batches durable. In format version 3 it directly follows them.
+Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& scan) {
+  const std::string index = scan.index.encode_index(scan.end_offset, segment.info);
+  const Result<Buffer> stored_index =
+      co_await context.disk.read_file(segment.get_name(), scan.end_offset, index.size());
+  CO_RETURN_IF_ERROR(stored_index);
+  if (stored_index->view() != index) co_return co_await append_index(context, segment, scan.index);
+  co_return co_await context.disk.sync_file(segment.get_name());
 }
 
 // Recovers a segment of batches that the manifest does not list.
 Task<Status> recover_segment(StoreContext& context, PendingBatches& pending,
                              std::shared_ptr<Segment> segment) {
-  Result<ScanResult> scan = co_await scan_batches(context, segment);
+  Result<ScanResult> scan = co_await scan_segment(context, segment);
   CO_RETURN_IF_ERROR(scan);
-  if (scan->batches.empty()) co_return Status();
-
-  const std::string index = scan->index.encode_index(scan->end_offset, segment->info);
-  const Result<Buffer> stored_index =
-      co_await context.disk.read_file(segment->get_name(), scan->end_offset, index.size());
-  CO_RETURN_IF_ERROR(stored_index);
-  if (stored_index->view() == index) {
+  if (std::optional<Trailer>& trailer = scan->trailer) {
+    segment->info = std::move(trailer->info);
+    scan->table = std::move(trailer->table);
     CO_RETURN_IF_ERROR(co_await context.disk.sync_file(segment->get_name()));
-  } else if (const Status status = co_await append_index(context, *segment, scan->index);
-             status.code() == ErrorCode::kNoSpace) {
-    // The server must start on a full disk. Without an index, the segment was never durable.
-    co_return Status();
   } else {
+    if (scan->table.empty()) co_return Status();
+    const Status status = co_await restore_index(context, *segment, *scan);
+    // The server must start on a full disk. Without an index, the segment was never durable.
+    if (status.code() == ErrorCode::kNoSpace) co_return Status();
     CO_RETURN_IF_ERROR(status);
   }
   segment->is_durable = true;
-  pending.add_recovered_batches(segment, std::move(scan->batches));
-  co_return Status();
+  co_return co_await pending.add_recovered_batches(segment, std::move(scan->table));
 }
 
 // Returns the manifest's segments by id. A missing or short file damages the replicas that use it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,7 +42,9 @@ struct StoreContext {
   // Without the reserve, which lets aggregation and the manifest proceed on a full disk.
   uint64_t get_available_bytes() const;
   // Limits the index entries that a segment holds in memory while it is written.
-  uint64_t get_max_entry_memory_bytes() const { return options.memory_bytes / 16; }
+  uint64_t get_max_entry_memory_bytes() const {
+    return std::min(options.memory_bytes / 16, uint64_t{1} << 30);
+  }
   Task<> measure_space();
   // Spare files save allocating and discarding blocks, which only matters between writes.
   bool should_keep_spare_files() const;

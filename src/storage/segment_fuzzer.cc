@@ -6,7 +6,7 @@
 
 #include "simulated_runtime/simulation.h"
 #include "storage/batch_table.h"
-#include "storage/index_format.h"
+#include "storage/index_builder.h"
 #include "storage/manifest_file.h"
 
 namespace epochstore::storage {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "protocol/placement.h"
 
 namespace epochstore::storage {
 namespace {
@@ -27,22 +26,6 @@ std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId contain
 
 }  // namespace
 
-BatchSummary index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index) {
-  BatchSummary summary{batch.header.group, batch.header.key, batch.hash, offset,
-                       static_cast<uint32_t>(batch.bytes.size())};
-  std::string sort_key;
-  for (RecordReader reader(batch); reader.read_next();) {
-    const Record& record = reader.get_record();
-    assign_sort_key(sort_key, batch.header.group, record.object, record.key);
-    index.add_record(sort_key, record,
-                     offset + static_cast<uint64_t>(record.payload.data() - batch.bytes.data()));
-    if (record.object != kCatalogObject) continue;
-    summary.catalog_updates.emplace_back(record.key,
-                                         CatalogUpdate{record.order, std::string(record.payload)});
-  }
-  return summary;
-}
-
 SegmentWriter::SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
     : context_(context),
       segment_(make_segment(context, container, batch_epoch)),
@@ -55,11 +38,36 @@ SegmentWriter::~SegmentWriter() {
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
 
-BatchSummary SegmentWriter::add_batch(const Batch& batch) {
-  BatchSummary summary = index_batch(batch, size_, index_);
-  append_batch_summary(batch_table_, summary);
+void SegmentWriter::add_batch(const Batch& batch) {
+  index_batch(batch, size_, index_, batch_table_);
+  batch_table_bytes_ += sizeof(StoredBatch);
+  chain_.add_batch(batch);
   append_bytes(batch.bytes.view());
-  return summary;
+}
+
+void SegmentWriter::add_packed_batches(std::span<const Batch> batches) {
+  for (const Batch& batch : batches) {
+    batch_table_bytes_ += sizeof(StoredBatch) + batch.record_count * sizeof(uint32_t);
+  }
+  const Buffer payloads = pack_batches(batches, size_ + kFramePrefixBytes, index_, batch_table_);
+  if (!payloads.empty()) append_frame(FrameType::kPayloads, payloads.view());
+}
+
+void SegmentWriter::append_frame(FrameType type, std::string_view body) {
+  append_bytes(chain_.encode_prefix(type, body));
+  append_bytes(body);
+}
+
+void SegmentWriter::append_index() {
+  disk::SegmentInfo& info = segment_->info;
+  if (info.batch_epoch() == 0) {
+    append_bytes(index_.encode_index(size_, info));
+  } else {
+    append_frame(FrameType::kTrailer,
+                 encode_trailer(size_ + kFramePrefixBytes, index_, batch_table_, info));
+  }
+  index_ = {};
+  append_bytes(std::string(round_up(size_, kDiskBlockBytes) - size_, '\0'));
 }
 
 void SegmentWriter::add_record(std::string_view sort_key, const Record& record) {
@@ -69,7 +77,7 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record) 
 
 bool SegmentWriter::is_full() const {
   return size_ >= context_.options.segment_bytes ||
-         index_.get_memory_bytes() + batch_table_.size() >= context_.get_max_entry_memory_bytes();
+         index_.get_memory_bytes() + batch_table_bytes_ >= context_.get_max_entry_memory_bytes();
 }
 
 void SegmentWriter::append_bytes(std::string_view bytes) {
@@ -172,18 +180,7 @@ Task<Status> SegmentWriter::wait_for_capacity() {
 }
 
 Task<Status> SegmentWriter::finish() {
-  // Any other segment ends at a seal, so it is pending only briefly.
-  if (!is_full()) batch_table_.clear();
-  disk::SegmentInfo& info = segment_->info;
-  std::string index = std::exchange(index_, {}).encode_index(size_, info);
-  if (!batch_table_.empty()) {
-    info.set_batch_table_size(batch_table_.size());
-    info.set_batch_table_checksum(compute_hash64(batch_table_));
-    info.set_cost_bytes(info.cost_bytes() + batch_table_.size());
-    index += std::exchange(batch_table_, {});
-  }
-  index.resize(round_up(size_ + index.size(), kDiskBlockBytes) - size_);
-  append_bytes(index);
+  append_index();
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();

@@ -2,14 +2,11 @@
 
 #include <deque>
 
-#include "storage/batch_table.h"
-#include "storage/index_format.h"
+#include "storage/batch_indexing.h"
 #include "storage/segment.h"
+#include "storage/segment_frame.h"
 
 namespace epochstore::storage {
-
-// Adds the records of `batch`, which is at `offset` in its segment.
-BatchSummary index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index);
 
 // Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
 // that was never reported as durable.
@@ -19,15 +16,21 @@ class SegmentWriter {
   SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch);
   ~SegmentWriter();
 
-  BatchSummary add_batch(const Batch& batch);
+  // Stores `batch` verbatim.
+  void add_batch(const Batch& batch);
+  // Stores only the payloads of `batches`, which belong to one group.
+  void add_packed_batches(std::span<const Batch> batches);
   void add_record(std::string_view sort_key, const Record& record);
   bool is_full() const;
   bool has_failed() const { return !status_.is_ok(); }
   const std::shared_ptr<Segment>& get_segment() const { return segment_; }
 
+  // Complete once finish() has returned, with any result.
+  BatchTable& get_batch_table() { return batch_table_; }
+
   // Waits until few enough bytes are in flight to add more.
   Task<Status> wait_for_capacity();
-  // Appends the index, and the batch table of a full segment, and makes the file durable.
+  // Appends the index and any batch table, and makes the file durable.
   Task<Status> finish();
 
  private:
@@ -36,6 +39,8 @@ class SegmentWriter {
     Buffer data;
   };
 
+  void append_frame(FrameType type, std::string_view body);
+  void append_index();
   void append_bytes(std::string_view bytes);
   void submit_whole_blocks();
   Task<> create_file();
@@ -46,7 +51,9 @@ class SegmentWriter {
   StoreContext& context_;
   std::shared_ptr<Segment> segment_;
   IndexBuilder index_;
-  std::string batch_table_;
+  BatchTable batch_table_;
+  size_t batch_table_bytes_ = 0;  // In memory.
+  FrameChain chain_{segment_->info.id()};
   uint64_t size_ = 0;
   Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
   size_t staged_bytes_ = 0;

@@ -50,6 +50,7 @@ class SegmentStore final : public Store {
       ContainerId container) const override {
     return pending_.list_epochs(container);
   }
+  bool has_batch(const BatchHeader& header) const override { return pending_.has_batch(header); }
   std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const override {
     return pending_.list_batches(replica, epoch);
   }
@@ -194,7 +195,7 @@ class SegmentStore final : public Store {
   StoreContext context_;
   SegmentReader reader_{context_};
   ReplicaTable table_{context_};
-  PendingBatches pending_{context_, table_};
+  PendingBatches pending_{context_, table_, reader_};
   Aggregator aggregator_{context_, table_, reader_};
   std::unique_ptr<Timer> drain_timer_;
   TaskScope tasks_;

@@ -141,9 +141,12 @@ class Store {
   // Ascending epochs, each with the groups that have pending batches.
   virtual std::map<EpochNumber, std::vector<GroupId>> list_pending_epochs(
       ContainerId container) const = 0;
+  // Whether the batch is pending, durable or not.
+  virtual bool has_batch(const BatchHeader& header) const = 0;
   // Sorted. Covers pending batches, durable or not.
   virtual std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const = 0;
-  // Returns the encodings of a non-empty prefix of `keys`, of about `max_bytes`.
+  // Returns the encodings of a non-empty prefix of `keys`, of about `max_bytes`. It reads
+  // least if `keys` ascend by sequence.
   virtual Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
                                                 std::vector<BatchKey> keys, size_t max_bytes) = 0;
   // The catalog records of the durable pending batches, by object name. Needs no disk access.

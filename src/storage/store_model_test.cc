@@ -388,7 +388,9 @@ TEST(StoreModelTest, MatchesModelWithoutFaults) {
 }
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {
-  run_scenarios({.has_crashes = true}, {"storage_recovered_batches_total"});
+  run_scenarios({.has_crashes = true},
+                {"storage_recovered_batches_total", "storage_rebuilt_batches_total",
+                 "storage_reindexed_segments_total"});
 }
 
 TEST(StoreModelTest, MatchesModelWithFailedWritesAndFullDisk) {

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <numeric>
 #include <vector>
 
-namespace epochstore::client {
+namespace epochstore {
 
-// Sorts `elements` stably by an unsigned key of at most 96 bits, in linear time. It is a
+// Sorts fewer than 2^32 `elements` stably by an unsigned key, in linear time. It is a
 // least-significant-digit radix sort that skips the bits in which all keys agree.
 template <typename Element, typename KeyFunction>
 void sort_by_integer_key(std::vector<Element>& elements, KeyFunction get_key) {
@@ -23,22 +24,23 @@ void sort_by_integer_key(std::vector<Element>& elements, KeyFunction get_key) {
     return;
   }
 
-  unsigned __int128 differing_bits = 0;
+  decltype(get_key(elements.front())) differing_bits = 0;
+  constexpr int kKeyBits = 8 * sizeof differing_bits;
   for (const Element& element : elements) {
     differing_bits |= get_key(element) ^ get_key(elements.front());
   }
   std::vector<Element> sorted(elements.size());
-  for (int shift = 0; differing_bits >> shift != 0; shift += kDigitBits) {
+  for (int shift = 0; shift < kKeyBits && differing_bits >> shift != 0; shift += kDigitBits) {
     while ((differing_bits >> shift & 1) == 0) ++shift;
     const auto get_digit = [&](const Element& element) {
       return static_cast<size_t>(get_key(element) >> shift) % kDigitCount;
     };
-    std::array<size_t, kDigitCount> positions{};
+    std::array<uint32_t, kDigitCount> positions{};
     for (const Element& element : elements) ++positions[get_digit(element)];
-    std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), size_t{0});
+    std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), 0U);
     for (const Element& element : elements) sorted[positions[get_digit(element)]++] = element;
     elements.swap(sorted);
   }
 }
 
-}  // namespace epochstore::client
+}  // namespace epochstore

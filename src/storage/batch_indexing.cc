@@ -1,0 +1,129 @@
+#include "storage/batch_indexing.h"
+
+#include <algorithm>
+
+#include "common/radix_sort.h"
+#include "protocol/placement.h"
+
+// trailer: index blocks, directory, batch table, SegmentInfo, the size of SegmentInfo (4 bytes)
+namespace epochstore::storage {
+namespace {
+
+void add_catalog_update(const Record& record, BatchSection& section) {
+  if (record.object != kCatalogObject) return;
+  section.catalog_updates.emplace_back(record.key,
+                                       CatalogUpdate{record.order, std::string(record.payload)});
+}
+
+struct PayloadSlot {
+  uint32_t locality_key = 0;
+  uint32_t record_index = 0;
+};
+
+// Equal for the payloads that one read is likely to need. Values stay in arrival order, in which a
+// rank's keys are adjacent. Chunks that collide only share their disk reads.
+uint32_t get_locality_key(const Record& record) {
+  constexpr int kChunkBits = 18;
+  if (record.kind != RecordKind::kWrite) return 0;
+  return static_cast<uint32_t>(compute_hash64(record.key, record.object.high) >> (64 - kChunkBits));
+}
+
+}  // namespace
+
+void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index, BatchTable& table) {
+  BatchSection& section = table[batch.header.group];
+  section.digest.add_hash(batch.hash);
+  section.batches.push_back({.key = batch.header.key,
+                             .size = static_cast<uint32_t>(batch.bytes.size()),
+                             .offset = offset});
+  for (RecordReader reader(batch); reader.read_next();) {
+    const Record& record = reader.get_record();
+    index.add_record(batch.header.group, record,
+                     offset + static_cast<uint64_t>(record.payload.data() - batch.bytes.data()));
+    add_catalog_update(record, section);
+  }
+}
+
+Buffer pack_batches(std::span<const Batch> batches, uint64_t offset, IndexBuilder& index,
+                    BatchTable& table) {
+  const GroupId group = batches.front().header.group;
+  BatchSection& section = table[group];
+  size_t record_count = 0;
+  for (const Batch& batch : batches) record_count += batch.record_count;
+  std::vector<Record> records;
+  records.reserve(record_count);
+  std::vector<PayloadSlot> slots;
+  slots.reserve(record_count);
+  size_t payload_bytes = 0;
+  for (const Batch& batch : batches) {
+    section.digest.add_hash(batch.hash);
+    section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.bytes.size()),
+                               batch.record_count, section.entry_positions.size()});
+    for (RecordReader reader(batch); reader.read_next();) {
+      const Record& record = reader.get_record();
+      const auto record_index = static_cast<uint32_t>(records.size());
+      // encode_trailer() replaces the order of addition by the position.
+      section.entry_positions.push_back(static_cast<uint32_t>(index.get_entry_count()) +
+                                        record_index);
+      records.push_back(record);
+      add_catalog_update(record, section);
+      if (is_inline_size(record.payload.size())) continue;
+      slots.push_back({get_locality_key(record), record_index});
+      payload_bytes += record.payload.size();
+    }
+  }
+
+  sort_by_integer_key(slots, [](const PayloadSlot& slot) { return slot.locality_key; });
+  Buffer payloads = Buffer::allocate(payload_bytes);
+  std::vector<uint64_t> payload_offsets(records.size());
+  char* output = payloads.data();
+  for (const PayloadSlot& slot : slots) {
+    payload_offsets[slot.record_index] = offset + static_cast<uint64_t>(output - payloads.data());
+    output = std::ranges::copy(records[slot.record_index].payload, output).out;
+  }
+  for (size_t record_index = 0; record_index < records.size(); ++record_index) {
+    index.add_record(group, records[record_index], payload_offsets[record_index]);
+  }
+  return payloads;
+}
+
+std::string encode_trailer(uint64_t offset, const IndexBuilder& index, BatchTable& table,
+                           disk::SegmentInfo& info) {
+  std::vector<uint32_t> positions;
+  std::string trailer = index.encode_index(offset, info, &positions);
+  for (auto& [group, section] : table) {
+    for (uint32_t& position : section.entry_positions) position = positions[position];
+  }
+  const std::string encoded_table = encode_batch_table(table);
+  info.set_batch_table_size(encoded_table.size());
+  info.set_batch_table_checksum(compute_hash64(encoded_table));
+  info.set_cost_bytes(info.cost_bytes() + encoded_table.size());
+  const std::string encoded_info = info.SerializeAsString();
+  append_fixed(trailer.append(encoded_table).append(encoded_info),
+               static_cast<uint32_t>(encoded_info.size()));
+  return trailer;
+}
+
+std::optional<Trailer> decode_trailer(std::string_view encoded, const disk::SegmentInfo& expected) {
+  // Empty if `encoded` is shorter than `size`.
+  const auto take_suffix = [&](size_t size) {
+    if (size > encoded.size()) return std::string_view();
+    const std::string_view suffix = encoded.substr(encoded.size() - size);
+    encoded.remove_suffix(size);
+    return suffix;
+  };
+  const std::string_view encoded_info =
+      take_suffix(ByteReader(take_suffix(sizeof(uint32_t))).read_fixed<uint32_t>());
+  disk::SegmentInfo info;
+  if (!info.ParseFromArray(encoded_info.data(), static_cast<int>(encoded_info.size())) ||
+      info.id() != expected.id() || info.container() != expected.container() ||
+      info.batch_epoch() != expected.batch_epoch()) {
+    return std::nullopt;
+  }
+  std::optional<BatchTable> table =
+      decode_batch_table(take_suffix(info.batch_table_size()), info.batch_epoch());
+  if (!table) return std::nullopt;
+  return Trailer{std::move(info), *std::move(table)};
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,268 @@
+#include "storage/index_builder.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/radix_sort.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kBlockBytes = size_t{16} << 10;
+// Every so many entries, one has its whole key, which allows a binary search.
+constexpr size_t kRestartInterval = 32;
+constexpr size_t kMinArenaBufferBytes = size_t{1} << 10;
+constexpr size_t kMaxArenaBufferBytes = size_t{256} << 10;
+
+size_t count_common_bytes(std::string_view left, std::string_view right) {
+  const size_t size = std::min(left.size(), right.size());
+  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+    const uint64_t difference = get_key_word(left, offset) ^ get_key_word(right, offset);
+    if (difference != 0) return std::min<size_t>(size, offset + std::countl_zero(difference) / 8);
+  }
+  return size;
+}
+
+// Encodes ascending entries into blocks, followed by their directory.
+class BlockEncoder {
+ public:
+  explicit BlockEncoder(size_t expected_bytes) { index_.reserve(expected_bytes); }
+
+  // The following entries have this group and object.
+  void set_prefix(GroupId group, const ObjectId& object) {
+    std::string prefix = make_sort_key(group, object);
+    prefix_common_bytes_ = count_common_bytes(prefix, get_sort_key());
+    sort_key_ = std::move(prefix);
+    key_ = {};
+  }
+
+  // `key` stays valid until finish().
+  void add_entry(std::string_view key, std::string_view body) {
+    size_t common_bytes = std::exchange(prefix_common_bytes_, kObjectPrefixBytes);
+    const bool has_same_prefix = common_bytes == kObjectPrefixBytes;
+    if (has_same_prefix) common_bytes += count_common_bytes(key, key_);
+    const bool is_same_key = has_same_prefix && key.size() == key_.size() &&
+                             common_bytes == kObjectPrefixBytes + key.size();
+    key_ = key;
+    if (!is_same_key) {
+      if (sort_key_.size() < get_sort_key().size()) sort_key_.resize(get_sort_key().size());
+      std::ranges::copy(key, sort_key_.data() + kObjectPrefixBytes);
+    }
+    const std::string_view sort_key = get_sort_key();
+    if (!is_same_key || key_hashes_.empty()) key_hashes_.push_back(compute_hash64(sort_key));
+    if (entry_count_++ % kRestartInterval == 0) {
+      restart_offsets_.push_back(static_cast<uint32_t>(block_bytes_));
+      common_bytes = 0;
+    }
+
+    const size_t max_bytes = block_bytes_ + 2 * kMaxVarintBytes + sort_key.size() + body.size();
+    if (block_.size() < max_bytes) block_.resize(2 * max_bytes);
+    char* output = write_varint(block_.data() + block_bytes_, common_bytes);
+    output = write_length_prefixed(output, sort_key.substr(common_bytes));
+    block_bytes_ = static_cast<size_t>(std::ranges::copy(body, output).out - block_.data());
+    if (block_bytes_ >= kBlockBytes) finish_block();
+  }
+
+  std::string finish(uint64_t index_offset, disk::SegmentInfo& info) {
+    if (entry_count_ != 0) finish_block();
+    const std::string directory = directory_.SerializeAsString();
+    info.set_index_offset(index_offset);
+    info.set_directory_offset(index_offset + index_.size());
+    info.set_directory_size(directory.size());
+    info.set_directory_checksum(compute_hash64(directory));
+    return std::move(index_.append(directory));
+  }
+
+ private:
+  std::string_view get_sort_key() const {
+    return {sort_key_.data(), sort_key_.empty() ? 0 : kObjectPrefixBytes + key_.size()};
+  }
+
+  void finish_block() {
+    const size_t block_offset = index_.size();
+    index_.append(block_, 0, block_bytes_);
+    for (const uint32_t offset : restart_offsets_) append_fixed(index_, offset);
+    append_fixed(index_, static_cast<uint32_t>(restart_offsets_.size()));
+    disk::Directory::Block& block = *directory_.add_blocks();
+    block.set_last_key(std::string(get_sort_key()));
+    block.set_offset(block_offset);
+    block.set_size(static_cast<uint32_t>(index_.size() - block_offset));
+    block.set_checksum(compute_hash64(std::string_view(index_).substr(block_offset)));
+    block.set_filter(make_filter(key_hashes_));
+    key_hashes_.clear();
+    restart_offsets_.clear();
+    entry_count_ = block_bytes_ = 0;
+  }
+
+  std::string index_;
+  disk::Directory directory_;
+  std::string block_;  // Its first `block_bytes_` are used.
+  size_t block_bytes_ = 0;
+  size_t entry_count_ = 0;
+  std::vector<uint64_t> key_hashes_;
+  std::vector<uint32_t> restart_offsets_;
+  std::string sort_key_;  // The prefix and `key_`, followed by unused bytes.
+  std::string_view key_;
+  size_t prefix_common_bytes_ = 0;
+};
+
+}  // namespace
+
+uint64_t get_key_word(std::string_view key, size_t offset) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  if (offset >= key.size()) return 0;
+  uint64_t word = 0;
+  if (key.size() < kWordBytes) {
+    for (const char byte : key.substr(offset)) word = word << 8 | static_cast<uint8_t>(byte);
+    return word << 8 * (kWordBytes - (key.size() - offset));
+  }
+  // A copy of constant size is one instruction, so the last word overlaps the one before it.
+  const size_t start = std::min(offset, key.size() - kWordBytes);
+  std::memcpy(&word, key.data() + start, kWordBytes);
+  return __builtin_bswap64(word) << 8 * (offset - start);
+}
+
+char* IndexBuilder::reserve_bytes(size_t max_bytes) {
+  if (arena_.empty() || last_buffer_used_bytes_ + max_bytes > arena_.back().size()) {
+    arena_.push_back(Buffer::allocate(
+        std::max(max_bytes, std::clamp(entry_bytes_, kMinArenaBufferBytes, kMaxArenaBufferBytes))));
+    last_buffer_used_bytes_ = 0;
+  }
+  return arena_.back().data() + last_buffer_used_bytes_;
+}
+
+void IndexBuilder::add_record(std::string_view sort_key, Record record, uint64_t payload_offset) {
+  record.object = get_sort_key_object(sort_key);
+  record.key = sort_key.substr(kObjectPrefixBytes);
+  add_record(GroupId(static_cast<uint32_t>(get_key_word(sort_key, 0) >> 32)), record,
+             payload_offset);
+}
+
+void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payload_offset) {
+  const std::string_view payload = record.payload;
+  const bool is_inline = is_inline_size(payload.size());
+  char* const data =
+      reserve_bytes(record.key.size() + 1 + 6 * kMaxVarintBytes + record.region.size() +
+                    (is_inline ? payload.size() : (payload.size() / kPieceBytes + 1) * 4));
+  char* const body = std::ranges::copy(record.key, data).out;
+  const auto tag =
+      static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | (is_inline ? kInlineFlag : 0));
+  char* end = write_varint(write_fixed(body, tag), record.order.epoch);
+  end = write_varint(write_varint(end, record.order.rank), record.order.sequence);
+  end = write_length_prefixed(end, record.region);
+  if (is_inline) {
+    end = write_length_prefixed(end, payload);
+  } else {
+    end = write_varint(write_varint(end, payload_offset), payload.size());
+    for (size_t offset = 0; offset < payload.size(); offset += kPieceBytes) {
+      end = write_fixed(end, compute_piece_checksum(payload.substr(offset, kPieceBytes)));
+    }
+    external_payload_bytes_ += payload.size();
+  }
+  slots_.push_back({data, static_cast<uint32_t>(record.key.size()),
+                    static_cast<uint32_t>(end - body),
+                    prefixes_.intern_value({group, record.object})});
+  last_buffer_used_bytes_ += static_cast<size_t>(end - data);
+  entry_bytes_ += static_cast<size_t>(end - data);
+  cost_bytes_ += get_entry_cost(record.key.size(), payload.size());
+  has_object_erasers_ |= erases_object(record.kind);
+  min_epoch_ = std::min(min_epoch_, record.order.epoch);
+}
+
+// Ascends as the order key descends, for all but extreme keys. Readers do not rely on that, but it
+// spares them a sort.
+uint64_t IndexBuilder::get_order_word(const Slot& slot) const {
+  ByteReader reader(slot.get_body().substr(1));
+  const uint64_t epoch = reader.read_varint() - min_epoch_;
+  const uint64_t rank = reader.read_varint();
+  return ~((epoch << 44) + (rank << 22) + reader.read_varint());
+}
+
+// Sorts by one word of the keys at a time, from the first byte in which they differ. The keys,
+// padded with zeros, are equal before `depth`.
+void IndexBuilder::sort_items(std::vector<SortItem>& items, size_t depth) const {
+  const auto get_word = [](const SortItem& item) { return item.word; };
+  const auto get_key_bytes = [&](const SortItem& item) {
+    return slots_[item.slot_index].key_bytes;
+  };
+  const std::string_view first_key = slots_[items.front().slot_index].get_key();
+  size_t common_bytes = first_key.size();
+  size_t max_key_bytes = 0;
+  for (const SortItem& item : items) {
+    const std::string_view key = slots_[item.slot_index].get_key();
+    common_bytes = count_common_bytes(first_key.substr(0, common_bytes), key);
+    max_key_bytes = std::max(max_key_bytes, key.size());
+  }
+  depth = std::max(depth, common_bytes);
+  if (depth >= max_key_bytes) {
+    for (SortItem& item : items) item.word = get_order_word(slots_[item.slot_index]);
+    sort_by_integer_key(items, get_word);
+    // The keys can still differ in their count of trailing zeros.
+    if (common_bytes != max_key_bytes) sort_by_integer_key(items, get_key_bytes);
+    return;
+  }
+
+  for (SortItem& item : items) item.word = get_key_word(slots_[item.slot_index].get_key(), depth);
+  sort_by_integer_key(items, get_word);
+  std::vector<SortItem> ties;
+  for (auto first = items.begin(); first != items.end();) {
+    const auto end = std::find_if(first + 1, items.end(),
+                                  [&](const SortItem& item) { return item.word != first->word; });
+    if (end - first > 1) {
+      ties.assign(first, end);
+      sort_items(ties, depth + sizeof(uint64_t));
+      std::ranges::copy(ties, first);
+    }
+    first = end;
+  }
+}
+
+std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo& info,
+                                       std::vector<uint32_t>* positions) const {
+  // A counting sort by prefix leaves parts that fit the CPU's cache.
+  const std::vector<Prefix>& prefixes = prefixes_.get_values();
+  std::vector<uint32_t> offsets(prefixes.size() + 1);
+  for (const Slot& slot : slots_) ++offsets[slot.prefix_index];
+  std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<uint32_t> slot_indexes(slots_.size());
+  for (auto index = static_cast<uint32_t>(slots_.size()); index-- > 0;) {
+    slot_indexes[--offsets[slots_[index].prefix_index]] = index;
+  }
+  std::vector<uint32_t> prefix_indexes(prefixes.size());
+  std::iota(prefix_indexes.begin(), prefix_indexes.end(), 0);
+  std::ranges::sort(prefix_indexes, {}, [&](uint32_t index) { return prefixes[index]; });
+
+  if (positions != nullptr) positions->resize(slots_.size());
+  BlockEncoder encoder(entry_bytes_ + 10 * slots_.size());
+  std::vector<SortItem> items;
+  std::optional<GroupId> group;
+  uint32_t group_count = 0;
+  uint32_t position = 0;
+  for (const uint32_t prefix_index : prefix_indexes) {
+    const Prefix& prefix = prefixes[prefix_index];
+    if (std::exchange(group, prefix.group) != prefix.group) {
+      ++group_count;
+      position = 0;
+    }
+    items.resize(offsets[prefix_index + 1] - offsets[prefix_index]);
+    for (size_t index = 0; index < items.size(); ++index) {
+      items[index].slot_index = slot_indexes[offsets[prefix_index] + index];
+    }
+    if (items.size() > 1) sort_items(items, 0);
+    encoder.set_prefix(prefix.group, prefix.object);
+    for (const SortItem& item : items) {
+      encoder.add_entry(slots_[item.slot_index].get_key(), slots_[item.slot_index].get_body());
+      if (positions != nullptr) (*positions)[item.slot_index] = position++;
+    }
+  }
+
+  info.set_has_object_erasers(has_object_erasers_);
+  info.set_min_epoch(min_epoch_);
+  info.set_entry_count(slots_.size());
+  info.set_entry_memory_bytes(get_memory_bytes());
+  info.set_cost_bytes(cost_bytes_ + index_offset - external_payload_bytes_);
+  info.set_group_count(group_count);
+  return encoder.finish(index_offset, info);
+}
+
+}  // namespace epochstore::storage

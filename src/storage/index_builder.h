@@ -1,0 +1,75 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "storage/index_format.h"
+#include "storage/interner.h"
+
+namespace epochstore::storage {
+
+// Eight bytes of `key`, from `offset`, as a big-endian number that is padded with zeros.
+uint64_t get_key_word(std::string_view key, size_t offset);
+
+// Collects a segment's entries in any order, and encodes its index.
+class IndexBuilder {
+ public:
+  // `record.payload` is inline, or at `payload_offset` in the segment.
+  void add_record(GroupId group, const Record& record, uint64_t payload_offset);
+  // As above, but `sort_key` replaces the group, `record.object` and `record.key`.
+  void add_record(std::string_view sort_key, Record record, uint64_t payload_offset);
+  size_t get_memory_bytes() const {
+    return entry_bytes_ + slots_.size() * sizeof(Slot) + prefixes_.get_memory_bytes();
+  }
+  size_t get_entry_count() const { return slots_.size(); }
+
+  // Returns the blocks and the directory. Describes them in `info`, as placed at `index_offset`.
+  // `positions` receives, for each record in the order of addition, the count of its group's
+  // entries that precede it in the index.
+  std::string encode_index(uint64_t index_offset, disk::SegmentInfo& info,
+                           std::vector<uint32_t>* positions = nullptr) const;
+
+ private:
+  // Compares like the first kObjectPrefixBytes of a sort key.
+  struct Prefix {
+    GroupId group;
+    ObjectId object;
+
+    auto operator<=>(const Prefix&) const = default;
+    size_t get_hash() const {
+      return object.high ^ (object.low + group.value) * 0x9e3779b97f4a7c15;
+    }
+  };
+  struct Slot {
+    const char* data = nullptr;  // The record's key, then the entry from its kind on.
+    uint32_t key_bytes = 0;
+    uint32_t body_bytes = 0;
+    uint32_t prefix_index = 0;
+
+    std::string_view get_key() const { return {data, key_bytes}; }
+    std::string_view get_body() const { return {data + key_bytes, body_bytes}; }
+  };
+  struct SortItem {
+    uint64_t word = 0;
+    uint32_t slot_index = 0;
+  };
+
+  char* reserve_bytes(size_t max_bytes);
+  uint64_t get_order_word(const Slot& slot) const;
+  void sort_items(std::vector<SortItem>& items, size_t depth) const;
+
+  // Entries do not move, and have no prefix: it would be half of a typical one.
+  BufferList arena_;
+  size_t last_buffer_used_bytes_ = 0;
+  std::vector<Slot> slots_;
+  Interner<Prefix> prefixes_;
+  size_t entry_bytes_ = 0;
+  uint64_t external_payload_bytes_ = 0;
+  uint64_t cost_bytes_ = 0;
+  bool has_object_erasers_ = false;
+  EpochNumber min_epoch_ = ~EpochNumber{0};
+};
+
+}  // namespace epochstore::storage
