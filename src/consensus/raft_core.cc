@@ -147,8 +147,13 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
       append.set_previous_index(request.prev_log_index);
       append.set_previous_term(request.prev_log_term);
       append.set_commit_index(request.leader_commit);
+      // The follower rejects the append that follows omitted entries, which are then sent again.
+      size_t byte_count = 0;
       for (unsigned offset = 1; offset <= request.n_entries; ++offset) {
-        *append.add_entries() = state_.get_entry(request.prev_log_index + offset);
+        const wire::Entry& entry = state_.get_entry(request.prev_log_index + offset);
+        byte_count += entry.command().size();
+        if (offset > 1 && byte_count > options_.max_message_bytes) break;
+        *append.add_entries() = entry;
       }
       break;
     }
@@ -166,6 +171,7 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
       encoded.mutable_vote()->set_last_index(message.request_vote.last_log_index);
       encoded.mutable_vote()->set_last_term(message.request_vote.last_log_term);
       encoded.mutable_vote()->set_is_pre_vote(message.request_vote.pre_vote);
+      encoded.mutable_vote()->set_is_handover(message.request_vote.disrupt_leader);
       break;
     case RAFT_REQUEST_VOTE_RESULT: {
       const raft_request_vote_result& result = message.request_vote_result;
@@ -177,12 +183,28 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
       break;
     }
     case RAFT_INSTALL_SNAPSHOT:
-      *encoded.mutable_snapshot() = state_.snapshot;
+      if (state_.snapshot.state().size() <= options_.max_message_bytes) {
+        *encoded.mutable_snapshot() = state_.snapshot;
+      } else {
+        encoded = make_snapshot_part(0, 0);
+      }
       break;
     case RAFT_TIMEOUT_NOW:
-      return;  // Leadership is never transferred.
+      return;  // RAFT_TRANSFER is not used, since it refuses commands while it lasts.
   }
   output_.messages.push_back({get_voter(message.server_id), std::move(encoded)});
+}
+
+VoterMessage RaftCore::make_snapshot_part(uint64_t offset, size_t max_bytes) const {
+  VoterMessage message;
+  message.set_term(state_.term);
+  VoterMessage::SnapshotPart& part = *message.mutable_snapshot_part();
+  part.set_index(state_.snapshot.index());
+  part.set_term(state_.snapshot.term());
+  part.set_total_bytes(state_.snapshot.state().size());
+  part.set_offset(offset);
+  part.set_data(state_.snapshot.state().substr(offset, max_bytes));
+  return message;
 }
 
 void RaftCore::receive_message(VoterMessage message) {
@@ -212,7 +234,7 @@ void RaftCore::receive_message(VoterMessage message) {
                               decoded.server_id,
                               message.vote().last_index(),
                               message.vote().last_term(),
-                              has_lost_leader(message.sender()),
+                              message.vote().is_handover() || has_lost_leader(message.sender()),
                               message.vote().is_pre_vote()};
       break;
     case VoterMessage::kVoteResult:
@@ -221,6 +243,13 @@ void RaftCore::receive_message(VoterMessage message) {
       decoded.request_vote_result = {kVoteVersion, message.term(),
                                      message.vote_result().is_granted(),
                                      message.vote_result().is_pre_vote()};
+      break;
+    case VoterMessage::kHandover:
+      if (message.term() != state_.term) return;
+      decoded.type = RAFT_TIMEOUT_NOW;
+      decoded.timeout_now = {.term = message.term(),
+                             .last_log_index = message.handover().last_index(),
+                             .last_log_term = message.handover().last_term()};
       break;
     case VoterMessage::kSnapshot:
       if (message.snapshot().index() == 0 || message.snapshot().term() == 0) return;
@@ -236,6 +265,8 @@ void RaftCore::receive_message(VoterMessage message) {
   }
   run_step(event, &message);
 
+  // The library would let a successor that loses its election depose leaders for ever.
+  if (raft_->state == RAFT_CANDIDATE) raft_->candidate_state.disrupt_leader = false;
   // A restarted voter's new term deposes a healthy leader, which campaigns at once.
   if (was_leader && message.has_append_result() && raft_->state == RAFT_FOLLOWER) {
     raft_->follower_state.randomized_election_timeout = 0;

@@ -46,6 +46,9 @@ class RaftCore {
   void compact_log(uint64_t index, std::string snapshot);
   RaftOutput take_output();
 
+  // Up to `max_bytes` of the snapshot's state, from an `offset` within it.
+  wire::VoterMessage make_snapshot_part(uint64_t offset, size_t max_bytes) const;
+
   bool is_leader() const;
   std::optional<uint32_t> get_leader() const;
   // May decrease.

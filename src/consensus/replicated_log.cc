@@ -8,6 +8,7 @@
 #include "consensus/log_file.h"
 #include "consensus/raft_core.h"
 #include "consensus/recovery.h"
+#include "consensus/snapshot_receiver.h"
 
 namespace epochstore::consensus {
 namespace {
@@ -19,6 +20,10 @@ constexpr auto kMinTickInterval = std::chrono::milliseconds(1);
 constexpr size_t kMaxOutboxMessageCount = 4096;
 // Compaction also starts after this many command bytes, or after the snapshot's size if larger.
 constexpr size_t kCompactionBytes = size_t{16} << 20;
+// A compaction would restart a snapshot transfer, so it waits until no part has been requested for
+// this many election timeouts, or until the log has this multiple of its usual size.
+constexpr int kTransferTimeoutFactor = 8;
+constexpr uint64_t kMaxCompactionDelayFactor = 16;
 constexpr uint64_t kNoIndex = std::numeric_limits<uint64_t>::max();
 
 // Connects a RaftCore to the disk, the clock and the listener, and applies the recovery rule. The
@@ -32,6 +37,7 @@ class RaftLog final : public ReplicatedLog {
         listener_(listener),
         state_(std::move(state)),
         file_(disk),
+        snapshot_receiver_(options.election_timeout),
         recovery_(std::in_place, options.voter, options.voter_count, runtime.generate_random()) {
     start_writing();
     schedule_tick(Duration::zero());
@@ -57,13 +63,24 @@ class RaftLog final : public ReplicatedLog {
     } else if (message.has_probe_result()) {
       if (recovery_) recovery_->add_answer(message, runtime_.generate_random());
       advance_recovery();
-    } else if (core_ && !is_installing_ && !is_vote_for_incomplete_log(message)) {
-      core_->receive_message(std::move(message));
-      handle_core_output();
-      if (!recovery_ && core_->get_time_to_timeout() <= Duration::zero() && !core_->is_leader()) {
-        schedule_tick(Duration::zero());
-      }
+    } else if (!core_ || is_installing_) {
+      return;
+    } else if (message.has_snapshot_request()) {
+      send_snapshot_part(message);
+    } else if (message.has_snapshot_part()) {
+      receive_snapshot_part(message);
+    } else if (!is_vote_for_incomplete_log(message) && !(recovery_ && message.has_handover())) {
+      deliver_to_core(std::move(message));
     }
+  }
+
+  void hand_over_leadership(uint32_t voter) override {
+    if (!is_leading(announced_term_) || voter >= options_.voter_count) return;
+    VoterMessage message;
+    message.set_term(state_.term);
+    message.mutable_handover()->set_last_index(state_.get_position().index);
+    message.mutable_handover()->set_last_term(state_.get_position().term);
+    enqueue_message({voter, std::move(message)});
   }
 
   std::optional<uint32_t> get_leader() const override {
@@ -105,6 +122,39 @@ class RaftLog final : public ReplicatedLog {
     }
     runtime_.get_metrics().increment("raft_recovery_refused_votes_total");
     return true;
+  }
+
+  void deliver_to_core(VoterMessage message) {
+    core_->receive_message(std::move(message));
+    handle_core_output();
+    if (!recovery_ && core_->get_time_to_timeout() <= Duration::zero() && !core_->is_leader()) {
+      schedule_tick(Duration::zero());
+    }
+  }
+
+  void send_snapshot_part(const VoterMessage& message) {
+    const VoterMessage::SnapshotRequest& request = message.snapshot_request();
+    if (!is_leading(message.term()) || request.index() != state_.snapshot.index() ||
+        request.offset() >= state_.snapshot.state().size()) {
+      return;
+    }
+    transfer_end_time_ = runtime_.get_time() + kTransferTimeoutFactor * options_.election_timeout;
+    runtime_.get_metrics().increment("raft_snapshot_parts_total");
+    enqueue_message({message.sender(),
+                     core_->make_snapshot_part(request.offset(), options_.max_message_bytes)});
+  }
+
+  void receive_snapshot_part(const VoterMessage& part) {
+    if (part.term() < state_.term || part.snapshot_part().index() <= state_.snapshot.index()) {
+      return;
+    }
+    std::optional<VoterMessage> result = snapshot_receiver_.add_part(part, runtime_.get_time());
+    if (!result) return;
+    if (result->has_snapshot()) {
+      deliver_to_core(*std::move(result));
+    } else {
+      enqueue_message({part.sender(), *std::move(result)});
+    }
   }
 
   void answer_probe(const VoterMessage& probe) {
@@ -279,9 +329,12 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void compact_log_if_due() {
-    const bool is_due = applied_index_ - state_.snapshot.index() >=
-                            std::max<uint64_t>(1, options_.snapshot_entry_count) ||
-                        applied_bytes_ > std::max(kCompactionBytes, state_.snapshot.state().size());
+    const uint64_t factor =
+        runtime_.get_time() < transfer_end_time_ ? kMaxCompactionDelayFactor : 1;
+    const bool is_due =
+        (applied_index_ - state_.snapshot.index()) / factor >=
+            std::max<uint64_t>(1, options_.snapshot_entry_count) ||
+        applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot.state().size());
     if (!is_due || applied_index_ > core_->get_durable_index() ||
         applied_index_ == state_.snapshot.index()) {
       return;
@@ -300,6 +353,8 @@ class RaftLog final : public ReplicatedLog {
   LogListener& listener_;
   LogState state_;
   LogFile file_;
+  SnapshotReceiver snapshot_receiver_;
+  Time transfer_end_time_ = Time::min();  // Until then, a follower is reading the snapshot.
   std::optional<Recovery> recovery_;
   bool has_new_term_ = false;
   std::optional<RaftCore> core_;  // Starts once the new term is durable.

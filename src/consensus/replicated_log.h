@@ -35,6 +35,8 @@ struct LogOptions {
   uint32_t voter_count = 0;
   Duration election_timeout{};
   uint64_t snapshot_entry_count = 0;
+  // Of the snapshot state or the commands in one message; a larger command is sent alone.
+  size_t max_message_bytes = size_t{4} << 20;
 };
 
 // Raft over a fixed set of voters, with a durable log, compaction, and recovery from a disk that
@@ -49,6 +51,9 @@ class ReplicatedLog {
   // Only between change_leadership(true) and change_leadership(false). `command` is not empty.
   virtual void submit_command(std::string command) = 0;
   virtual void receive_message(std::string_view message) = 0;
+  // Asks `voter` to start an election. No effect unless this voter leads and that one has its
+  // whole log, so the caller repeats it.
+  virtual void hand_over_leadership(uint32_t voter) = 0;
 
   virtual std::optional<uint32_t> get_leader() const = 0;
   // Empty once recovery has ended; before that, what it waits for.

@@ -108,6 +108,7 @@ void run_fault_schedule(uint64_t seed, Metrics::Values& totals) {
   Random random(seed);
   VoterGroup group(seed, {.voter_count = random.pick_value({1U, 3U, 3U, 3U, 5U, 5U}),
                           .snapshot_entry_count = random.pick_value({1U, 6U, 30U, 4096U}),
+                          .max_message_bytes = random.pick_value({5U, 30U, 4096U}),
                           .max_message_latency = random.pick_value<Duration>({500us, 20ms}),
                           .max_disk_latency = random.pick_value<Duration>({500us, 30ms}),
                           .loss_probability = random.pick_value({0.0, 0.02, 0.2}),
@@ -118,6 +119,10 @@ void run_fault_schedule(uint64_t seed, Metrics::Values& totals) {
   const double fault_probability = random.pick_value({0.05, 0.3});
   for (int step = 0; step < 300; ++step) {
     if (random.generate_bool(fault_probability)) faults.inject_fault();
+    if (Voter* leader = group.find_leader();
+        leader && random.generate_bool(fault_probability / 10)) {
+      leader->get_log().hand_over_leadership(group.get_voter(leader->get_index() + 1).get_index());
+    }
     group.submit_to_leaders();
     group.simulation.run_for(
         random.generate_duration({}, random.pick_value<Duration>({1ms, 150ms})));
@@ -146,8 +151,8 @@ TEST(ReplicatedLogTest, VotersAgreeAndRecoverUnderRandomFaults) {
     run_fault_schedule(seed, totals);
   }
   for (const char* name :
-       {"raft_compactions_total", "raft_snapshot_installs_total", "raft_truncations_total",
-        "raft_damaged_logs_total", "raft_recovery_refused_votes_total"}) {
+       {"raft_compactions_total", "raft_snapshot_installs_total", "raft_snapshot_parts_total",
+        "raft_truncations_total", "raft_damaged_logs_total", "raft_recovery_refused_votes_total"}) {
     EXPECT_GT(totals[name], 0) << name;
   }
 }
@@ -208,6 +213,61 @@ TEST(ReplicatedLogTest, ClusterRecoversFromPowerLossWithOneEmptyDisk) {
   group.get_voter(0).get_node().get_disk().restore_image({});
   group.get_voter(0).start();
   EXPECT_TRUE(group.wait_for_convergence() && group.commit_command());
+}
+
+TEST(ReplicatedLogTest, FollowerCatchesUpFromASnapshotAndEntriesLargerThanAFrame) {
+  constexpr size_t kFrameBytes = size_t{64} << 20;
+  VoterGroup group(1, {.snapshot_entry_count = 16, .min_snapshot_bytes = kFrameBytes + 1});
+  group.should_drop = [](uint32_t, uint32_t, const VoterMessage& message) {
+    return message.ByteSizeLong() > kFrameBytes;
+  };
+  ASSERT_TRUE(group.wait_for_convergence());
+  Voter& leader = *group.find_leader();
+  Voter& follower = group.get_voter(leader.get_index() + 1);
+  follower.crash(CrashKind::kProcess);
+  Metrics& metrics = leader.get_node().get_metrics();
+  while (metrics.get_series("raft_compactions_total") == 0) ASSERT_TRUE(group.commit_command());
+  for (int index = 0; index < 5; ++index) leader.submit_command(std::string(kFrameBytes / 5, 'x'));
+  leader.submit_command("last");
+  follower.start();
+  EXPECT_TRUE(group.wait_for_convergence());
+  EXPECT_GT(group.simulation.sum_metrics()["raft_snapshot_parts_total"], 16);
+}
+
+TEST(ReplicatedLogTest, SlowSnapshotTransferEndsWhileCommandsCommit) {
+  VoterGroup group(1, {.snapshot_entry_count = 40,
+                       .max_message_bytes = 100,
+                       .min_snapshot_bytes = 5000,
+                       .max_message_latency = 20ms});
+  ASSERT_TRUE(group.wait_for_convergence());
+  Voter& follower = group.get_voter(group.find_leader()->get_index() + 1);
+  const auto submit_commands = [&](int command_count) {
+    for (int index = 0; index < command_count; ++index) {
+      group.submit_to_leaders();
+      group.simulation.run_for(20ms);
+    }
+  };
+  follower.get_node().pause();
+  group.should_drop = [&](uint32_t, uint32_t receiver, const VoterMessage&) {
+    return receiver == follower.get_index() && follower.get_node().is_paused();
+  };
+  submit_commands(100);
+  follower.get_node().resume();
+  const uint64_t committed_index = group.get_committed_index();
+  submit_commands(300);
+  EXPECT_GT(follower.get_applied_index(), committed_index);
+}
+
+TEST(ReplicatedLogTest, HandoverElectsTheNamedVoterWithinAnElectionTimeout) {
+  VoterGroup group(1, {.voter_count = 5});
+  ASSERT_TRUE(group.wait_for_convergence());
+  for (const uint32_t offset : {1, 3}) {
+    group.simulation.run_for(1s);
+    Voter& successor = group.get_voter(group.find_leader()->get_index() + offset);
+    group.find_leader()->get_log().hand_over_leadership(successor.get_index());
+    group.simulation.run_for(group.options.election_timeout / 2);
+    EXPECT_EQ(group.find_leader(), &successor);
+  }
 }
 
 TEST(ReplicatedLogTest, SoleVoterRefusesADamagedLog) {

@@ -17,6 +17,8 @@ namespace epochstore::consensus {
 struct VoterGroupOptions {
   uint32_t voter_count = 3;
   uint64_t snapshot_entry_count = 4096;
+  size_t max_message_bytes = LogOptions().max_message_bytes;
+  size_t min_snapshot_bytes = 0;
   Duration election_timeout = std::chrono::milliseconds(300);
   Duration max_message_latency = std::chrono::microseconds(500);
   Duration max_disk_latency = std::chrono::microseconds(500);
@@ -69,7 +71,7 @@ class VoterGroup {
       auto log = co_await ReplicatedLog::open(
           node_, node_.get_disk(),
           {index_, group_.options.voter_count, group_.options.election_timeout,
-           group_.options.snapshot_entry_count},
+           group_.options.snapshot_entry_count, group_.options.max_message_bytes},
           *this);
       if (log.is_ok()) {
         log_ = *std::move(log);
@@ -93,11 +95,15 @@ class VoterGroup {
       EXPECT_EQ(group_.hashes_.emplace(index, state_hash_).first->second, state_hash_)
           << "index " << index;
     }
-    std::string save_snapshot() override { return std::to_string(state_hash_); }
+    std::string save_snapshot() override {
+      std::string snapshot = std::to_string(state_hash_);
+      while (snapshot.size() < group_.options.min_snapshot_bytes) snapshot += snapshot + '.';
+      return snapshot;
+    }
     void restore_snapshot(uint64_t index, std::string_view snapshot) override {
       const auto next = group_.hashes_.upper_bound(index);
       std::tie(applied_index_, state_hash_) = *std::prev(next);
-      EXPECT_EQ(snapshot, save_snapshot()) << "index " << index;
+      EXPECT_TRUE(snapshot == save_snapshot()) << "index " << index;
     }
     void change_leadership(bool is_leader) override {
       EXPECT_NE(std::exchange(is_leader_, is_leader), is_leader);

@@ -147,24 +147,34 @@ bool Certifier::is_third_copy_awaited() {
   return false;
 }
 
-// Counts those of removed servers that are down. The planner keeps such a member while an epoch is
-// open, so waiting for its report would be a deadlock.
-size_t Certifier::count_lost_replicas() const {
-  const Membership& membership = context_.get_membership();
-  size_t replica_count = 0;
+// Empty while a repair or a returning server can still supply the missing batches. A server is not
+// awaited if it is removed and down, or has been down for stall_timeout. In an outage of most
+// servers or of a whole group, an abort would let no later epoch commit.
+std::optional<std::string> Certifier::describe_batch_loss() const {
+  const std::chrono::milliseconds timeout(get_container().get_settings().stall_timeout_ms());
+  std::set<uint32_t> abandoned_servers;
+  std::vector<uint32_t> timed_out_servers;
   for (const uint32_t server : monitor_.get_suspected_servers()) {
-    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED &&
-        incarnations_[server] == 0) {
-      replica_count += membership.get_groups_of(server).size();
+    if (context_.get_membership().get_server(server).state() == wire::ServerEntry::REMOVED) {
+      abandoned_servers.insert(server);
+    } else if (monitor_.get_sole_down_duration(server) >= timeout) {
+      abandoned_servers.insert(server);
+      if (timed_out_servers.size() < kMaxListedServerCount) timed_out_servers.push_back(server);
     }
   }
-  return replica_count;
+  const std::optional<Digest> sum = tally_->sum_agreed_digests(abandoned_servers);
+  if (!sum || *sum == expected_) return std::nullopt;
+  std::string reason = fmt::format(
+      "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
+      expected_.batch_count, sum->batch_count);
+  if (timed_out_servers.empty()) return reason;
+  return fmt::format("{}, except for servers {}, which were unreachable for stall_timeout of {} ms",
+                     reason, timed_out_servers, timeout.count());
 }
 
 std::optional<std::string> Certifier::find_abort_reason() {
   const Duration now = context_.get_time();
-  const Digest& sum = tally_->get_sum();
-  const bool is_whole = sum == expected_;
+  const bool is_whole = tally_->get_sum() == expected_;
   if (is_whole && !tally_->get_conflicting_groups().empty()) {
     const SealTally::Group& group = tally_->get_group(*tally_->get_conflicting_groups().begin());
     context_.increment_metric("catalog_conflict_aborts_total");
@@ -178,19 +188,15 @@ std::optional<std::string> Certifier::find_abort_reason() {
     return fmt::format("no_space: fewer than {} replicas of group {} have space", kMinCopyCount,
                        *tally_->get_full_groups().begin());
   }
-  // Every member that can return has reported and all agree, so no repair can change the sum. A
-  // report can predate the end of a flush that is being retried, hence the delay.
-  const bool is_final = !is_whole && tally_->get_differing_groups().empty() &&
-                        tally_->get_unreported_replica_count() == count_lost_replicas();
-  if (!is_final) {
+  // A report can predate the end of a flush that is being retried, hence the delay.
+  std::optional<std::string> loss = describe_batch_loss();
+  if (!loss) {
     loss_time_.reset();
   } else if (!loss_time_) {
     loss_time_ = now;
   } else if (now - *loss_time_ >= context_.settings.suspect_timeout) {
     context_.increment_metric("lost_batch_aborts_total");
-    return fmt::format(
-        "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
-        expected_.batch_count, sum.batch_count);
+    return loss;
   }
   const uint64_t timeout_ms = get_container().get_settings().epoch_timeout_ms();
   if (now - start_time_ < std::chrono::milliseconds(timeout_ms)) return std::nullopt;

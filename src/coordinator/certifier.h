@@ -44,7 +44,7 @@ class Certifier {
   bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
   bool is_usable_source(const SealTally::Replica& replica) const;
   bool is_third_copy_awaited();
-  size_t count_lost_replicas() const;
+  std::optional<std::string> describe_batch_loss() const;
   std::optional<std::string> find_abort_reason();
   stored::Command make_commit() const;
 

@@ -159,6 +159,38 @@ TEST_F(CommitTest, AbortsOnlyWhenNoCopyOfABatchCanExist) {
   EXPECT_EQ(finish_and_wait(3, {2}).state(), EpochInfo::ABORTED);
 }
 
+TEST_F(CommitTest, AwaitsBatchesOnAnUnreachableServerForStallTimeout) {
+  expect_success(parse_text("update_container <container: 1 settings <stall_timeout_ms: 10000>>"));
+  // The server stops before its report in epoch 1, and after it in epoch 3.
+  for (const EpochNumber epoch : {1, 3}) {
+    give_batches(epoch, {{1}, {1}, {1, 2}});
+    give_batches(epoch + 1, {{1}, {1}, {1}});
+    if (epoch == 1) servers_[2]->get_node().pause();
+    servers_[0]->reports_seals = servers_[1]->reports_seals = false;
+    expect_success(make_finish(epoch, 0, {1, 2}));
+    expect_success(make_finish(epoch + 1, 0, {1}));
+    simulation_.run_for(200ms);
+    servers_[2]->get_node().pause();
+    servers_[0]->reports_seals = servers_[1]->reports_seals = true;
+    expect_undecided(epoch, 9s);
+    simulation_.run_for(3s);
+    EXPECT_THAT(get_epoch(epoch).detail(), HasSubstr("servers [2], which were unreachable"));
+    EXPECT_EQ(get_epoch(epoch + 1).state(), EpochInfo::COMMITTED);
+    servers_[2]->get_node().resume();
+    wait_until_settled();
+  }
+}
+
+TEST_F(CommitTest, AwaitsBatchesThroughoutAnOutageOfMostServers) {
+  expect_success(parse_text("update_container <container: 1 settings <stall_timeout_ms: 10000>>"));
+  give_batches(1, {{1}, {1, 2}, {1, 2}});
+  for (const uint32_t server : {1, 2}) servers_[server]->stop_process();
+  expect_success(make_finish(1, 0, {1, 2}));
+  expect_undecided(1, 60s);
+  servers_[1]->start_process();
+  EXPECT_EQ(get_epoch(1, true).state(), EpochInfo::COMMITTED);
+}
+
 TEST_F(CommitTest, CatalogConflictCountsOnlyWithTheCertifiedDigest) {
   servers_[2]->catalog_conflict = "dtype differs";
   servers_[2]->is_full = true;
@@ -281,7 +313,7 @@ TEST_F(CommitTest, CongestedLinksEndNoSession) {
       simulation_.get_network().block_link(leader, server->get_node().get_host());
     }
     simulation_.run_for(1500ms);
-    for (const auto& server : servers_) simulation_.reconnect_node(server->get_node());
+    simulation_.get_network().unblock_all_links();
     simulation_.run_for(1s);
   }
   EXPECT_GT(sum_metric("leader_probes_total"), 0);
@@ -293,6 +325,35 @@ TEST_F(CommitTest, PausedLeaderIsLeftOnceAnotherIsElected) {
   const Time start_time = get_time();
   EXPECT_EQ(commit_epoch(1), 3);
   EXPECT_LT(get_time() - start_time, 1500ms);
+}
+
+TEST_F(CommitTest, LeaderThatIsCutOffFromMostServersHandsOver) {
+  for (const uint32_t cut_off_count : {1, 2, 3}) {
+    const uint32_t leader = find_leader();
+    for (uint32_t server = 0; server < cut_off_count; ++server) {
+      simulation_.get_network().block_link(servers_[server]->get_node().get_host(),
+                                           nodes_[leader]->get_host());
+    }
+    const double election_count = sum_metric("raft_elections_total");
+    simulation_.run_for(5s);
+    EXPECT_EQ(find_leader() == leader, cut_off_count == 1);
+    EXPECT_GE(commit_epoch(cut_off_count), 2);
+    simulation_.run_for(60s);
+    EXPECT_EQ(sum_metric("raft_elections_total") - election_count, cut_off_count == 1 ? 0 : 1);
+    simulation_.get_network().unblock_all_links();
+    wait_until_settled();
+  }
+}
+
+TEST_F(CommitTest, ServersThatStopAndStartCauseNoElection) {
+  const double election_count = sum_metric("raft_elections_total");
+  for (const Duration uptime : {10ms, 200ms, 1000ms, 5000ms}) {
+    for (const auto& server : servers_) server->stop_process();
+    simulation_.run_for(20s);
+    for (const auto& server : servers_) server->start_process();
+    simulation_.run_for(uptime);
+  }
+  EXPECT_EQ(sum_metric("raft_elections_total"), election_count);
 }
 
 TEST_F(CommitTest, ServerThatStallsRepeatedlyIsAwaited) {

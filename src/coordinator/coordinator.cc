@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "consensus/replicated_log.h"
 #include "coordinator/connection_table.h"
+#include "coordinator/handover_policy.h"
 #include "coordinator/leader.h"
 #include "coordinator/peer_links.h"
 
@@ -16,6 +17,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       : runtime_(runtime),
         options_(std::move(options)),
         peers_(runtime, options_.cluster),
+        handover_(runtime, options_.cluster.settings),
         connections_(runtime, options_.cluster.settings,
                      {.on_message =
                           [this](const Requester& requester, wire::Message message) {
@@ -48,6 +50,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
  private:
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
+    if (requester.principal.access == Access::kCluster) record_server_contact(requester, message);
     const bool is_local = message.has_consensus() || message.has_get_node_status();
     if (!is_local && !leader_) {
       if (message.has_server_report()) connections_.close_connection(requester.connection);
@@ -58,11 +61,57 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       connections_.send_response(requester, std::move(status));
     } else if (message.has_consensus()) {
       log_->receive_message(message.consensus());
+    } else if (message.has_redirect_report()) {
+      handle_redirect_report(message.redirect_report());
     } else if (message.has_get_node_status()) {
       connections_.send_response(requester, describe_node());
     } else {
       leader_->handle_request(requester, std::move(message));
     }
+  }
+
+  void record_server_contact(const Requester& requester, const wire::Message& message) {
+    std::optional<uint32_t> server;
+    if (message.has_register_server()) server = message.register_server().server();
+    if (message.has_server_report() && leader_) server = leader_->find_server(requester.connection);
+    if (!server || *server >= kMaxServerCount) return;
+    if (leader_) {
+      handover_.record_leader_contact(*server);
+      return;
+    }
+    track_leader();
+    handover_.record_redirect(*server);
+    if (!redirect_timer_) send_redirect_report();
+  }
+
+  void track_leader() {
+    if (std::exchange(known_leader_, log_->get_leader()) != log_->get_leader()) {
+      handover_.handle_leader_change();
+    }
+  }
+
+  void send_redirect_report() {
+    redirect_timer_.reset();
+    if (leader_) return;
+    track_leader();
+    wire::Message message;
+    wire::RedirectReport& report = *message.mutable_redirect_report() =
+        handover_.make_redirect_report();
+    report.set_coordinator(options_.index);
+    if (!report.servers().empty() && known_leader_ && known_leader_ != options_.index) {
+      peers_.send_message(*known_leader_, message);
+    }
+    if (!handover_.has_contacts()) return;
+    redirect_timer_ = runtime_.start_timer(options_.cluster.settings.heartbeat_interval,
+                                           [this] { send_redirect_report(); });
+  }
+
+  void handle_redirect_report(const wire::RedirectReport& report) {
+    if (!handover_.should_hand_over(report)) return;
+    runtime_.get_metrics().increment("leader_handovers_total");
+    runtime_.log(LogLevel::kWarning, "handing over to coordinator {}, which reaches more servers",
+                 report.coordinator());
+    log_->hand_over_leadership(report.coordinator());
   }
 
   // The message is the leader's address, or empty.
@@ -125,14 +174,17 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void change_leadership(bool is_leader) override {
     runtime_.log(LogLevel::kInfo, "{} leadership at log index {}", is_leader ? "gained" : "lost",
                  applied_index_);
+    handover_.handle_leader_change();
     if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
     if (!is_leader || has_failed_) return;
     leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
                                        connections_, *log_);
   }
 
-  void send_message(uint32_t voter, std::string message) override {
-    peers_.send_message(voter, std::move(message));
+  void send_message(uint32_t voter, std::string bytes) override {
+    wire::Message message;
+    message.set_consensus(std::move(bytes));
+    peers_.send_message(voter, message);
   }
 
   void stop_with_error(const Status& error) {
@@ -146,10 +198,13 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;
   PeerLinks peers_;
+  HandoverPolicy handover_;
+  std::optional<uint32_t> known_leader_;  // The one to which the contacts in `handover_` refer.
   ConnectionTable connections_;
   std::unique_ptr<consensus::ReplicatedLog> log_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Timer> redirect_timer_;  // Runs on a follower after a server was redirected.
 };
 
 }  // namespace

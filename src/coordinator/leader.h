@@ -21,6 +21,10 @@ class Leader {
 
   // The request is authorized.
   void handle_request(const Requester& requester, wire::Message request);
+  // Empty unless the connection carries a server's session.
+  std::optional<uint32_t> find_server(ConnectionId connection) const {
+    return sessions_.find_server(connection);
+  }
   void handle_close(ConnectionId connection);
   // Called after each of this leader's entries has applied.
   void handle_entry(std::vector<Reply> replies, const Changes& changes);

@@ -16,7 +16,7 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster)
   check_links();
 }
 
-void PeerLinks::send_message(uint32_t peer, std::string bytes) {
+void PeerLinks::send_message(uint32_t peer, const wire::Message& message) {
   Link& link = links_[peer];
   if ((!link.channel || link.channel->is_closed()) && runtime_.get_time() >= link.retry_time) {
     connect_link(peer);
@@ -26,8 +26,6 @@ void PeerLinks::send_message(uint32_t peer, std::string bytes) {
     runtime_.get_metrics().increment("dropped_consensus_messages_total");
     return;
   }
-  wire::Message message;
-  message.set_consensus(std::move(bytes));
   link.channel->send(message);
 }
 

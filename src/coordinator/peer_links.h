@@ -8,20 +8,20 @@
 
 namespace epochstore::coordinator {
 
-// Carries consensus messages to the other coordinators. Raft tolerates loss, so a message is
+// Carries one-way messages to the other coordinators. They tolerate loss, so a message is
 // dropped when its link is down or congested.
 class PeerLinks {
  public:
   PeerLinks(Runtime& runtime, const ClusterDefinition& cluster);
 
-  void send_message(uint32_t peer, std::string bytes);
+  void send_message(uint32_t peer, const wire::Message& message);
 
  private:
   struct Link {
     std::unique_ptr<Channel> channel;
     Time retry_time = Time::min();
     bool is_ping_outstanding = false;
-    // Grows with each silent connection, so that a large snapshot on a slow link gets through.
+    // Grows with each silent connection, so that a large message on a slow link gets through.
     int silence_multiplier = 1;
   };
 

@@ -23,7 +23,6 @@ SealTally::SealTally(const Membership& membership)
   for (uint32_t group = 0; group < groups_.size(); ++group) {
     for (const wire::Member& member : membership.get_group(group).members()) {
       groups_[group].replicas.push_back({member.server(), member.assignment()});
-      ++unreported_replica_count_;
     }
   }
 }
@@ -67,9 +66,6 @@ void SealTally::replace_replica(uint32_t id, Replica replica) {
 
 void SealTally::update_totals(uint32_t id, int sign) {
   const Group& group = groups_[id];
-  for (const Replica& replica : group.replicas) {
-    if (!replica.has_report) unreported_replica_count_ += sign;
-  }
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
   const int copy_count = group.count_copies();
@@ -94,6 +90,22 @@ void SealTally::update_totals(uint32_t id, int sign) {
     full_count += replica.has_no_space;
   }
   if (group.replicas.size() - full_count < kMinCopyCount) update_set(full_groups_);
+}
+
+std::optional<Digest> SealTally::sum_agreed_digests(
+    const std::set<uint32_t>& abandoned_servers) const {
+  Digest sum;
+  for (const Group& group : groups_) {
+    std::optional<Digest> digest;
+    for (const Replica& replica : group.replicas) {
+      if (abandoned_servers.contains(replica.server)) continue;
+      if (!replica.has_report || (digest && replica.digest != *digest)) return std::nullopt;
+      digest = replica.digest;
+    }
+    if (!digest) return std::nullopt;
+    sum += *digest;
+  }
+  return sum;
 }
 
 void SealTally::add_certificates(stored::CommitEpoch& command) const {

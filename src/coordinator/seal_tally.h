@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -50,7 +51,9 @@ class SealTally {
   const Digest& get_sum() const { return sum_; }
   // Written groups with fewer than kMinCopyCount copies.
   size_t get_short_group_count() const { return short_group_count_; }
-  size_t get_unreported_replica_count() const { return unreported_replica_count_; }
+  // The sum over the replicas of the servers that are not abandoned. Empty unless each group has
+  // such a replica, and all of them have reported the same digest, so that no repair can change it.
+  std::optional<Digest> sum_agreed_digests(const std::set<uint32_t>& abandoned_servers) const;
   // Whether the server could add a copy to a written group with fewer than kReplicaCount.
   bool is_awaited(uint32_t server) const { return awaited_counts_[server] != 0; }
   // Groups in which a reported digest is not the candidate.
@@ -71,7 +74,6 @@ class SealTally {
   std::vector<Group> groups_;
   Digest sum_;
   size_t short_group_count_ = 0;
-  size_t unreported_replica_count_ = 0;
   std::vector<int> awaited_counts_;  // By server.
   std::set<uint32_t> differing_groups_;
   std::set<uint32_t> conflicting_groups_;

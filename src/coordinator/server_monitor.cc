@@ -156,10 +156,9 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
   return now - servers_[server].contact_time;
 }
 
-bool ServerMonitor::is_lost(uint32_t server) const {
-  return !is_majority_down_ &&
-         std::min(get_down_duration(server), context_.get_time() - outage_end_time_) >
-             context_.settings.rebuild_delay;
+Duration ServerMonitor::get_sole_down_duration(uint32_t server) const {
+  if (is_majority_down_) return {};
+  return std::min(get_down_duration(server), context_.get_time() - outage_end_time_);
 }
 
 bool ServerMonitor::has_reported_incarnation(uint32_t server) const {

@@ -37,8 +37,11 @@ class ServerMonitor {
   bool is_up(uint32_t server) const;
   // Zero unless it is suspected, and while it may still be starting.
   Duration get_down_duration(uint32_t server) const;
-  // It has been down for rebuild_delay, not counting an outage of most servers.
-  bool is_lost(uint32_t server) const;
+  // The same, but zero during an outage of most servers, and counted from the end of the last one.
+  Duration get_sole_down_duration(uint32_t server) const;
+  bool is_lost(uint32_t server) const {
+    return get_sole_down_duration(server) > context_.settings.rebuild_delay;
+  }
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
   bool is_majority_down() const { return is_majority_down_; }
   // More than a tenth of the servers, and more than two, were suspected within lag_timeout.

@@ -67,10 +67,13 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kRestartServerGracefully:
       co_return co_await restart_server_gracefully(pick_server());
     case FaultKind::kPauseServer:
+      environment_.history.record_server_outage();
       co_return co_await pause_node(pick_server().get_node());
     case FaultKind::kIsolateServer:
+      environment_.history.record_server_outage();
       co_return co_await isolate_node(pick_server().get_node());
     case FaultKind::kDelayCatchUp:
+      environment_.history.record_server_outage();
       co_return co_await delay_catch_up(pick_server());
     case FaultKind::kSlowDisk:
       co_return co_await slow_disk(pick_cluster_node());
@@ -90,6 +93,8 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
       co_return co_await pause_node((co_await pick_coordinator())->get_node());
     case FaultKind::kIsolateCoordinator:
       co_return co_await isolate_node((co_await pick_coordinator())->get_node());
+    case FaultKind::kCutOffCoordinator:
+      co_return co_await cut_off_coordinator(*co_await pick_coordinator());
     case FaultKind::kRollBackCoordinatorDisk:
       co_return co_await roll_back_coordinator_disk();
     case FaultKind::kLoseClusterPower:
@@ -140,6 +145,7 @@ Task<> FaultInjector::crash_node(ClusterNode& node) {
 
 Task<> FaultInjector::restart_server_gracefully(ClusterNode& server) {
   log_fault("shuts down", server.get_node());
+  environment_.history.record_server_outage();
   server.shut_down();
   co_await wait_for_fault_duration();
   server.start();
@@ -163,6 +169,29 @@ Task<> FaultInjector::isolate_node(SimulatedNode& node) {
   co_await wait_for_fault_duration();
   log_fault("reconnected", node);
   environment_.simulation.reconnect_node(node);
+}
+
+void FaultInjector::set_cut_off(const ClusterNode& coordinator, bool is_cut_off) {
+  log_fault(is_cut_off ? "reaches only coordinators" : "reaches all nodes", coordinator.get_node());
+  std::vector<SimulatedNode*> nodes = list_all_nodes();
+  for (const ClusterNode* peer : cluster_.list_coordinators()) std::erase(nodes, &peer->get_node());
+  SimulatedNetwork& network = environment_.simulation.get_network();
+  const auto set_link =
+      is_cut_off ? &SimulatedNetwork::block_link : &SimulatedNetwork::unblock_link;
+  for (const SimulatedNode* node : nodes) {
+    (network.*set_link)(node->get_host(), coordinator.get_node().get_host());
+    (network.*set_link)(coordinator.get_node().get_host(), node->get_host());
+  }
+}
+
+Task<> FaultInjector::cut_off_coordinator(const ClusterNode& coordinator) {
+  // Other faults unblock some of the links, which leaves a leader with servers and no writers.
+  const AbortingFault fault(environment_.history);
+  set_cut_off(coordinator, true);
+  co_await wait_for_fault_duration();
+  set_cut_off(coordinator, false);
+  // The lease may still expire until the next heartbeat arrives.
+  co_await environment_.controller.sleep_for(1s);
 }
 
 // The server learns that it lags, but reaches its peers only once that knowledge is stale: by then

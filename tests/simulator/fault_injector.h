@@ -26,6 +26,9 @@ class FaultInjector {
   void handle_last_finish();
   void handle_commit();
 
+  // Blocks or unblocks the coordinator's links to all nodes except the other coordinators.
+  void set_cut_off(const ClusterNode& coordinator, bool is_cut_off);
+
   // Returns the server that may hold undetected damage, or null.
   ClusterNode* get_corrupted_server() const { return corrupted_server_; }
 
@@ -40,6 +43,7 @@ class FaultInjector {
   Task<> restart_server_gracefully(ClusterNode& server);
   Task<> pause_node(SimulatedNode& node);
   Task<> isolate_node(SimulatedNode& node);
+  Task<> cut_off_coordinator(const ClusterNode& coordinator);
   Task<> delay_catch_up(ClusterNode& server);
   Task<> probe_servers(EpochId id, SimulatedCluster::NodeList servers);
   Task<> block_random_links();

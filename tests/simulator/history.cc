@@ -19,7 +19,8 @@ const EpochPlan& History::record_plan(ContainerId container, EpochPlan plan,
       .plan = std::move(plan),
       .concurrent_predecessors = std::move(concurrent_predecessors),
       .initial_aborting_fault_count = aborting_fault_count_ - active_aborting_fault_count_,
-      .initial_unflushed_data_loss_count = unflushed_data_loss_count_};
+      .initial_unflushed_data_loss_count = unflushed_data_loss_count_,
+      .initial_server_outage_count = server_outage_count_};
   const EpochNumber epoch = record.plan.epoch;
   return history.epochs.emplace(epoch, std::move(record)).first->second.plan;
 }
@@ -50,7 +51,9 @@ void History::record_abort(EpochId id, std::string_view reason) {
     record.abort_reason = reason;
     record.may_abort_by_fault =
         was_disturbed(id) ||
-        unflushed_data_loss_count_ >= record.initial_unflushed_data_loss_count + 2;
+        unflushed_data_loss_count_ >= record.initial_unflushed_data_loss_count + 2 ||
+        (server_outage_count_ >= record.initial_server_outage_count + 2 &&
+         reason.find("unreachable for stall_timeout") != std::string_view::npos);
   }
   record_outcome(id, false);
 }

@@ -52,7 +52,12 @@ class History {
   void begin_aborting_fault();
   void end_aborting_fault() { --active_aborting_fault_count_; }
   // Two of these can destroy both acknowledged copies of a batch that is not yet flushed.
-  void record_unflushed_data_loss() { ++unflushed_data_loss_count_; }
+  void record_unflushed_data_loss() {
+    ++unflushed_data_loss_count_;
+    record_server_outage();
+  }
+  // Two of these can make both copies unreachable, which aborts the epoch after stall_timeout.
+  void record_server_outage() { ++server_outage_count_; }
   // Whether an aborting fault overlapped the epoch so far.
   bool was_disturbed(EpochId id) const;
 
@@ -74,6 +79,7 @@ class History {
     std::vector<EpochNumber> concurrent_predecessors;
     uint64_t initial_aborting_fault_count = 0;
     uint64_t initial_unflushed_data_loss_count = 0;
+    uint64_t initial_server_outage_count = 0;
     std::optional<bool> is_committed;
     std::string abort_reason;
     bool may_abort_by_fault = false;
@@ -105,6 +111,7 @@ class History {
   uint64_t aborting_fault_count_ = 0;
   uint64_t active_aborting_fault_count_ = 0;
   uint64_t unflushed_data_loss_count_ = 0;
+  uint64_t server_outage_count_ = 0;
 };
 
 // Marks the interval in which a fault may abort epochs.

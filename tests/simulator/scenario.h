@@ -26,6 +26,7 @@ enum class FaultKind : uint8_t {
   kCrashCoordinator,
   kPauseCoordinator,
   kIsolateCoordinator,
+  kCutOffCoordinator,
   kRollBackCoordinatorDisk,
   kLoseClusterPower,
   kBlockLinks,

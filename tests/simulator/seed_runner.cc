@@ -37,6 +37,11 @@ class SeedRun {
       run_phase("writing with nodes down", write_with_nodes_down());
       run_phase("waiting for health", wait_for_health());
     }
+    if (environment_.cluster.list_coordinators().size() > 1 &&
+        environment_.random.generate_bool(0.15)) {
+      run_phase("writing with the leader cut off", write_with_leader_cut_off());
+      run_phase("waiting for health", wait_for_health());
+    }
     run_phase("stopping readers", stop_readers());
     run_phase("freeing deleted objects", delete_objects());
     run_phase("freeing deleted containers", delete_containers());
@@ -160,14 +165,30 @@ class SeedRun {
         node->get_node().pause();
       }
     }
-    WorkloadOptions options = environment_.scenario.workload;
-    options.rank_failure_probability = options.pipeline_probability = 0;
-    co_await jobs_.front().write_epochs(2, options);
+    co_await write_healthy_epochs();
     for (ClusterNode* node : nodes) {
       node->get_node().resume();
       node->start();
     }
     co_return Status();
+  }
+
+  // A leader that reaches only its peers must hand over, and abort no epoch.
+  Task<Status> write_with_leader_cut_off() {
+    const ClusterNode* leader = co_await environment_.administrator.find_leader();
+    if (!leader) co_return Status();
+    const auto timer =
+        environment_.controller.start_timer(environment_.random.generate_duration({}, 20ms),
+                                            [&] { faults_.set_cut_off(*leader, true); });
+    co_await write_healthy_epochs();
+    faults_.set_cut_off(*leader, false);
+    co_return Status();
+  }
+
+  Task<> write_healthy_epochs() {
+    WorkloadOptions options = environment_.scenario.workload;
+    options.rank_failure_probability = options.pipeline_probability = 0;
+    co_await jobs_.front().write_epochs(2, options);
   }
 
   Task<Status> stop_readers() {
