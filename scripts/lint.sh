@@ -32,9 +32,10 @@ list_compiled_sources |
   failed_linters+=(clang-tidy)
 list_files sh | xargs -r shellcheck || failed_linters+=(shellcheck)
 
-if [[ -n $(list_files 'py|pyi') ]]; then
-  scripts/python.sh -m ruff format --check "${paths[@]}" || failed_linters+=(ruff-format)
-  scripts/python.sh -m ruff check "${paths[@]}" || failed_linters+=(ruff)
+mapfile -t python_files < <(list_files 'py|pyi')
+if ((${#python_files[@]} > 0)); then
+  scripts/python.sh -m ruff format --check "${python_files[@]}" || failed_linters+=(ruff-format)
+  scripts/python.sh -m ruff check "${python_files[@]}" || failed_linters+=(ruff)
   # The `files` setting of mypy selects what it checks.
   scripts/python.sh -m mypy || failed_linters+=(mypy)
 fi

@@ -38,7 +38,7 @@ def merge_options(*option_lists: Sequence[str]) -> list[str]:
 
 def run_benchmark(executable: Path, *arguments: object) -> Report:
     """Returns the report, which has the field `error` if the run failed."""
-    command = [str(executable), *map(str, arguments), "--json"]
+    command = [str(executable.absolute()), *map(str, arguments), "--json"]
     print(" ".join(command), file=sys.stderr)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     start_time = time.monotonic()

@@ -7,6 +7,7 @@ import signal
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -35,6 +36,10 @@ def find_free_address():
         return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
+def format_options(options):
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
 class BenchTestCase(unittest.TestCase):
     def setUp(self):
         directory = tempfile.TemporaryDirectory(dir="/var/tmp")
@@ -42,8 +47,7 @@ class BenchTestCase(unittest.TestCase):
         self.directory = Path(directory.name)
 
     def start_command(self, *words, **options):
-        command = [BENCH, *words, "--directory", self.directory]
-        command += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        command = [BENCH, *words, "--directory", self.directory, *format_options(options)]
         process = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
         )
@@ -95,7 +99,9 @@ class PatternTest(BenchTestCase):
 
 class FaultTest(BenchTestCase):
     def test_node_faults_abort_nothing(self):
-        faults = "kill-server pause-server kill-server-at-commit kill-leader lose-server slow-server"
+        faults = (
+            "kill-server pause-server kill-server-at-commit kill-leader lose-server slow-server"
+        )
         for fault in faults.split():
             with self.subTest(fault):
                 report = self.run_verified_checkpoint(fault=fault)
@@ -160,6 +166,19 @@ class DriverTest(BenchTestCase):
         # The pipes close only once every worker has exited.
         self.wait_for_report(process, expected_exit_code=128 + signal.SIGTERM)
         self.assertEqual(list(self.directory.iterdir()), [])
+
+    def test_suite_prints_a_row_for_a_passed_and_a_failed_run(self):
+        suite = Path(__file__).resolve().parents[2] / "scripts/benchmark/suite.py"
+        command = [sys.executable, "-B", suite, "faults", "--runs", "tail-hot"]
+        command += ["--executable", BENCH, "--directory", self.directory]
+        command += format_options(DEFAULTS)
+        passed, failed = (
+            subprocess.run(command + flags, capture_output=True, text=True, check=False)
+            for flags in ([], ["--corrupt-write"])
+        )
+        self.assertEqual((passed.returncode, failed.returncode), (0, 1), passed.stderr)
+        self.assertRegex(passed.stdout, r"\n\|tail-hot\|[0-9].*\|0\|\n$")
+        self.assertRegex(failed.stdout, r"\|[1-9][0-9]*\|\ntail-hot FAILED: epoch 5")
 
     def test_conflicting_options_are_refused(self):
         process = self.start_checkpoint(writers=2, writer_processes=3)
