@@ -13,8 +13,6 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kRequestBytes = size_t{2} << 20;
-// Up to this size, saving a request is worth more than an even load.
-constexpr size_t kSharedRequestBytes = size_t{64} << 10;
 constexpr size_t kOperationWindowBytes = size_t{32} << 20;
 constexpr size_t kClientWindowBytes = size_t{96} << 20;
 // A caller with items in flight is woken once this much is ready to be copied.
@@ -26,7 +24,6 @@ constexpr size_t kItemOverheadBytes = 1024;
 // servers are limited to a fraction of all requests, so that they cannot add to an overload.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr double kHedgeFraction = 0.05;
-constexpr double kMaxHedgeBudget = 10;
 
 template <typename Servers>
 void erase_server(Servers& servers, ServerId server) {
@@ -73,6 +70,7 @@ struct ReadScheduler::Request {
   Items items;
   Time send_time;
   std::unique_ptr<Timer> hedge_timer;
+  bool is_overdue = false;
 };
 
 Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
@@ -105,6 +103,7 @@ Task<Result<std::optional<std::string>>> ReadScheduler::get_value(Dispatcher& di
                                                                   ReadTarget target,
                                                                   std::string key) {
   const GroupId group = get_group(target.object, key, monitor_.get_group_count());
+  target.policy = ReplicaPolicy::kSpread;
   bool is_requested = false;
   const auto source = [&](ReadItem& item) {
     item = {group, key};
@@ -130,12 +129,13 @@ Task<Status> ReadScheduler::exchange_items(std::shared_ptr<Operation> operation,
 }
 
 void ReadScheduler::admit_items() {
+  const Time now = runtime_.get_time();
   while (!waiting_items_.empty() && admitted_bytes_ < kClientWindowBytes) {
     Items items;
     do {
       items.push_back(std::move(waiting_items_.front()));
       waiting_items_.pop_front();
-      items.back()->admission_time = runtime_.get_time();
+      items.back()->admission_time = now;
       admitted_bytes_ += items.back()->get_cost();
     } while (!waiting_items_.empty() && admitted_bytes_ < kClientWindowBytes &&
              waiting_items_.front()->operation == items.front()->operation);
@@ -144,23 +144,24 @@ void ReadScheduler::admit_items() {
 }
 
 void ReadScheduler::dispatch_items(const Items& items) {
-  outstanding_bytes_.resize(
-      std::max(outstanding_bytes_.size(), static_cast<size_t>(monitor_.get_map().servers_size())));
-  UnsentRequests requests;
+  if (items.empty()) return;
+  selector_.update_map(monitor_.get_map());
+  const Time now = runtime_.get_time();
+  std::map<ServerId, UnsentRequest> requests;
   for (const ItemPointer& item : items) {
     if (!item->operation) continue;
     if (item->operation->is_cancelled) {
       complete_item(item);
       continue;
     }
-    const std::optional<ServerId> server = choose_replica(*item, requests);
+    const std::optional<ServerId> server = choose_replica(*item, now);
     if (!server) {
       handle_exhausted_item(item);
       continue;
     }
     item->tried_servers.push_back(*server);
     item->outstanding_servers.push_back(*server);
-    outstanding_bytes_[server->value] += item->get_cost();
+    selector_.add_outstanding_bytes(*server, item->get_cost());
     auto& [request_items, byte_count] = requests[*server];
     if (byte_count != 0 && byte_count + item->get_cost() > kRequestBytes) {
       send_request(*server, std::exchange(request_items, {}));
@@ -172,29 +173,16 @@ void ReadScheduler::dispatch_items(const Items& items) {
   for (auto& [server, request] : requests) send_request(server, std::move(request.items));
 }
 
-std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
-                                                      const UnsentRequests& requests) {
-  const auto& members = monitor_.get_members(item.request.group);
-  const auto member_count = static_cast<uint64_t>(members.size());
-  const uint64_t rotation = runtime_.generate_random() % member_count;
-  std::optional<ServerId> best_server;
-  std::tuple<bool, bool, bool, size_t> best_rank;
-  for (uint64_t index = 0; index < member_count; ++index) {
-    const wire::Member& member = members[static_cast<int>((index + rotation) % member_count)];
-    const ServerId server(member.server());
-    if (std::ranges::count(item.tried_servers, server) != 0) continue;
-    const auto request = requests.find(server);
-    const bool can_share_request =
-        request != requests.end() &&
-        request->second.byte_count + item.get_cost() <= kSharedRequestBytes;
-    const std::tuple rank(links_.get_link(server).is_bypassed(), member.is_learner(),
-                          !can_share_request, outstanding_bytes_[server.value]);
-    if (!best_server || rank < best_rank) {
-      best_server = server;
-      best_rank = rank;
-    }
+std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, Time now) {
+  const ReadTarget& target = item.operation->target;
+  ReplicaSelector::Query query{item.request.group, target.policy, item.tried_servers, now};
+  if (!item.request.region.empty() &&
+      selector_.count_access(compute_hash64(item.request.key, target.object.low + target.epoch))) {
+    query.policy = ReplicaPolicy::kSpread;
   }
-  return best_server;
+  if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
+  return selector_.choose_server(
+      query, [this](ServerId server) { return links_.get_link(server).is_bypassed(); });
 }
 
 void ReadScheduler::send_request(ServerId server, Items items) {
@@ -211,8 +199,7 @@ void ReadScheduler::send_request(ServerId server, Items items) {
     entry.set_region(item->request.region);
   }
   hedge_budget_ = std::min(kMaxHedgeBudget, hedge_budget_ + kHedgeFraction);
-  const Duration min_delay = Duration(settings_.heartbeat_interval) / 10;
-  start_hedge_timer(*request, std::max(min_delay, kHedgeLatencyFactor * average_latency_));
+  start_hedge_timer(*request, get_hedge_delay());
   runtime_.get_metrics().increment("client_read_requests_total");
   links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
                                [this, request = std::move(request)](const Response& response) {
@@ -220,12 +207,20 @@ void ReadScheduler::send_request(ServerId server, Items items) {
                                });
 }
 
+Duration ReadScheduler::get_hedge_delay() const {
+  return std::max(Duration(settings_.heartbeat_interval) / 10,
+                  kHedgeLatencyFactor * average_latency_);
+}
+
 void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
   delay = std::min(delay, Duration(settings_.suspect_timeout) / 4);
   request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Duration age = runtime_.get_time() - request.send_time;
+    if (age >= get_hedge_delay() && !std::exchange(request.is_overdue, true)) {
+      selector_.record_overdue_request(request.server);
+    }
     if (!links_.get_link(request.server).is_bypassed() && age < settings_.lag_timeout) {
-      if (hedge_budget_ < 1 || age < kHedgeLatencyFactor * average_latency_) {
+      if (hedge_budget_ < 1 || !request.is_overdue) {
         start_hedge_timer(request, 2 * delay);
         return;
       }
@@ -239,13 +234,16 @@ void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
 
 void ReadScheduler::handle_response(Request& request, const Response& response) {
   request.hedge_timer.reset();
+  const Time now = runtime_.get_time();
+  selector_.record_request_end(request.server, request.send_time, now, request.is_overdue);
   for (const ItemPointer& item : request.items) {
-    outstanding_bytes_[request.server.value] -= item->get_cost();
+    selector_.remove_outstanding_bytes(request.server, item->get_cost());
     erase_server(item->outstanding_servers, request.server);
   }
   if (response.is_ok()) {
-    const Duration latency =
-        std::min(runtime_.get_time() - request.send_time, Duration(settings_.suspect_timeout));
+    // One slow server must not raise the delay after which its requests are hedged.
+    const Duration latency = std::min(
+        {now - request.send_time, 2 * get_hedge_delay(), Duration(settings_.suspect_timeout)});
     average_latency_ += (latency - average_latency_) / 16;
     monitor_.observe_map_version(response->message.read_response().map_version());
     dispatch_items(accept_results(request, *response));

@@ -13,6 +13,7 @@
 #include "client/cluster_monitor.h"
 #include "client/dispatcher.h"
 #include "client/read_target.h"
+#include "client/replica_selector.h"
 #include "client/server_link.h"
 
 namespace epochstore::client {
@@ -39,7 +40,8 @@ class ReadScheduler {
         settings_(settings),
         options_(options),
         monitor_(monitor),
-        links_(links) {}
+        links_(links),
+        selector_(settings.lag_timeout) {}
 
   // Runs on the caller's side, as do `source` and `sink`.
   Task<Status> read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
@@ -49,6 +51,8 @@ class ReadScheduler {
                                                      std::string key);
 
  private:
+  static constexpr double kMaxHedgeBudget = 10;
+
   struct Operation;
   struct Item;
   struct Request;
@@ -58,15 +62,15 @@ class ReadScheduler {
     Items items;
     size_t byte_count = 0;
   };
-  using UnsentRequests = std::map<ServerId, UnsentRequest>;
 
   // Adds `items` to `operation`, then replaces them with items that are done.
   Task<Status> exchange_items(std::shared_ptr<Operation> operation, Items& items);
   void admit_items();
   // Sends each item, all of one operation, to a replica that it has not tried.
   void dispatch_items(const Items& items);
-  std::optional<ServerId> choose_replica(const Item& item, const UnsentRequests& requests);
+  std::optional<ServerId> choose_replica(const Item& item, Time now);
   void send_request(ServerId server, Items items);
+  Duration get_hedge_delay() const;
   void start_hedge_timer(Request& request, Duration delay);
   void handle_response(Request& request, const Response& response);
   // Returns the items that need another attempt.
@@ -82,12 +86,12 @@ class ReadScheduler {
   const CoreOptions& options_;
   ClusterMonitor& monitor_;
   ServerPool& links_;
+  ReplicaSelector selector_;
 
   std::deque<ItemPointer> waiting_items_;
   size_t admitted_bytes_ = 0;
-  std::vector<size_t> outstanding_bytes_;  // Indexed by server id.
   Duration average_latency_{};
-  double hedge_budget_ = 1;
+  double hedge_budget_ = kMaxHedgeBudget;
   Items retry_items_;
   std::unique_ptr<Timer> retry_timer_;
 };

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <string>
 
+#include "client/replica_selector.h"
 #include "common/error.h"
 #include "common/identifiers.h"
 #include "epochstore/status.h"
@@ -18,6 +19,7 @@ struct ReadTarget {
   bool is_lower_bound = false;
   ObjectId object;
   std::string fill_value;
+  ReplicaPolicy policy = ReplicaPolicy::kAffinity;
 
   // `request` is a ReadRequest or a ListRequest.
   template <typename Request>

@@ -156,6 +156,9 @@ Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& 
   };
   ReadTarget target = make_target(array.id);
   target.fill_value = spec.fill_value;
+  // Such a read shares no record with a neighbour's, and every rank may be making it.
+  const auto* slab = std::get_if<Hyperslab>(&selection);
+  if (slab != nullptr && slab->count == spec.shape) target.policy = ReplicaPolicy::kSpread;
   co_return co_await context_.reads.read_items(context_.dispatcher, std::move(target), source,
                                                sink);
 }
@@ -175,8 +178,10 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
   const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
     values[number] = bytes;
   };
-  CO_RETURN_IF_ERROR(co_await context_.reads.read_items(context_.dispatcher, make_target(object.id),
-                                                        source, sink));
+  ReadTarget target = make_target(object.id);
+  if (keys.size() == 1) target.policy = ReplicaPolicy::kSpread;
+  CO_RETURN_IF_ERROR(
+      co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
   co_return values;
 }
 
