@@ -104,6 +104,12 @@ RunList unite_runs(const RunList& left, const RunList& right) {
 
 RunList intersect_runs(const RunList& left, const RunList& right) {
   RunList result;
+  intersect_runs(left, right, result);
+  return result;
+}
+
+void intersect_runs(const RunList& left, const RunList& right, RunList& result) {
+  result.clear();
   auto left_run = left.begin();
   auto right_run = right.begin();
   while (left_run != left.end() && right_run != right.end()) {
@@ -112,11 +118,16 @@ RunList intersect_runs(const RunList& left, const RunList& right) {
     if (begin < end) result.push_back({begin, end - begin});
     ++(left_run->get_end() == end ? left_run : right_run);
   }
-  return result;
 }
 
 RunList subtract_runs(const RunList& left, const RunList& right) {
   RunList result;
+  subtract_runs(left, right, result);
+  return result;
+}
+
+void subtract_runs(const RunList& left, const RunList& right, RunList& result) {
+  result.clear();
   auto removed = right.begin();
   for (const Run& run : left) {
     uint32_t begin = run.offset;
@@ -127,7 +138,6 @@ RunList subtract_runs(const RunList& left, const RunList& right) {
     }
     if (begin < run.get_end()) result.push_back({begin, run.get_end() - begin});
   }
-  return result;
 }
 
 std::string encode_box_region(Run first_run, std::span<const Stride> strides) {
@@ -168,21 +178,35 @@ Result<RegionBounds> get_region_bounds(std::string_view encoded) {
   return parse_region(encoded, [](Run) {}, [](Stride) {});
 }
 
-Result<RunList> decode_region(std::string_view encoded) {
-  RunList runs;
+bool decode_region(std::string_view encoded, RunList& runs) {
+  runs.clear();
   const auto add_run = [&](Run run) { append_run(runs, run.offset, run.length); };
   const auto repeat_runs = [&](Stride stride) {
-    const RunList pattern = runs;
-    if (pattern.size() == 1 && pattern[0].length == stride.step) {
+    const size_t pattern_size = runs.size();
+    if (runs.back().get_end() - runs.front().offset != stride.step) {
+      // The repetitions do not touch, so no run merges.
+      runs.resize(pattern_size * stride.count);
+      for (size_t index = pattern_size; index < runs.size(); ++index) {
+        runs[index] = runs[index - pattern_size];
+        runs[index].offset += stride.step;
+      }
+    } else if (pattern_size == 1) {
       runs[0].length *= stride.count;
-      return;
-    }
-    runs.reserve(pattern.size() * stride.count);
-    for (uint32_t index = 1; index < stride.count; ++index) {
-      for (const Run& run : pattern) append_run(runs, run.offset + index * stride.step, run.length);
+    } else {
+      const RunList pattern = runs;
+      for (uint32_t index = 1; index < stride.count; ++index) {
+        for (const Run& run : pattern) {
+          append_run(runs, run.offset + index * stride.step, run.length);
+        }
+      }
     }
   };
-  RETURN_IF_ERROR(parse_region(encoded, add_run, repeat_runs));
+  return parse_region(encoded, add_run, repeat_runs).is_ok();
+}
+
+Result<RunList> decode_region(std::string_view encoded) {
+  RunList runs;
+  if (!decode_region(encoded, runs)) return make_region_error(encoded);
   return runs;
 }
 

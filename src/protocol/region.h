@@ -36,6 +36,9 @@ uint64_t count_bytes(const RunList& runs);
 RunList unite_runs(const RunList& left, const RunList& right);
 RunList intersect_runs(const RunList& left, const RunList& right);
 RunList subtract_runs(const RunList& left, const RunList& right);
+// These replace `result`, which is neither operand, and reuse its memory.
+void intersect_runs(const RunList& left, const RunList& right, RunList& result);
+void subtract_runs(const RunList& left, const RunList& right, RunList& result);
 
 // Repeats everything inside it `count` times, `step` bytes apart.
 struct Stride {
@@ -58,5 +61,7 @@ struct RegionBounds {
 // Validates `encoded` without expanding a box.
 Result<RegionBounds> get_region_bounds(std::string_view encoded);
 Result<RunList> decode_region(std::string_view encoded);
+// Replaces `runs`, reusing their memory. Returns false if `encoded` is malformed.
+bool decode_region(std::string_view encoded, RunList& runs);
 
 }  // namespace epochstore

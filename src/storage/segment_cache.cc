@@ -5,7 +5,7 @@ namespace epochstore::storage {
 const CacheValue* SegmentCache::find_value(const CacheKey& key) {
   const auto position = positions_.find(key);
   if (position == positions_.end()) return nullptr;
-  std::list<Item>& items = get_queue(key).items;
+  std::list<Item>& items = get_queue(key.kind).items;
   items.splice(items.end(), items, position->second);
   return &position->second->value;
 }
@@ -13,31 +13,48 @@ const CacheValue* SegmentCache::find_value(const CacheKey& key) {
 void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t memory_bytes) {
   constexpr size_t kItemOverheadBytes = 256;
   if (positions_.contains(key)) return;
-  Queue& queue = get_queue(key);
+  Queue& queue = get_queue(key.kind);
   memory_bytes += kItemOverheadBytes;
   positions_[key] = queue.items.insert(queue.items.end(), {key, std::move(value), memory_bytes});
   queue.memory_bytes += memory_bytes;
-  while (directories_.memory_bytes + others_.memory_bytes > capacity_bytes_) {
-    const Queue& victim =
-        directories_.memory_bytes > capacity_bytes_ / 8 * 7 ? directories_ : others_;
-    erase_item(positions_.find(victim.items.front().key));
+  while (get_memory_bytes() > capacity_bytes_) {
+    Queue& larger = payloads_.memory_bytes > index_blocks_.memory_bytes ? payloads_ : index_blocks_;
+    Queue& victim = directories_.memory_bytes > capacity_bytes_ / 8 * 7 ? directories_ : larger;
+    erase_item(victim.items.begin());
   }
-  memory_gauge_ = static_cast<double>(directories_.memory_bytes + others_.memory_bytes);
+  memory_gauge_ = static_cast<double>(get_memory_bytes());
+}
+
+void SegmentCache::count_used_bytes(const CacheKey& key, uint64_t byte_count) {
+  const auto position = positions_.find(key);
+  if (position == positions_.end()) return;
+  position->second->used_bytes += byte_count;
+  if (position->second->used_bytes == key.size) erase_item(position->second);
 }
 
 void SegmentCache::erase_segment(uint64_t segment_id) {
-  auto position = positions_.lower_bound({segment_id});
-  while (position != positions_.end() && position->first.segment_id == segment_id) {
-    position = erase_item(position);
+  for (Queue* const queue : {&directories_, &index_blocks_, &payloads_}) {
+    for (auto next = queue->items.begin(); next != queue->items.end();) {
+      if (const auto item = next++; item->key.segment_id == segment_id) erase_item(item);
+    }
   }
-  memory_gauge_ = static_cast<double>(directories_.memory_bytes + others_.memory_bytes);
 }
 
-SegmentCache::Positions::iterator SegmentCache::erase_item(Positions::iterator position) {
-  Queue& queue = get_queue(position->first);
-  queue.memory_bytes -= position->second->memory_bytes;
-  queue.items.erase(position->second);
-  return positions_.erase(position);
+SegmentCache::Queue& SegmentCache::get_queue(CacheKind kind) {
+  if (kind == CacheKind::kDirectory) return directories_;
+  return is_payload(kind) ? payloads_ : index_blocks_;
+}
+
+uint64_t SegmentCache::get_memory_bytes() const {
+  return directories_.memory_bytes + index_blocks_.memory_bytes + payloads_.memory_bytes;
+}
+
+void SegmentCache::erase_item(std::list<Item>::iterator item) {
+  Queue& queue = get_queue(item->key.kind);
+  queue.memory_bytes -= item->memory_bytes;
+  positions_.erase(item->key);
+  queue.items.erase(item);
+  memory_gauge_ = static_cast<double>(get_memory_bytes());
 }
 
 }  // namespace epochstore::storage

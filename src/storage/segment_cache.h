@@ -1,20 +1,26 @@
 #pragma once
 
 #include <list>
-#include <map>
 #include <memory>
+#include <unordered_map>
 
 #include "common/buffer.h"
 #include "storage/storage.pb.h"
 
 namespace epochstore::storage {
 
-enum class CacheKind : uint8_t { kDirectory, kIndexBlock, kPayloadPage };
+enum class CacheKind : uint8_t { kDirectory, kIndexBlock, kPayloadPage, kPayloadExtent };
 
+inline bool is_payload(CacheKind kind) {
+  return kind == CacheKind::kPayloadPage || kind == CacheKind::kPayloadExtent;
+}
+
+// A range of a segment's file.
 struct CacheKey {
   uint64_t segment_id = 0;
-  uint64_t offset = 0;
   CacheKind kind = CacheKind::kDirectory;
+  uint64_t offset = 0;
+  uint64_t size = 0;
 
   auto operator<=>(const CacheKey&) const = default;
 };
@@ -25,7 +31,8 @@ struct CacheValue {
 };
 
 // Evicts the least recently used values. Every lookup consults every segment's directory, so
-// directories may keep seven eighths of the capacity against the other kinds.
+// directories may keep seven eighths of the capacity. Index blocks and payloads may each keep half
+// of the rest against the other.
 class SegmentCache {
  public:
   SegmentCache(uint64_t capacity_bytes, double& memory_gauge)
@@ -34,6 +41,9 @@ class SegmentCache {
   // The pointer is null for a miss, and valid until the next change.
   const CacheValue* find_value(const CacheKey& key);
   void insert_value(const CacheKey& key, CacheValue value, size_t memory_bytes);
+  // Erases the value when the counts add up to exactly `key.size`. Readers that partition an array
+  // use each byte once, whereas repeated reads pass that sum and keep the value.
+  void count_used_bytes(const CacheKey& key, uint64_t byte_count);
   void erase_segment(uint64_t segment_id);
 
  private:
@@ -41,23 +51,28 @@ class SegmentCache {
     CacheKey key;
     CacheValue value;
     size_t memory_bytes = 0;
+    uint64_t used_bytes = 0;
   };
   struct Queue {
     std::list<Item> items;  // Least recently used first.
     uint64_t memory_bytes = 0;
   };
-  using Positions = std::map<CacheKey, std::list<Item>::iterator>;
+  struct KeyHash {
+    size_t operator()(const CacheKey& key) const noexcept {
+      return (key.segment_id << 40) + key.offset;
+    }
+  };
 
-  Queue& get_queue(const CacheKey& key) {
-    return key.kind == CacheKind::kDirectory ? directories_ : others_;
-  }
-  Positions::iterator erase_item(Positions::iterator position);
+  Queue& get_queue(CacheKind kind);
+  uint64_t get_memory_bytes() const;
+  void erase_item(std::list<Item>::iterator item);
 
   const uint64_t capacity_bytes_;
   double& memory_gauge_;
   Queue directories_;
-  Queue others_;
-  Positions positions_;
+  Queue index_blocks_;
+  Queue payloads_;
+  std::unordered_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
 };
 
 }  // namespace epochstore::storage

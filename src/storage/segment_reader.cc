@@ -7,100 +7,39 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr uint64_t kMaxGapBytes = uint64_t{16} << 10;
-constexpr uint64_t kMaxCoalescedBytes = uint64_t{1} << 20;
 constexpr size_t kMaxConcurrentReadCount = 32;
 constexpr int kMaxReadAttemptCount = 3;
-// A lookup reads a small extent as part of a cached page. Pages overlap by the size of the largest
-// such extent, so that one page always contains it.
-constexpr uint64_t kMaxSmallExtentBytes = kDiskBlockBytes;
-constexpr uint64_t kPageStepBytes = uint64_t{32} << 10;
 
-// Bytes [begin, end) of a segment's file, which hold whole checksummed pieces of one range.
-struct Extent {
-  const Segment* segment = nullptr;
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  size_t range_index = 0;
-
-  bool is_small() const { return end - begin <= kMaxSmallExtentBytes; }
-};
-
-struct DiskRead {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  bool is_page = false;
-  std::span<const Extent> extents;
-};
-
-std::vector<Extent> list_extents(std::span<const PayloadRange> ranges) {
-  std::vector<Extent> extents;
-  extents.reserve(ranges.size());
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const auto [entry, begin, end] = ranges[index];
-    if (begin == end || !entry->inline_payload.empty()) continue;
-    const uint64_t piece_end = std::min<uint64_t>(round_up(end, kPieceBytes), entry->payload_bytes);
-    extents.push_back({entry->segment, entry->payload_offset + begin / kPieceBytes * kPieceBytes,
-                       entry->payload_offset + piece_end, index});
-  }
-  std::ranges::sort(extents, [](const Extent& left, const Extent& right) {
-    if (left.segment != right.segment) return left.segment->info.id() < right.segment->info.id();
-    return std::pair(left.begin, left.range_index) < std::pair(right.begin, right.range_index);
-  });
-  return extents;
+CacheKey get_directory_key(const Segment& segment) {
+  const disk::SegmentInfo& info = segment.info;
+  return {info.id(), CacheKind::kDirectory, info.directory_offset(), info.directory_size()};
 }
 
-std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern) {
-  std::vector<DiskRead> reads;
-  for (const Extent& extent : extents) {
-    DiskRead* const last = !reads.empty() && reads.back().extents[0].segment == extent.segment
-                               ? &reads.back()
-                               : nullptr;
-    if (last != nullptr && (last->is_page ? extent.end <= last->end
-                                          : extent.begin <= last->end + kMaxGapBytes &&
-                                                extent.end - last->begin <= kMaxCoalescedBytes)) {
-      last->end = std::max(last->end, extent.end);
-      last->extents = {last->extents.data(), last->extents.size() + 1};
-    } else if (pattern == AccessPattern::kLookup && extent.is_small() &&
-               extent.end <= extent.segment->get_size()) {
-      const uint64_t begin = extent.begin / kPageStepBytes * kPageStepBytes;
-      const uint64_t end = begin + kPageStepBytes + kMaxSmallExtentBytes;
-      reads.push_back({begin, std::min(end, extent.segment->get_size()), true, {&extent, 1}});
-    } else {
-      reads.push_back({extent.begin, extent.end, false, {&extent, 1}});
-    }
-  }
-  return reads;
+CacheKey get_block_key(const Segment& segment, const disk::Directory::Block& block) {
+  return {segment.info.id(), CacheKind::kIndexBlock, segment.info.index_offset() + block.offset(),
+          block.size()};
 }
 
-bool has_valid_checksums(const PayloadRange& range, std::string_view pieces) {
-  ByteReader checksums(range.entry->checksums.substr(range.begin / kPieceBytes * 4));
-  for (size_t offset = 0; offset < pieces.size(); offset += kPieceBytes) {
-    if (checksums.read_fixed<uint32_t>() !=
-        compute_piece_checksum(pieces.substr(offset, kPieceBytes))) {
-      return false;
-    }
+// Verifies the pieces that `range` touches. `data` starts at byte `data_offset` of the file.
+bool has_valid_checksums(const PayloadRange& range, std::string_view data, uint64_t data_offset) {
+  const Entry& entry = *range.entry;
+  ByteReader checksums(entry.checksums.substr(range.begin / kPieceBytes * 4));
+  for (size_t begin = range.begin / kPieceBytes * kPieceBytes; begin < range.end;
+       begin += kPieceBytes) {
+    const std::string_view piece = data.substr(entry.payload_offset + begin - data_offset,
+                                               std::min(kPieceBytes, entry.payload_bytes - begin));
+    if (checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)) return false;
   }
   return true;
 }
 
+std::string_view get_range_bytes(const PayloadRange& range, std::string_view data,
+                                 uint64_t data_offset) {
+  return data.substr(range.entry->payload_offset + range.begin - data_offset,
+                     range.end - range.begin);
+}
+
 }  // namespace
-
-struct SegmentReader::PayloadPlan {
-  std::span<const PayloadRange> ranges;
-  std::span<const DiskRead> remaining_reads;
-  BufferList payloads;
-  // Small payloads are copied here, so that they do not keep far larger reads in memory.
-  Buffer small_payloads;
-  size_t small_payload_bytes = 0;
-
-  Buffer copy_payload(std::string_view bytes) {
-    Buffer copy = small_payloads.slice(small_payload_bytes, bytes.size());
-    std::ranges::copy(bytes, copy.data());
-    small_payload_bytes += bytes.size();
-    return copy;
-  }
-};
 
 SegmentReader::SegmentReader(StoreContext& context)
     : context_(context),
@@ -132,18 +71,20 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
 }
 
 Task<Result<CacheValue>> SegmentReader::read_value(const Segment& segment, CacheRequest request) {
-  const Result<Buffer> data = co_await read_exactly(segment, request.offset, request.size);
+  const CacheKey& key = request.key;
+  const Result<Buffer> data = co_await read_exactly(segment, key.offset, key.size);
   CO_RETURN_IF_ERROR(data);
-  if (request.kind != CacheKind::kPayloadPage && compute_hash64(data->view()) != request.checksum) {
-    co_return report_corruption(segment, request.offset, "index checksum mismatch");
+  if (!is_payload(key.kind) && compute_hash64(data->view()) != request.checksum) {
+    co_return report_corruption(segment, key.offset, "index checksum mismatch");
   }
-  if (request.kind != CacheKind::kDirectory) {
-    // Long-lived aligned buffers would fragment the heap.
+  // Long-lived aligned buffers would fragment the heap. Most extents are soon used up.
+  if (key.kind == CacheKind::kPayloadExtent) co_return CacheValue{.bytes = *data};
+  if (key.kind != CacheKind::kDirectory) {
     co_return CacheValue{.bytes = Buffer::copy_from(data->view())};
   }
   auto directory = std::make_shared<disk::Directory>();
   if (!directory->ParseFromArray(data->data(), static_cast<int>(data->size()))) {
-    co_return report_corruption(segment, request.offset, "malformed directory");
+    co_return report_corruption(segment, key.offset, "malformed directory");
   }
   co_return CacheValue{.directory = std::move(directory)};
 }
@@ -151,17 +92,19 @@ Task<Result<CacheValue>> SegmentReader::read_value(const Segment& segment, Cache
 Task<> SegmentReader::fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request) {
   constexpr size_t kDirectoryBytesPerBlock = 192;
   const Result<CacheValue> value = co_await read_value(*segment, request);
-  const CacheKey key{segment->info.id(), request.offset, request.kind};
+  const CacheKey& key = request.key;
   if (value.is_ok()) {
     const size_t block_count = value->directory ? value->directory->blocks_size() : 0;
-    cache_.insert_value(key, *value, request.size + block_count * kDirectoryBytesPerBlock);
+    const size_t padding_bytes = key.kind == CacheKind::kPayloadExtent ? 2 * kDiskBlockBytes : 0;
+    cache_.insert_value(key, *value,
+                        key.size + padding_bytes + block_count * kDirectoryBytesPerBlock);
   }
   auto waiters = waiters_.extract(key);
   for (Callback<Result<CacheValue>>& waiter : waiters.mapped()) waiter(value);
 }
 
 Task<Result<CacheValue>> SegmentReader::load_value(const Segment& segment, CacheRequest request) {
-  const CacheKey key{segment.info.id(), request.offset, request.kind};
+  const CacheKey& key = request.key;
   if (const CacheValue* const value = cache_.find_value(key)) co_return *value;
   Completion<Result<CacheValue>> completion;
   const auto [waiters, is_first] = waiters_.try_emplace(key);
@@ -172,17 +115,14 @@ Task<Result<CacheValue>> SegmentReader::load_value(const Segment& segment, Cache
 
 std::shared_ptr<const disk::Directory> SegmentReader::find_cached_directory(
     const Segment& segment) {
-  const CacheValue* const value =
-      cache_.find_value({segment.info.id(), segment.info.directory_offset()});
+  const CacheValue* const value = cache_.find_value(get_directory_key(segment));
   return value != nullptr ? value->directory : nullptr;
 }
 
 Task<Result<std::shared_ptr<const disk::Directory>>> SegmentReader::load_directory(
     const Segment& segment) {
-  const disk::SegmentInfo& info = segment.info;
   const Result<CacheValue> value =
-      co_await load_value(segment, {CacheKind::kDirectory, info.directory_offset(),
-                                    info.directory_size(), info.directory_checksum()});
+      co_await load_value(segment, {get_directory_key(segment), segment.info.directory_checksum()});
   CO_RETURN_IF_ERROR(value);
   co_return value->directory;
 }
@@ -195,8 +135,13 @@ Task<Result<Buffer>> SegmentReader::load_bytes(const Segment& segment, CacheRequ
 
 Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
                                                const disk::Directory::Block& block) {
-  return load_bytes(segment, {CacheKind::kIndexBlock, segment.info.index_offset() + block.offset(),
-                              block.size(), block.checksum()});
+  return load_bytes(segment, {get_block_key(segment, block), block.checksum()});
+}
+
+const Buffer* SegmentReader::find_cached_block(const Segment& segment,
+                                               const disk::Directory::Block& block) {
+  const CacheValue* const value = cache_.find_value(get_block_key(segment, block));
+  return value != nullptr ? &value->bytes : nullptr;
 }
 
 Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
@@ -219,61 +164,90 @@ Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
   co_return blocks;
 }
 
-// Several of these share one plan.
-Task<Status> SegmentReader::run_reads(PayloadPlan& plan) {
-  while (!plan.remaining_reads.empty()) {
-    const DiskRead& read = plan.remaining_reads.front();
-    plan.remaining_reads = plan.remaining_reads.subspan(1);
+std::optional<Buffer> SegmentReader::find_cached_payload(const Entry& entry) {
+  if (entry.inline_payload.size() == entry.payload_bytes) {
+    return Buffer::copy_from(entry.inline_payload);
+  }
+  const std::optional<CacheKey> key = get_page_key(
+      {entry.segment, entry.payload_offset, entry.payload_offset + entry.payload_bytes});
+  const CacheValue* const page = key ? cache_.find_value(*key) : nullptr;
+  const PayloadRange range{&entry, 0, entry.payload_bytes};
+  if (page == nullptr || !has_valid_checksums(range, page->bytes.view(), key->offset)) return {};
+  return Buffer::copy_from(get_range_bytes(range, page->bytes.view(), key->offset));
+}
+
+// Several of these take their work from the same `reads`.
+Task<Status> SegmentReader::run_reads(std::span<const PayloadRange> ranges,
+                                      std::span<const DiskRead>& reads, PayloadVisitor visit) {
+  while (!reads.empty()) {
+    const DiskRead& read = reads.front();
+    reads = reads.subspan(1);
     const Segment& segment = *read.extents[0].segment;
-    const size_t read_bytes = read.end - read.begin;
+    const CacheKey key{segment.info.id(), read.cache_kind.value_or(CacheKind::kPayloadExtent),
+                       read.begin, read.end - read.begin};
     const Result<Buffer> data = co_await (
-        read.is_page ? load_bytes(segment, {CacheKind::kPayloadPage, read.begin, read_bytes})
-                     : read_exactly(segment, read.begin, read_bytes));
+        read.cache_kind ? load_bytes(segment, {key}) : read_exactly(segment, key.offset, key.size));
     CO_RETURN_IF_ERROR(data);
     for (const Extent& extent : read.extents) {
-      const PayloadRange& range = plan.ranges[extent.range_index];
-      const size_t offset = extent.begin - read.begin;
-      const Buffer pieces = data->slice(offset, extent.end - extent.begin);
-      if (!has_valid_checksums(range, pieces.view())) {
+      const PayloadRange& range = ranges[extent.range_index];
+      if (!has_valid_checksums(range, data->view(), read.begin)) {
+        // The error may be transient, and must not outlast its cause in the cache.
+        if (read.cache_kind) cache_.erase_segment(key.segment_id);
         co_return report_corruption(segment, extent.begin, "payload checksum mismatch");
       }
-      const Buffer payload = pieces.slice(range.begin % kPieceBytes, range.end - range.begin);
-      plan.payloads[extent.range_index] =
-          extent.is_small() ? plan.copy_payload(payload.view()) : payload;
+      visit(extent.range_index, get_range_bytes(range, data->view(), read.begin), *data);
+      if (extent.is_shared) cache_.count_used_bytes(key, range.get_used_bytes());
     }
   }
   co_return Status();
 }
 
-Task<Result<BufferList>> SegmentReader::read_payloads(std::vector<PayloadRange> ranges,
-                                                      AccessPattern pattern) {
-  const std::vector<Extent> extents = list_extents(ranges);
-  const std::vector<DiskRead> reads = coalesce_extents(extents, pattern);
-  size_t small_bytes = 0;
-  for (const Extent& extent : extents)
-    small_bytes += extent.is_small() ? extent.end - extent.begin : 0;
-  for (const PayloadRange& range : ranges) small_bytes += range.entry->inline_payload.size();
-  PayloadPlan plan{ranges, reads, BufferList(ranges.size()), Buffer::allocate(small_bytes)};
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const auto [entry, begin, end] = ranges[index];
-    if (entry->inline_payload.empty()) continue;
-    plan.payloads[index] = plan.copy_payload(entry->inline_payload.substr(begin, end - begin));
+Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
+                                           AccessPattern pattern, PayloadVisitor visit) {
+  for (size_t index = 0; const PayloadRange& range : ranges) {
+    if (const std::string_view payload = range.entry->inline_payload; !payload.empty()) {
+      visit(index, payload.substr(range.begin, range.end - range.begin), {});
+    }
+    ++index;
   }
+  const std::vector<Extent> extents = list_extents(ranges, pattern);
+  const std::vector<DiskRead> reads = coalesce_extents(extents, pattern);
+  std::span<const DiskRead> remaining_reads = reads;
   std::vector<Task<Status>> tasks;
   while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
-    tasks.push_back(run_reads(plan));
+    tasks.push_back(run_reads(ranges, remaining_reads, visit));
   }
   const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
   for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  co_return std::move(plan.payloads);
+  co_return Status();
 }
 
 Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
                                              AccessPattern pattern) {
   std::vector<PayloadRange> ranges;
   ranges.reserve(entries.size());
-  for (const Entry& entry : entries) ranges.push_back({&entry, 0, entry.payload_bytes});
-  return reader.read_payloads(std::move(ranges), pattern);
+  size_t small_bytes = 0;
+  for (const Entry& entry : entries) {
+    ranges.push_back({&entry, 0, entry.payload_bytes});
+    if (entry.payload_bytes <= kMaxSmallExtentBytes || !entry.inline_payload.empty()) {
+      small_bytes += entry.payload_bytes;
+    }
+  }
+  // Small payloads are copied, so that they do not keep far larger reads in memory.
+  const Buffer small_payloads = Buffer::allocate(small_bytes);
+  size_t small_offset = 0;
+  BufferList payloads(entries.size());
+  const auto keep_payload = [&](size_t index, std::string_view bytes, const Buffer& source) {
+    if (bytes.size() > kMaxSmallExtentBytes && !source.empty()) {
+      payloads[index] = source.slice(bytes.data() - source.data(), bytes.size());
+      return;
+    }
+    payloads[index] = small_payloads.slice(small_offset, bytes.size());
+    std::ranges::copy(bytes, payloads[index].data());
+    small_offset += bytes.size();
+  };
+  CO_RETURN_IF_ERROR(co_await reader.visit_payloads(ranges, pattern, keep_payload));
+  co_return payloads;
 }
 
 }  // namespace epochstore::storage

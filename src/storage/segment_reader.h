@@ -1,57 +1,53 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 
-#include "storage/index_format.h"
-#include "storage/segment.h"
-#include "storage/segment_cache.h"
+#include "storage/read_plan.h"
 
 namespace epochstore::storage {
-
-// Bytes [begin, end) of an entry's payload.
-struct PayloadRange {
-  const Entry* entry = nullptr;
-  uint32_t begin = 0;
-  uint32_t end = 0;
-};
-
-enum class AccessPattern : uint8_t {
-  kLookup,  // Index blocks and small payloads go through the cache.
-  kScan,    // Reads ahead and leaves the cache to the lookups.
-};
 
 // Verified reads from finished segments, with a bounded cache. Any failure to read is kCorruption.
 class SegmentReader {
  public:
+  // Receives the index of a range and its bytes. They are part of `source`, unless that is empty.
+  using PayloadVisitor = absl::FunctionRef<void(size_t, std::string_view, const Buffer& source)>;
+
   explicit SegmentReader(StoreContext& context);
 
   std::shared_ptr<const disk::Directory> find_cached_directory(const Segment& segment);
   Task<Result<std::shared_ptr<const disk::Directory>>> load_directory(const Segment& segment);
+  // The result is null for a miss, and valid until the next load.
+  const Buffer* find_cached_block(const Segment& segment, const disk::Directory::Block& block);
   Task<Result<Buffer>> load_block(const Segment& segment, const disk::Directory::Block& block);
   // Reads the blocks [first_index, end_index) with one request, past the cache.
   Task<Result<BufferList>> read_blocks(const Segment& segment, const disk::Directory& directory,
                                        int first_index, int end_index);
-  // Returns one buffer per range. Nearby ranges share a disk read, and the reads run concurrently.
-  Task<Result<BufferList>> read_payloads(std::vector<PayloadRange> ranges, AccessPattern pattern);
+  // Returns a verified copy of the payload, if that needs no disk access.
+  std::optional<Buffer> find_cached_payload(const Entry& entry);
+  // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
+  // concurrently.
+  Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,
+                              PayloadVisitor visit);
 
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
 
  private:
   struct CacheRequest {
-    CacheKind kind = CacheKind::kDirectory;
-    uint64_t offset = 0;
-    uint64_t size = 0;
-    uint64_t checksum = 0;  // A payload page has none: its pieces are verified at each use.
+    CacheKey key;
+    uint64_t checksum = 0;  // Payloads have none: their pieces are verified at each use.
   };
-  struct PayloadPlan;
 
   Task<Result<CacheValue>> load_value(const Segment& segment, CacheRequest request);
   Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
   Task<> fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request);
   Task<Result<CacheValue>> read_value(const Segment& segment, CacheRequest request);
-  Task<Status> run_reads(PayloadPlan& plan);
+  Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
+                         PayloadVisitor visit);
   Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size);
   Status report_corruption(const Segment& segment, uint64_t offset, std::string_view cause) const;
 

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
+#include <unordered_set>
 
+#include "storage/unclaimed_bytes.h"
 #include "storage/version_cursor.h"
 
 // Which versions a view shows. Reads and aggregation share these rules.
@@ -35,7 +39,34 @@ struct VisiblePart {
   RunList runs;                  // The part that is visible.
 };
 
-// Returns the disjoint parts of `runs` that each version supplies at `epoch`, newest first.
+// Finds the disjoint parts of `runs` that each version of a chunk supplies at `epoch`.
+class ChunkOverlay {
+ public:
+  // The part is valid during the call only.
+  using PartVisitor = absl::FunctionRef<void(const VisiblePart&)>;
+
+  // `runs` is not empty.
+  ChunkOverlay(const KeyVersions& object_versions, EpochNumber epoch, const RunList& runs)
+      : object_versions_(object_versions), epoch_(epoch), unclaimed_(runs) {}
+
+  // `versions` are older than those added before, and outlive the overlay.
+  void add_versions(const KeyVersions& versions, PartVisitor visit);
+  // Whether no older version can be visible.
+  bool is_complete() const { return unclaimed_.is_empty(); }
+
+ private:
+  // Returns what is left of `part_.entry_runs`, or nothing if no truncation applies.
+  std::optional<RunList> apply_truncations(std::string_view key) const;
+
+  const KeyVersions& object_versions_;
+  const EpochNumber epoch_;
+  UnclaimedBytes unclaimed_;
+  // A checkpoint repeats the regions of the one before, which then need no expansion.
+  std::unordered_set<std::string_view> claimed_regions_;
+  VisiblePart part_;  // Reused, so that a version costs no allocation.
+};
+
+// Returns the parts of a ChunkOverlay, newest first.
 std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
                                             const KeyVersions& object_versions, EpochNumber epoch,
                                             const RunList& runs);

@@ -159,8 +159,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "block_checksum": [
         Edit(
             "src/storage/segment_reader.cc",
-            "!has_valid_checksums(range,",
-            "false && has_valid_checksums(range,",
+            "checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)",
+            "checksums.has_failed() && piece.empty()",
         )
     ],
     "read_response_checksum": [

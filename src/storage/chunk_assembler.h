@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/visibility.h"
+
+namespace epochstore::storage {
+
+// Copies the visible parts of a chunk's versions from their payloads into the data of one region.
+class ChunkAssembler {
+ public:
+  // `output_runs` outlive the assembler, and so do the entries of the parts.
+  explicit ChunkAssembler(const RunList& output_runs);
+
+  // The visible runs of `part` lie within `output_runs`. A punch has no effect.
+  void add_part(const VisiblePart& part);
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  // `output` holds the data of `output_runs`. The bytes that no part supplies stay unchanged.
+  Task<Status> read_data(SegmentReader& reader, char* output, AccessPattern pattern) const;
+
+ private:
+  struct Copy {
+    uint32_t range_offset = 0;
+    uint32_t output_offset = 0;
+    uint32_t length = 0;
+  };
+
+  uint32_t get_output_offset(uint32_t chunk_offset);
+
+  const RunList& output_runs_;
+  std::vector<uint32_t> output_starts_;  // Per output run.
+  size_t output_index_ = 0;              // Of the last lookup; lookups mostly ascend.
+  std::vector<PayloadRange> ranges_;
+  std::vector<uint32_t> first_copy_indexes_;  // Per range.
+  std::vector<Copy> copies_;
+  uint64_t written_bytes_ = 0;
+  Status status_;
+};
+
+}  // namespace epochstore::storage

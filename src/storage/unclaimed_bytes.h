@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/region.h"
+
+namespace epochstore::storage {
+
+// The bytes of a chunk that no newer version has supplied. The first claims merge with a run
+// list. Later ones use a bitmap, which keeps the cost linear in the number of runs when thousands
+// of ranks interleave in one chunk.
+class UnclaimedBytes {
+ public:
+  // `runs` is not empty.
+  explicit UnclaimedBytes(const RunList& runs);
+
+  bool is_empty() const { return remaining_bytes_ == 0; }
+  bool may_overlap(const RegionBounds& bounds) const {
+    return bounds.begin < end_ && bounds.end > begin_;
+  }
+  // Removes `runs`, and replaces `claimed` with the parts of them that were unclaimed.
+  void claim_runs(const RunList& runs, RunList& claimed);
+
+ private:
+  void claim_from_list(const RunList& runs, RunList& claimed);
+  void claim_from_bitmap(const RunList& runs, RunList& claimed);
+  // Returns the first offset in [offset, end) whose bit differs from `pattern`, or `end`.
+  uint32_t skip_bits(uint32_t offset, uint32_t end, uint64_t pattern) const;
+  // The range is not empty.
+  void fill_bits(uint32_t offset, uint32_t end, uint64_t pattern);
+
+  const uint32_t begin_;
+  const uint32_t end_;
+  uint64_t remaining_bytes_;
+  uint32_t list_claim_count_ = 0;
+  RunList runs_;
+  RunList spare_runs_;
+  std::vector<uint64_t> words_;  // Empty while `runs_` is in use.
+};
+
+}  // namespace epochstore::storage
