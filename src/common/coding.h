@@ -60,7 +60,20 @@ class ByteReader {
   std::string_view get_remaining() const { return remaining_; }
 
   template <typename Integer = uint64_t>
-  Integer read_varint() {
+  [[gnu::always_inline]] Integer read_varint() {
+    // Most values have one or two bytes.
+    if (sizeof(Integer) >= 2 && remaining_.size() >= 2 &&
+        (remaining_[0] & remaining_[1] & 0x80) == 0) {
+      const unsigned first = static_cast<uint8_t>(remaining_[0]);
+      const unsigned second = static_cast<uint8_t>(remaining_[1]);
+      remaining_.remove_prefix(1 + (first >> 7));
+      return static_cast<Integer>(first < 0x80 ? first : (first & 0x7fU) | second << 7);
+    }
+    return read_long_varint<Integer>();
+  }
+
+  template <typename Integer>
+  Integer read_long_varint() {
     uint64_t value = 0;
     for (unsigned shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
       const auto byte = static_cast<uint8_t>(remaining_.front());

@@ -167,6 +167,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   cost_bytes_ += get_entry_cost(record.key.size(), payload.size());
   has_object_erasers_ |= erases_object(record.kind);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
+  max_epoch_ = std::max(max_epoch_, record.order.epoch);
 }
 
 // Ascends as the order key descends, for all but extreme keys. Readers do not rely on that, but it
@@ -258,6 +259,7 @@ std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo&
 
   info.set_has_object_erasers(has_object_erasers_);
   info.set_min_epoch(min_epoch_);
+  info.set_max_epoch(max_epoch_);
   info.set_entry_count(slots_.size());
   info.set_entry_memory_bytes(get_memory_bytes());
   info.set_cost_bytes(cost_bytes_ + index_offset - external_payload_bytes_);

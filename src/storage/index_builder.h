@@ -70,6 +70,7 @@ class IndexBuilder {
   uint64_t cost_bytes_ = 0;
   bool has_object_erasers_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};
+  EpochNumber max_epoch_ = 0;
 };
 
 }  // namespace epochstore::storage

@@ -65,6 +65,10 @@ class Segment : public std::enable_shared_from_this<Segment> {
   const std::string& get_name() const { return name_; }
   uint64_t get_size() const { return size_; }
   void set_size(uint64_t size);
+  // An upper bound on the epochs of its entries.
+  EpochNumber get_max_epoch() const {
+    return info.max_epoch() != 0 ? info.max_epoch() : ~EpochNumber{0};
+  }
 
   disk::SegmentInfo info;
   bool is_durable = false;

@@ -10,29 +10,68 @@ namespace {
 constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
 constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
 
+// Returns the index of the first block that has a key at or above `key`, or the block count.
+int find_block(const disk::Directory& directory, std::string_view key) {
+  const auto& blocks = directory.blocks();
+  const auto block = std::partition_point(
+      blocks.begin(), blocks.end(),
+      [key](const disk::Directory::Block& other) { return other.last_key() < key; });
+  return static_cast<int>(block - blocks.begin());
+}
+
+// A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
+void sort_versions(std::span<Entry> entries) {
+  const auto get_precedence = [](const Entry& entry) {
+    return std::tuple(entry.order, entry.segment->info.id(), entry.payload_offset);
+  };
+  if (!std::ranges::is_sorted(entries, std::greater(), get_precedence)) {
+    std::ranges::sort(entries, std::greater(), get_precedence);
+  }
+}
+
+bool append_cached_versions(SegmentReader& reader, const Segment& segment, EpochRange epochs,
+                            uint64_t key_hash, KeyVersions& versions) {
+  const std::shared_ptr<const disk::Directory> directory = reader.find_cached_directory(segment);
+  if (!directory) return false;
+  const std::string& key = versions.sort_key;
+  for (int index = find_block(*directory, key);
+       index < directory->blocks_size() && may_contain_key(directory->blocks(index), key_hash);
+       ++index) {
+    const Buffer* const block = reader.find_cached_block(segment, directory->blocks(index));
+    if (block == nullptr) return false;
+    versions.blocks.push_back(*block);
+    BlockDecoder decoder(block->view(), key);
+    while (decoder.read_next()) {
+      const int comparison = decoder.get_key().compare(key);
+      if (comparison > 0) return true;
+      if (comparison < 0 || !epochs.contains(decoder.get_entry().order.epoch)) continue;
+      versions.entries.emplace_back(decoder.get_entry()).segment = &segment;
+    }
+    if (decoder.has_failed()) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
-                             EpochNumber max_epoch)
+                             EpochRange epochs)
     : reader_(reader),
       range_(std::move(range)),
       start_key_hash_(compute_hash64(range_.start_key)),
-      max_epoch_(max_epoch) {
+      epochs_(epochs) {
   for (const auto& segment : segments) {
-    if (segment->info.min_epoch() > max_epoch) continue;
+    if (!epochs.overlaps(*segment)) continue;
     Source source{segment.get(), reader.find_cached_directory(*segment)};
     if (!source.directory || select_first_block(source)) sources_.push_back(std::move(source));
   }
 }
 
 bool VersionCursor::select_first_block(Source& source) const {
-  const auto& blocks = source.directory->blocks();
-  const auto block = std::partition_point(
-      blocks.begin(), blocks.end(),
-      [this](const disk::Directory::Block& other) { return other.last_key() < range_.start_key; });
-  source.next_block_index = static_cast<int>(block - blocks.begin());
-  return block != blocks.end() &&
-         (!range_.is_single_key || may_contain_key(*block, start_key_hash_));
+  const disk::Directory& directory = *source.directory;
+  const int index = source.next_block_index = find_block(directory, range_.start_key);
+  return index != directory.blocks_size() &&
+         (!range_.is_single_key || may_contain_key(directory.blocks(index), start_key_hash_));
 }
 
 bool VersionCursor::is_in_range(std::string_view key) const {
@@ -136,7 +175,7 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   while (!heap_.empty() &&
          (versions.entries.empty() || heap_.front()->decoder.get_key() == versions.sort_key)) {
     Source& source = *heap_.front();
-    if (source.decoder.get_entry().order.epoch <= max_epoch_) {
+    if (epochs_.contains(source.decoder.get_entry().order.epoch)) {
       if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
       versions.entries.push_back(source.decoder.get_entry());
       versions.entries.back().segment = source.segment;
@@ -152,23 +191,36 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
     CO_RETURN_IF_ERROR(has_entry);
     restore_heap(!*has_entry);
   }
-  // A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
-  const auto get_precedence = [](const Entry& entry) {
-    return std::tuple(entry.order, entry.segment->info.id(), entry.payload_offset);
-  };
-  if (!std::ranges::is_sorted(versions.entries, std::greater(), get_precedence)) {
-    std::ranges::sort(versions.entries, std::greater(), get_precedence);
-  }
+  sort_versions(versions.entries);
   co_return !versions.entries.empty();
 }
 
-Task<Result<KeyVersions>> find_versions(SegmentReader& reader, const SegmentList& segments,
-                                        std::string sort_key, EpochNumber max_epoch) {
-  KeyVersions versions{.sort_key = sort_key};
-  VersionCursor cursor(reader, segments, {.start_key = std::move(sort_key), .is_single_key = true},
-                       max_epoch);
-  CO_RETURN_IF_ERROR(co_await cursor.read_next(versions));
-  co_return versions;
+bool find_cached_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
+                          KeyVersions& versions) {
+  const size_t initial_count = versions.entries.size();
+  const uint64_t key_hash = compute_hash64(versions.sort_key);
+  // Newest first, which mostly spares the sort.
+  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
+    if (epochs.overlaps(**segment) &&
+        !append_cached_versions(reader, **segment, epochs, key_hash, versions)) {
+      versions.entries.resize(initial_count);
+      return false;
+    }
+  }
+  sort_versions(std::span(versions.entries).subspan(initial_count));
+  return true;
+}
+
+Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
+                           KeyVersions& versions) {
+  if (find_cached_versions(reader, segments, epochs, versions)) co_return Status();
+  VersionCursor cursor(reader, segments, {.start_key = versions.sort_key, .is_single_key = true},
+                       epochs);
+  KeyVersions found;
+  CO_RETURN_IF_ERROR(co_await cursor.read_next(found));
+  std::ranges::move(found.entries, std::back_inserter(versions.entries));
+  std::ranges::move(found.blocks, std::back_inserter(versions.blocks));
+  co_return Status();
 }
 
 }  // namespace epochstore::storage

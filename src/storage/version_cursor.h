@@ -23,6 +23,17 @@ struct KeyRange {
   AccessPattern pattern = AccessPattern::kLookup;
 };
 
+// Inclusive.
+struct EpochRange {
+  EpochNumber first = 0;
+  EpochNumber last = ~EpochNumber{0};
+
+  bool contains(EpochNumber epoch) const { return epoch >= first && epoch <= last; }
+  bool overlaps(const Segment& segment) const {
+    return segment.info.min_epoch() <= last && segment.get_max_epoch() >= first;
+  }
+};
+
 inline KeyRange make_group_scan(GroupId group) {
   return {make_group_prefix(group), make_group_prefix(group), false, AccessPattern::kScan};
 }
@@ -30,9 +41,9 @@ inline KeyRange make_group_scan(GroupId group) {
 // Merges the indexes of several segments in sort key order, holding few blocks of each.
 class VersionCursor {
  public:
-  // Skips versions above `max_epoch`. The caller keeps `segments` alive.
+  // Skips versions outside `epochs`. The caller keeps `segments` alive.
   VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
-                EpochNumber max_epoch = ~EpochNumber{0});
+                EpochRange epochs = {});
 
   // Replaces `versions` with the next key's. Returns false after the last key.
   Task<Result<bool>> read_next(KeyVersions& versions);
@@ -61,14 +72,17 @@ class VersionCursor {
   SegmentReader& reader_;
   const KeyRange range_;
   const uint64_t start_key_hash_;
-  const EpochNumber max_epoch_;
+  const EpochRange epochs_;
   std::vector<Source> sources_;
   bool is_open_ = false;
   std::vector<Source*> heap_;  // The sources that have an entry, lowest key on top.
 };
 
-// Returns the versions of `sort_key` at or below `max_epoch`; there may be none.
-Task<Result<KeyVersions>> find_versions(SegmentReader& reader, const SegmentList& segments,
-                                        std::string sort_key, EpochNumber max_epoch);
+// Appends the versions of `versions.sort_key` in `epochs`, which lie below those that it has.
+Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
+                           KeyVersions& versions);
+// The same without a coroutine. Returns false, and adds no entry, if that needs a disk access.
+bool find_cached_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
+                          KeyVersions& versions);
 
 }  // namespace epochstore::storage

@@ -1,8 +1,9 @@
 #include "storage/view.h"
 
 #include <algorithm>
+#include <array>
 
-#include "storage/visibility.h"
+#include "storage/chunk_assembler.h"
 
 namespace epochstore::storage {
 namespace {
@@ -24,7 +25,16 @@ void fill_with_pattern(const Buffer& output, std::string_view pattern) {
 class ReplicaView final : public View {
  public:
   ReplicaView(Runtime& runtime, ReplicaReader source, EpochNumber epoch)
-      : runtime_(runtime), source_(std::move(source)), epoch_(epoch) {}
+      : runtime_(runtime), source_(std::move(source)), epoch_(epoch) {
+    EpochNumber newest_epoch = 0;
+    for (const auto& segment : source_.replica.segments) {
+      if (segment->info.min_epoch() > epoch) continue;
+      newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), epoch));
+      has_object_erasers_ |= segment->info.has_object_erasers();
+    }
+    epoch_ranges_[0] = {std::max<EpochNumber>(newest_epoch, 1), epoch};
+    epoch_ranges_[1] = {0, epoch_ranges_[0].first - 1};
+  }
 
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                   std::string fill_value) override {
@@ -46,35 +56,41 @@ class ReplicaView final : public View {
   }
 
  private:
-  Task<Result<KeyVersions>> find_key(const ObjectId& object, std::string_view key) {
-    return find_versions(source_.reader, source_.replica.segments,
-                         make_sort_key(source_.id.group, object, key), epoch_);
+  KeyVersions make_versions(const ObjectId& object, std::string_view key) const {
+    return {make_sort_key(source_.id.group, object, key)};
+  }
+
+  Task<Status> add_versions(EpochRange epochs, KeyVersions& versions) {
+    return find_versions(source_.reader, source_.replica.segments, epochs, versions);
   }
 
   // Most objects have no erasing record in any segment, which spares a lookup.
   Task<Result<KeyVersions>> find_object_erasers(const ObjectId& object) {
-    const auto has_erasers = [](const auto& segment) { return segment->info.has_object_erasers(); };
-    if (std::ranges::none_of(source_.replica.segments, has_erasers)) co_return KeyVersions();
-    co_return co_await find_key(object, {});
+    if (!has_object_erasers_) co_return KeyVersions();
+    KeyVersions versions = make_versions(object, {});
+    CO_RETURN_IF_ERROR(co_await add_versions({0, epoch_}, versions));
+    co_return versions;
   }
 
   Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
                                  std::string fill_value) {
+    if (runs.empty()) co_return Buffer();
     const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
-    const Result<KeyVersions> versions = co_await find_key(object, key);
-    CO_RETURN_IF_ERROR(versions);
-    const std::vector<VisiblePart> parts =
-        find_visible_parts(*versions, *object_versions, epoch_, runs);
+    std::array<KeyVersions, 2> versions;
+    ChunkOverlay overlay(*object_versions, epoch_, runs);
+    ChunkAssembler assembler(runs);
+    for (size_t index = 0; index < versions.size() && !overlay.is_complete(); ++index) {
+      versions[index] = make_versions(object, key);
+      CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[index], versions[index]));
+      overlay.add_versions(versions[index],
+                           [&](const VisiblePart& part) { assembler.add_part(part); });
+    }
 
     const Buffer output = Buffer::allocate(count_bytes(runs));
-    uint64_t written_bytes = 0;
-    for (const VisiblePart& part : parts) {
-      if (part.entry->kind == RecordKind::kWrite) written_bytes += count_bytes(part.runs);
-    }
-    if (written_bytes != output.size()) fill_with_pattern(output, fill_value);
+    if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
     CO_RETURN_IF_ERROR(
-        co_await read_parts(source_.reader, parts, runs, output.data(), AccessPattern::kLookup));
+        co_await assembler.read_data(source_.reader, output.data(), AccessPattern::kSharedRead));
     co_return output;
   }
 
@@ -86,11 +102,16 @@ class ReplicaView final : public View {
   // The result points into `versions`.
   Task<Result<const Entry*>> look_up_put(const ObjectId& object, std::string_view key,
                                          KeyVersions& versions) {
-    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
+    Result<KeyVersions> object_versions = KeyVersions();
+    if (has_object_erasers_) object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
-    Result<KeyVersions> found = co_await find_key(object, key);
-    CO_RETURN_IF_ERROR(found);
-    versions = *std::move(found);
+    versions = make_versions(object, key);
+    for (const EpochRange& epochs : epoch_ranges_) {
+      if (!find_cached_versions(source_.reader, source_.replica.segments, epochs, versions)) {
+        CO_RETURN_IF_ERROR(co_await add_versions(epochs, versions));
+      }
+      if (find_visible_update(versions, *object_versions, epoch_) != nullptr) break;
+    }
     co_return find_put(versions, *object_versions);
   }
 
@@ -112,6 +133,7 @@ class ReplicaView final : public View {
       co_return make_error(ErrorCode::kLimitExceeded, "the value has {} bytes; max_bytes is {}",
                            entry->payload_bytes, max_bytes);
     }
+    if (auto payload = source_.reader.find_cached_payload(*entry)) co_return std::move(payload);
     const Result<BufferList> payloads =
         co_await read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(payloads);
@@ -126,7 +148,7 @@ class ReplicaView final : public View {
         source_.reader, source_.replica.segments,
         {make_sort_key(group, query.object, query.prefix),
          make_sort_key(group, query.object, std::max(query.prefix, query.start_key))},
-        epoch_);
+        {0, epoch_});
     Page<KeyValuePair> page;
     std::vector<Entry> puts;
     BufferList blocks;
@@ -195,7 +217,7 @@ class ReplicaView final : public View {
 
   Task<Result<ViewSummary>> read_everything() {
     VersionCursor cursor(source_.reader, source_.replica.segments,
-                         make_group_scan(source_.id.group), epoch_);
+                         make_group_scan(source_.id.group), {0, epoch_});
     ViewSummary summary;
     KeyVersions versions;
     KeyVersions object_versions;
@@ -223,6 +245,9 @@ class ReplicaView final : public View {
   Runtime& runtime_;
   ReplicaReader source_;
   const EpochNumber epoch_;
+  // The newest epoch, and then the older ones, which a lookup in a full checkpoint never needs.
+  std::array<EpochRange, 2> epoch_ranges_;
+  bool has_object_erasers_ = false;
 };
 
 }  // namespace
