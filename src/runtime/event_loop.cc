@@ -1,12 +1,10 @@
 #include "runtime/event_loop.h"
 
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <span>
 
 #include "common/error.h"
 
@@ -14,6 +12,8 @@ namespace epochstore {
 namespace {
 
 constexpr size_t kMaxEventCount = 1024;
+constexpr Duration kMinBulkSlice = std::chrono::milliseconds(2);
+constexpr Duration kMaxBulkSlice = std::chrono::milliseconds(50);
 constexpr uint64_t kWakeTag = ~uint64_t{0};
 
 }  // namespace
@@ -115,17 +115,47 @@ void EventLoop::handle_ready_events() {
 
   is_handling_events_ = true;
   bool is_woken = false;
-  for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
-    const uint64_t tag = event.data.u64;
-    if (tag == kWakeTag) {
+  size_t bulk_count = 0;
+  for (const epoll_event event : std::span(events.data(), std::max(count, 0))) {
+    if (event.data.u64 == kWakeTag) {
       is_woken = true;
-      continue;
+    } else if (EventHandler* const handler = find_handler(event); handler && handler->is_bulk()) {
+      events[bulk_count++] = event;
+    } else if (handler != nullptr) {
+      handler->handle_events(event.events);
     }
-    const Subscription subscription = subscriptions_[static_cast<uint32_t>(tag)];
-    if (subscription.generation == tag >> 32) subscription.handler->handle_events(event.events);
   }
+  handle_bulk_events(std::span(events).first(bulk_count));
   if (is_woken) run_posted_callbacks();
   is_handling_events_ = false;
+}
+
+EventHandler* EventLoop::find_handler(const epoll_event& event) const {
+  const Subscription& subscription = subscriptions_[static_cast<uint32_t>(event.data.u64)];
+  return subscription.generation == event.data.u64 >> 32 ? subscription.handler : nullptr;
+}
+
+// The events that are left over are reported again by the next poll. The slice is as long as the
+// other work since the previous one, so that work cannot starve the bulk handlers.
+void EventLoop::handle_bulk_events(std::span<epoll_event> events) {
+  const std::optional<Time> previous_end_time = std::exchange(bulk_end_time_, std::nullopt);
+  if (events.empty()) return;
+  const auto get_turn = [this](const epoll_event& event) -> uint64_t& {
+    return subscriptions_[static_cast<uint32_t>(event.data.u64)].bulk_turn;
+  };
+  std::ranges::sort(events, {}, get_turn);
+  Time now = std::chrono::steady_clock::now();
+  const Time deadline =
+      now + std::clamp(now - previous_end_time.value_or(now), kMinBulkSlice, kMaxBulkSlice);
+  for (const epoll_event& event : events) {
+    if (now >= deadline) {
+      bulk_end_time_ = now;
+      return;
+    }
+    get_turn(event) = ++bulk_turn_count_;
+    if (EventHandler* const handler = find_handler(event)) handler->handle_events(event.events);
+    now = std::chrono::steady_clock::now();
+  }
 }
 
 void EventLoop::run_posted_callbacks() {

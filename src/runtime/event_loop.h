@@ -1,9 +1,13 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "common/file.h"
@@ -15,10 +19,14 @@ class EventHandler {
  public:
   virtual ~EventHandler() = default;
   virtual void handle_events(uint32_t epoll_events) = 0;
+  // Whether its events are long to handle and can wait behind all others.
+  virtual bool is_bulk() const { return false; }
 };
 
 // Level-triggered epoll with timers. Each iteration handles ready descriptors, then posted
-// callbacks, then due timers, so a timeout never fires ahead of input that is already waiting.
+// callbacks, then due timers, so a timeout never fires ahead of input that is already waiting. The
+// exception is bulk handlers: they take turns in a time slice at the end of the ready descriptors,
+// so that a request that needs several iterations does not wait for all of them each time.
 class EventLoop {
  public:
   static Result<std::unique_ptr<EventLoop>> create();
@@ -44,6 +52,8 @@ class EventLoop {
   EventLoop() = default;
   void wake() const;
   void handle_ready_events();
+  EventHandler* find_handler(const epoll_event& event) const;
+  void handle_bulk_events(std::span<epoll_event> events);
   void run_posted_callbacks();
   void run_due_timers();
   std::vector<Callback<>> take_posted_callbacks();
@@ -53,8 +63,11 @@ class EventLoop {
   struct Subscription {
     EventHandler* handler = nullptr;
     uint32_t generation = 0;  // Discards events of an earlier descriptor with the same number.
+    uint64_t bulk_turn = 0;  // The value of `bulk_turn_count_` when it last ran.
   };
   std::vector<Subscription> subscriptions_;  // By descriptor.
+  uint64_t bulk_turn_count_ = 0;
+  std::optional<Time> bulk_end_time_;  // Of the last slice, if it left events waiting.
   TimerQueue timers_;
   // Timers that are due before this time fire in the current iteration. It is read just after the
   // poll, so a timeout that passes during a slow handler or a pause waits for another poll.

@@ -196,6 +196,7 @@ void TcpSocket::decode_input(std::string_view input) {
     if (!frame.is_ok() || !*frame) return;
     if ((*frame)->header.empty()) continue;
     ++context_.received_frames;
+    has_received_payload_ |= !(*frame)->payload.empty();
     handlers_.on_frame((*frame)->header, std::move((*frame)->payload));
   }
 }
