@@ -70,7 +70,6 @@ struct ReadScheduler::Request {
   Items items;
   Time send_time;
   std::unique_ptr<Timer> hedge_timer;
-  bool is_overdue = false;
 };
 
 Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
@@ -216,11 +215,8 @@ void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
   delay = std::min(delay, Duration(settings_.suspect_timeout) / 4);
   request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Duration age = runtime_.get_time() - request.send_time;
-    if (age >= get_hedge_delay() && !std::exchange(request.is_overdue, true)) {
-      selector_.record_overdue_request(request.server);
-    }
     if (!links_.get_link(request.server).is_bypassed() && age < settings_.lag_timeout) {
-      if (hedge_budget_ < 1 || !request.is_overdue) {
+      if (hedge_budget_ < 1 || age < get_hedge_delay()) {
         start_hedge_timer(request, 2 * delay);
         return;
       }
@@ -234,13 +230,15 @@ void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
 
 void ReadScheduler::handle_response(Request& request, const Response& response) {
   request.hedge_timer.reset();
-  const Time now = runtime_.get_time();
-  selector_.record_request_end(request.server, request.send_time, now, request.is_overdue);
   for (const ItemPointer& item : request.items) {
     selector_.remove_outstanding_bytes(request.server, item->get_cost());
     erase_server(item->outstanding_servers, request.server);
   }
   if (response.is_ok()) {
+    const Time now = runtime_.get_time();
+    if (now - request.send_time < get_hedge_delay()) {
+      selector_.record_timely_response(request.server, request.send_time);
+    }
     // One slow server must not raise the delay after which its requests are hedged.
     const Duration latency = std::min(
         {now - request.send_time, 2 * get_hedge_delay(), Duration(settings_.suspect_timeout)});
@@ -291,6 +289,10 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
                size == (is_chunk ? item->request.byte_count : result.byte_count()) &&
                compute_hash64(bytes.view()) == result.checksum()) {
       item->bytes = std::move(bytes);
+      if (!item->outstanding_servers.empty() && item->tried_servers.back() == request.server) {
+        selector_.record_lost_hedge(item->outstanding_servers.front(), item->admission_time,
+                                    runtime_.get_time());
+      }
       complete_item(item);
       continue;
     } else {

@@ -80,25 +80,18 @@ void ReplicaSelector::remove_outstanding_bytes(ServerId server, size_t byte_coun
   servers_[server.value].outstanding_bytes -= byte_count;
 }
 
-void ReplicaSelector::record_overdue_request(ServerId server) {
-  ++servers_[server.value].overdue_count;
+// Lateness alone is no evidence: under a burst all servers are late, and leaving the preferred ones
+// would add cache misses. Requests that were in flight together count once.
+void ReplicaSelector::record_lost_hedge(ServerId server, Time send_time, Time now) {
+  ServerState& state = servers_[server.value];
+  if (send_time < state.penalty_start) return;
+  state.penalty = std::min(max_penalty_, kPenaltyFactor * std::max(state.penalty, now - send_time));
+  state.penalty_start = now;
 }
 
-// One late response costs a server little; each further one multiplies its penalty, and each timely
-// one divides it.
-void ReplicaSelector::record_request_end(ServerId server, Time send_time, Time now,
-                                         bool was_overdue) {
+void ReplicaSelector::record_timely_response(ServerId server, Time send_time) {
   ServerState& state = servers_[server.value];
-  if (was_overdue) --state.overdue_count;
-  // Requests that were in flight together are one observation.
-  if (send_time < state.penalty_start) return;
-  if (was_overdue) {
-    state.penalty =
-        std::min(max_penalty_, std::max(kPenaltyFactor * state.penalty, now - send_time));
-    state.penalty_start = now;
-  } else {
-    state.penalty /= 2;
-  }
+  if (send_time >= state.penalty_start) state.penalty /= 2;
 }
 
 }  // namespace epochstore::client

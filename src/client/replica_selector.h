@@ -43,9 +43,9 @@ class ReplicaSelector {
 
   void add_outstanding_bytes(ServerId server, size_t byte_count);
   void remove_outstanding_bytes(ServerId server, size_t byte_count);
-  // A request has exceeded its hedge delay. Its end is reported with `was_overdue`.
-  void record_overdue_request(ServerId server);
-  void record_request_end(ServerId server, Time send_time, Time now, bool was_overdue);
+  // Another server answered the hedge of a request before `server` answered the original.
+  void record_lost_hedge(ServerId server, Time send_time, Time now);
+  void record_timely_response(ServerId server, Time send_time);
 
  private:
   struct Member {
@@ -54,11 +54,10 @@ class ReplicaSelector {
   };
   struct ServerState {
     size_t outstanding_bytes = 0;
-    uint32_t overdue_count = 0;
     Duration penalty{};
     Time penalty_start = Time::min();
 
-    bool is_slow(Time now) const { return overdue_count != 0 || now < penalty_start + penalty; }
+    bool is_slow(Time now) const { return now < penalty_start + penalty; }
   };
   struct AccessCounter {
     uint32_t tag = 0;

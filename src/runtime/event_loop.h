@@ -63,7 +63,7 @@ class EventLoop {
   struct Subscription {
     EventHandler* handler = nullptr;
     uint32_t generation = 0;  // Discards events of an earlier descriptor with the same number.
-    uint64_t bulk_turn = 0;  // The value of `bulk_turn_count_` when it last ran.
+    uint64_t bulk_turn = 0;   // The value of `bulk_turn_count_` when it last ran.
   };
   std::vector<Subscription> subscriptions_;  // By descriptor.
   uint64_t bulk_turn_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 
 #include <csignal>
 #include <numeric>
@@ -13,6 +14,7 @@ namespace epochstore {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::AnyOf;
 using ::testing::ElementsAre;
 
 class EventLoopTest : public ::testing::Test {
@@ -74,6 +76,42 @@ TEST_F(EventLoopTest, RunsCallbacksFromAnotherThreadInOrder) {
   });
   EXPECT_TRUE(runtime_->run().is_ok());
   EXPECT_EQ(events_, expected);
+}
+
+// A descriptor that is always readable.
+class ReadyHandler final : public EventHandler {
+ public:
+  ReadyHandler(EventLoop& loop, bool is_bulk, Callback<> on_event)
+      : loop_(loop), is_bulk_(is_bulk), on_event_(std::move(on_event)) {
+    loop.set_handler(descriptor_.get(), EPOLLIN, *this);
+  }
+  ~ReadyHandler() override { loop_.remove_handler(descriptor_.get()); }
+
+  void handle_events(uint32_t /*epoll_events*/) override { on_event_(); }
+  bool is_bulk() const override { return is_bulk_; }
+
+ private:
+  EventLoop& loop_;
+  const bool is_bulk_;
+  Callback<> on_event_;
+  const ScopedDescriptor descriptor_{eventfd(1, EFD_CLOEXEC)};
+};
+
+TEST_F(EventLoopTest, AlternatesBulkHandlersAndRunsOthersBetweenThem) {
+  const std::unique_ptr<EventLoop> loop = *EventLoop::create();
+  const auto make_slow_recorder = [&](int event) {
+    return [&, event] {
+      events_.push_back(event);
+      std::this_thread::sleep_for(55ms);  // Longer than any time slice.
+      if (events_.size() >= 8) loop->stop();
+    };
+  };
+  const ReadyHandler first(*loop, true, make_slow_recorder(1));
+  const ReadyHandler second(*loop, true, make_slow_recorder(2));
+  const ReadyHandler urgent(*loop, false, make_recorder(0));
+  loop->run();
+  EXPECT_THAT(events_,
+              AnyOf(ElementsAre(0, 1, 0, 2, 0, 1, 0, 2), ElementsAre(0, 2, 0, 1, 0, 2, 0, 1)));
 }
 
 TEST_F(EventLoopTest, ReturnsTheFirstStopError) {

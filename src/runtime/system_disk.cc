@@ -58,9 +58,10 @@ Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) 
 
 class SystemDisk final : public Disk {
  public:
-  SystemDisk(EventLoop& loop, Metrics& metrics, std::filesystem::path path,
+  SystemDisk(EventLoop& loop, Metrics& metrics, BufferPool& buffer_pool, std::filesystem::path path,
              ScopedDescriptor directory, bool should_try_io_uring)
       : loop_(loop),
+        buffer_pool_(buffer_pool),
         path_(std::move(path)),
         directory_(std::move(directory)),
         written_bytes_(metrics.get_series("disk_written_bytes_total")),
@@ -237,7 +238,8 @@ class SystemDisk final : public Disk {
       size = std::min(size, static_cast<size_t>(attributes.st_size));
     }
     const size_t head_bytes = offset % kDiskBlockBytes;
-    const Buffer buffer = Buffer::allocate_aligned(round_up(head_bytes + size, kDiskBlockBytes));
+    const Buffer buffer =
+        buffer_pool_.allocate_aligned(round_up(head_bytes + size, kDiskBlockBytes));
     const Result<size_t> read =
         co_await transfer_buffer(IoRequest::Kind::kRead, name, offset - head_bytes, buffer);
     CO_RETURN_IF_ERROR(read);
@@ -251,6 +253,7 @@ class SystemDisk final : public Disk {
   }
 
   EventLoop& loop_;
+  BufferPool& buffer_pool_;
   const std::filesystem::path path_;
   const ScopedDescriptor directory_;
   double& written_bytes_;
@@ -266,12 +269,12 @@ class SystemDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> make_system_disk(EventLoop& loop, Metrics& metrics,
+std::unique_ptr<Disk> make_system_disk(EventLoop& loop, Metrics& metrics, BufferPool& buffer_pool,
                                        std::filesystem::path path,
                                        ScopedDescriptor locked_directory,
                                        bool should_try_io_uring) {
-  return std::make_unique<SystemDisk>(loop, metrics, std::move(path), std::move(locked_directory),
-                                      should_try_io_uring);
+  return std::make_unique<SystemDisk>(loop, metrics, buffer_pool, std::move(path),
+                                      std::move(locked_directory), should_try_io_uring);
 }
 
 }  // namespace epochstore

@@ -114,7 +114,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     Result<ScopedDescriptor> descriptor =
         open_data_directory(directory, options_.credentials.cluster_id, node_name);
     RETURN_IF_ERROR(descriptor);
-    return make_system_disk(*loop_, metrics_, directory, *std::move(descriptor),
+    return make_system_disk(*loop_, metrics_, buffer_pool_, directory, *std::move(descriptor),
                             options_.should_try_io_uring);
   }
 

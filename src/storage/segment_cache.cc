@@ -1,5 +1,7 @@
 #include "storage/segment_cache.h"
 
+#include <algorithm>
+
 namespace epochstore::storage {
 
 const CacheValue* SegmentCache::find_value(const CacheKey& key) {
@@ -17,11 +19,8 @@ void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t me
   memory_bytes += kItemOverheadBytes;
   positions_[key] = queue.items.insert(queue.items.end(), {key, std::move(value), memory_bytes});
   queue.memory_bytes += memory_bytes;
-  while (get_memory_bytes() > capacity_bytes_) {
-    Queue& larger = payloads_.memory_bytes > index_blocks_.memory_bytes ? payloads_ : index_blocks_;
-    Queue& victim = directories_.memory_bytes > capacity_bytes_ / 8 * 7 ? directories_ : larger;
-    erase_item(victim.items.begin());
-  }
+  while (extents_.memory_bytes > capacity_bytes_ / 3) erase_item(extents_.items.begin());
+  while (get_memory_bytes() > capacity_bytes_) erase_item(choose_victim().items.begin());
   memory_gauge_ = static_cast<double>(get_memory_bytes());
 }
 
@@ -33,7 +32,7 @@ void SegmentCache::count_used_bytes(const CacheKey& key, uint64_t byte_count) {
 }
 
 void SegmentCache::erase_segment(uint64_t segment_id) {
-  for (Queue* const queue : {&directories_, &index_blocks_, &payloads_}) {
+  for (Queue* const queue : {&directories_, &index_blocks_, &pages_, &extents_}) {
     for (auto next = queue->items.begin(); next != queue->items.end();) {
       if (const auto item = next++; item->key.segment_id == segment_id) erase_item(item);
     }
@@ -42,11 +41,18 @@ void SegmentCache::erase_segment(uint64_t segment_id) {
 
 SegmentCache::Queue& SegmentCache::get_queue(CacheKind kind) {
   if (kind == CacheKind::kDirectory) return directories_;
-  return is_payload(kind) ? payloads_ : index_blocks_;
+  if (kind == CacheKind::kIndexBlock) return index_blocks_;
+  return kind == CacheKind::kPayloadPage ? pages_ : extents_;
+}
+
+SegmentCache::Queue& SegmentCache::choose_victim() {
+  if (directories_.memory_bytes > capacity_bytes_ / 8 * 7) return directories_;
+  return *std::ranges::max({&extents_, &pages_, &index_blocks_}, {}, &Queue::memory_bytes);
 }
 
 uint64_t SegmentCache::get_memory_bytes() const {
-  return directories_.memory_bytes + index_blocks_.memory_bytes + payloads_.memory_bytes;
+  return directories_.memory_bytes + index_blocks_.memory_bytes + pages_.memory_bytes +
+         extents_.memory_bytes;
 }
 
 void SegmentCache::erase_item(std::list<Item>::iterator item) {

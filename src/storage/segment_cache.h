@@ -31,8 +31,8 @@ struct CacheValue {
 };
 
 // Evicts the least recently used values. Every lookup consults every segment's directory, so
-// directories may keep seven eighths of the capacity. Index blocks and payloads may each keep half
-// of the rest against the other.
+// directories may keep seven eighths of the capacity. Extents take at most a third, because they
+// pin memory of the buffer pool. Otherwise the kind with the most bytes gives way.
 class SegmentCache {
  public:
   SegmentCache(uint64_t capacity_bytes, double& memory_gauge)
@@ -64,6 +64,7 @@ class SegmentCache {
   };
 
   Queue& get_queue(CacheKind kind);
+  Queue& choose_victim();
   uint64_t get_memory_bytes() const;
   void erase_item(std::list<Item>::iterator item);
 
@@ -71,7 +72,8 @@ class SegmentCache {
   double& memory_gauge_;
   Queue directories_;
   Queue index_blocks_;
-  Queue payloads_;
+  Queue pages_;
+  Queue extents_;
   std::unordered_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
 };
 

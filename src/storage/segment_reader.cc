@@ -44,7 +44,8 @@ std::string_view get_range_bytes(const PayloadRange& range, std::string_view dat
 SegmentReader::SegmentReader(StoreContext& context)
     : context_(context),
       cache_(context.options.memory_bytes / 4 * 3,
-             context.runtime.get_metrics().get_series("storage_index_memory_bytes")) {}
+             context.runtime.get_metrics().get_series("storage_index_memory_bytes")),
+      shared_read_count_(context.runtime.get_metrics().get_series("storage_shared_reads_total")) {}
 
 Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
                                         std::string_view cause) const {
@@ -196,7 +197,9 @@ Task<Status> SegmentReader::run_reads(std::span<const PayloadRange> ranges,
         co_return report_corruption(segment, extent.begin, "payload checksum mismatch");
       }
       visit(extent.range_index, get_range_bytes(range, data->view(), read.begin), *data);
-      if (extent.is_shared) cache_.count_used_bytes(key, range.get_used_bytes());
+      if (!extent.is_shared) continue;
+      cache_.count_used_bytes(key, range.get_used_bytes());
+      ++shared_read_count_;
     }
   }
   co_return Status();

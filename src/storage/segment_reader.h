@@ -53,6 +53,7 @@ class SegmentReader {
 
   StoreContext& context_;
   SegmentCache cache_;
+  double& shared_read_count_;
   // Concurrent misses on one value share one read.
   std::map<CacheKey, std::vector<Callback<Result<CacheValue>>>> waiters_;
   TaskScope tasks_;

@@ -87,7 +87,7 @@ class ReplicaView final : public View {
                            [&](const VisiblePart& part) { assembler.add_part(part); });
     }
 
-    const Buffer output = Buffer::allocate(count_bytes(runs));
+    const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
     if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
     CO_RETURN_IF_ERROR(
         co_await assembler.read_data(source_.reader, output.data(), AccessPattern::kSharedRead));

@@ -1,0 +1,155 @@
+#include <gtest/gtest.h>
+
+#include "storage/test_store.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+constexpr ObjectId kObject{5, 5};
+constexpr ReplicaId kReplica{kContainer, GroupId(0)};
+constexpr uint32_t kRowBytes = 1024;
+constexpr uint32_t kRowCount = 256;
+constexpr uint32_t kChunkBytes = kRowBytes * kRowCount;
+
+// Returns `row_count` runs of `length` bytes, one row apart.
+RunList make_box(uint32_t first_row, uint32_t row_count, uint32_t column, uint32_t length) {
+  RunList runs;
+  for (uint32_t row = first_row; row < first_row + row_count; ++row) {
+    append_run(runs, row * kRowBytes + column, length);
+  }
+  return runs;
+}
+
+// One chunk in a store, and its expected contents at each epoch.
+class ChunkFixture {
+ public:
+  explicit ChunkFixture(uint64_t seed, TestOptions options = {})
+      : simulation_(seed), random(seed), store(simulation_, "server", options) {}
+
+  RunList generate_box() {
+    const auto generate_range = [this](uint32_t limit) {
+      const auto begin = static_cast<uint32_t>(random.generate_below(limit));
+      const uint32_t max_length = random.generate_bool() ? limit : 16;
+      return Run{begin, static_cast<uint32_t>(
+                            random.generate_between(1, std::min(max_length, limit - begin)))};
+    };
+    const Run rows = generate_range(kRowCount);
+    const Run columns = random.generate_bool(0.2) ? Run{0, kRowBytes} : generate_range(kRowBytes);
+    return make_box(rows.offset, rows.length, columns.offset, columns.length);
+  }
+
+  void commit_regions(const std::vector<RunList>& regions, double punch_probability = 0) {
+    std::string contents = contents_.back();
+    std::vector<OwnedRecord> records;
+    for (const RunList& runs : regions) {
+      const bool is_punch = random.generate_bool(punch_probability);
+      OwnedRecord record{is_punch ? RecordKind::kPunch : RecordKind::kWrite, kObject, "chunk",
+                         encode_region(runs)};
+      for (const Run& run : runs) {
+        const std::string bytes =
+            is_punch ? std::string(run.length, '.') : generate_bytes(random, run.length);
+        contents.replace(run.offset, run.length, bytes);
+        if (!is_punch) record.payload += bytes;
+      }
+      records.push_back(std::move(record));
+    }
+    const EpochNumber epoch = contents_.size();
+    contents_.push_back(std::move(contents));
+    const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
+    ASSERT_TRUE(store.commit_batches(kReplica, epoch, {batch}).is_ok());
+  }
+
+  // The reads run concurrently. Returns the bytes that they took from the disk.
+  uint64_t check_reads(EpochNumber epoch, const std::vector<RunList>& regions) {
+    const uint64_t initial_bytes = store.get_disk().get_read_bytes();
+    const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
+    std::vector<Task<Result<Buffer>>> reads;
+    reads.reserve(regions.size());
+    for (const RunList& runs : regions) {
+      reads.push_back(view->read_chunk(kObject, "chunk", runs, "."));
+    }
+    const auto results = simulation_.run_task(wait_for_all(std::move(reads)));
+    for (size_t index = 0; index < regions.size(); ++index) {
+      std::string expected;
+      for (const Run& run : regions[index]) {
+        expected.append(contents_[epoch], run.offset, run.length);
+      }
+      EXPECT_TRUE(results[index].is_ok() && results[index]->view() == expected)
+          << "epoch " << epoch << ", read " << index;
+    }
+    return store.get_disk().get_read_bytes() - initial_bytes;
+  }
+
+  ErrorCode get_read_error(EpochNumber epoch, const RunList& runs) {
+    const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
+    return simulation_.run_task(view->read_chunk(kObject, "chunk", runs, ".")).status().code();
+  }
+
+  // Flips a bit of the byte at `chunk_offset`, as the newest epoch wrote it.
+  void flip_bit(uint32_t chunk_offset) {
+    for (const auto& [name, image] : store.get_disk().capture_image()) {
+      const size_t offset = image.find(contents_.back().substr(chunk_offset, 16));
+      if (offset != std::string::npos) return store.get_disk().flip_bit(name, offset);
+    }
+    FAIL() << "no file contains the bytes at chunk_offset " << chunk_offset;
+  }
+
+ private:
+  simulation::Simulation simulation_;
+  std::vector<std::string> contents_{std::string(kChunkBytes, '.')};  // By epoch.
+
+ public:
+  simulation::Random random;
+  TestStore store;
+};
+
+TEST(ViewTest, OverlappingBoxesMatchAByteModelWithAnyCacheSize) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    ChunkFixture chunk(seed, {.memory_bytes = uint64_t{64} << 10 << seed % 10});
+    for (EpochNumber epoch = 1; epoch <= 4; ++epoch) {
+      std::vector<RunList> regions(chunk.random.pick_value({1, 4, 40}));
+      for (RunList& runs : regions) runs = chunk.generate_box();
+      chunk.commit_regions(regions, 0.1);
+      for (int count = 0; count < 8; ++count) {
+        chunk.check_reads(chunk.random.generate_between(1, epoch),
+                          {chunk.generate_box(), chunk.generate_box(), {{0, kChunkBytes}}});
+      }
+    }
+  }
+}
+
+TEST(ViewTest, NeighbouringBoxesShareOneDiskReadAndThenReleaseIt) {
+  ChunkFixture chunk(1);
+  chunk.commit_regions({{{0, kChunkBytes}}});
+  chunk.check_reads(1, {{{0, kChunkBytes}}});
+  const double index_bytes = chunk.store.get_metric("storage_index_memory_bytes");
+  EXPECT_LT(index_bytes, kChunkBytes / 8);
+
+  EXPECT_EQ(
+      chunk.check_reads(1, {make_box(0, kRowCount, 0, 100), make_box(0, kRowCount, 100, 200)}),
+      kChunkBytes);
+  EXPECT_EQ(chunk.check_reads(1, {make_box(0, kRowCount, 300, kRowBytes - 300)}), 0U);
+  EXPECT_EQ(chunk.store.get_metric("storage_index_memory_bytes"), index_bytes);
+}
+
+TEST(ViewTest, ReadsNoIndexOfAnEpochThatTheNewestHides) {
+  ChunkFixture chunk(1);
+  for (int count = 0; count < 3; ++count) chunk.commit_regions({{{0, kRowBytes}}});
+  chunk.check_reads(3, {{{0, kRowBytes}}});
+  EXPECT_EQ(chunk.check_reads(3, {{{0, kRowBytes}}}), 0U);
+  // The unwritten byte requires the older indexes, which the first read has not loaded.
+  EXPECT_GT(chunk.check_reads(3, {{{0, kRowBytes + 1}}}), 0U);
+}
+
+TEST(ViewTest, VerifiesCachedPiecesThatTheFirstReadDidNotUse) {
+  ChunkFixture chunk(1);
+  chunk.commit_regions({{{0, kChunkBytes}}});
+  chunk.flip_bit(kChunkBytes - kRowBytes);
+  chunk.check_reads(1, {make_box(0, kRowCount - 32, 0, 100)});
+  EXPECT_EQ(chunk.get_read_error(1, make_box(32, kRowCount - 32, 0, 100)), ErrorCode::kCorruption);
+  EXPECT_EQ(chunk.store.get_metric("storage_index_memory_bytes"), 0);
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing
