@@ -174,6 +174,8 @@ std::string encode_region(const RunList& runs) {
   return encoded;
 }
 
+bool is_box_region(std::string_view encoded) { return encoded.starts_with(char{kBoxTag}); }
+
 Result<RegionBounds> get_region_bounds(std::string_view encoded) {
   return parse_region(encoded, [](Run) {}, [](Stride) {});
 }

@@ -58,6 +58,8 @@ struct RegionBounds {
   uint32_t byte_count = 0;
 };
 
+// Whether the bounds of `encoded` cost less than its runs.
+bool is_box_region(std::string_view encoded);
 // Validates `encoded` without expanding a box.
 Result<RegionBounds> get_region_bounds(std::string_view encoded);
 Result<RunList> decode_region(std::string_view encoded);

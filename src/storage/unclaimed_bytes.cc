@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kAllBits = ~uint64_t{0};
 constexpr uint32_t kMaxListClaimCount = 16;
+constexpr size_t kMaxListLength = 1024;
 
 }  // namespace
 
@@ -20,7 +21,7 @@ UnclaimedBytes::UnclaimedBytes(const RunList& runs)
 
 void UnclaimedBytes::claim_runs(const RunList& runs, RunList& claimed) {
   claimed.clear();
-  if (list_claim_count_ < kMaxListClaimCount) {
+  if (words_.empty() && list_claim_count_ < kMaxListClaimCount && runs_.size() <= kMaxListLength) {
     ++list_claim_count_;
     claim_from_list(runs, claimed);
   } else {

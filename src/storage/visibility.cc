@@ -11,9 +11,6 @@ namespace {
 // For a smaller record, remembering its region costs more than expanding it again.
 constexpr uint32_t kMinRememberedPayloadBytes = 512;
 
-// For a smaller record, expanding its region costs little more than finding its bounds.
-constexpr uint32_t kMinBoundedPayloadBytes = 4096;
-
 bool is_erased(const Entry& entry, const KeyVersions& erasers, RecordKind kind, EpochNumber epoch) {
   for (const Entry& eraser : erasers.entries) {
     if (eraser.order.epoch < entry.order.epoch) break;
@@ -64,8 +61,7 @@ void ChunkOverlay::add_versions(const KeyVersions& versions, PartVisitor visit) 
     if (entry.order.epoch > epoch_ || !is_chunk_update(entry)) continue;
     const bool is_remembered = entry.payload_bytes >= kMinRememberedPayloadBytes;
     if ((is_remembered && claimed_regions_.contains(entry.region)) ||
-        ((entry.payload_bytes >= kMinBoundedPayloadBytes || entry.kind == RecordKind::kPunch) &&
-         !unclaimed_.may_overlap(get_bounds(entry))) ||
+        (is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
         is_erased(entry, object_versions_, RecordKind::kEraseObject, epoch_) ||
         !decode_region(entry.region, part_.entry_runs)) {
       continue;
