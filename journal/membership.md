@@ -36,9 +36,9 @@ With scripted servers in the simulated runtime (`membership_test.cc`):
 ## Traps
 
 - **Uncommitted batches.** The apply-time check covers committed data only. A batch of an open epoch has two
-  acknowledged copies, and two removals in a row could drop both, which would abort the epoch. Hence one removal per
-  group and epoch. That rule then deadlocked with the wait for a dead member's seal report (see the
-  [commit protocol](commit-protocol.md)).
+  acknowledged copies, and two removals in a row could drop both, which would abort the epoch. The first rule, one
+  removal per group and epoch, deadlocked with the wait for a dead member's seal report (see the
+  [commit protocol](commit-protocol.md)), and was too weak (see [member removal](member-removal.md)).
 - **Starvation.** A witness must have installed the newest commit durably, and back-to-back commits can keep it one
   behind for ever. Accepting a seal certificate as a witness would avoid that, but a certificate does not prove that the
   previous epoch's installation is durable. The leader instead pauses commits briefly after `lag_timeout`

@@ -36,21 +36,8 @@ executed, failed 33 of 2,000 seeds.
 The first fix was wrong at first: it also gave up on servers that had been down for `rebuild_delay`.
 An isolated leader sees every server that way, and it aborted a healthy epoch within 4,000 seeds.
 
-## Not fixed
-
-One server crash can abort an epoch while its group is being moved (1 in 135,000 seeds). A client
-with an outdated map sent a batch to the group's former members. Two acknowledged it and the third
-refused, so the client dropped the batch before it knew the new members. The planner then removed one
-of the two, which it may do once per open epoch, and the other lost power before its flush. The
-abort is clean, and no committed data is affected. The simulator still reports this abort
-as a violation.
-
-We tried making the client skip no replica while a response has shown it a newer map version (one line in
-`BatchSender::can_skip`). Of 200,022 seeds, one failed instead of four: seed 38369, where members were
-removed 23 ms after the epoch began and a remaining server then lost its disk. So the cause is wider than
-the skip: a removed member discards batches that it has acknowledged. The change is not in, because it
-fixes only part of that and a scripted test did not reproduce the abort. A complete fix probably has to hand a
-removed member's pending batches to the remaining members first.
+Five of the first 335,000 seeds aborted an epoch after one server failure while a group moved.
+[member-removal.md](member-removal.md) has the cause and the fix.
 
 ## Bugs found in the simulator
 
@@ -63,7 +50,7 @@ removed member's pending batches to the remaining members first.
 ## Runs
 
 Seeds 1 to 200,000 ran at `db6e5aa`, on 320 cores in two minutes. Four failed, each with an abort for a
-missing batch in a run with membership changes; they were not diagnosed one by one. None had a wrong read, a
+missing batch in a run with membership changes. None had a wrong read, a
 lost commit or a hang.
 
 Before that, 135,000 seeds ran on three earlier revisions, at about 90 ms of CPU each.
@@ -72,7 +59,7 @@ Before that, 135,000 seeds ran on three earlier revisions, at about 90 ms of CPU
 |---|---|---|
 | `1000478` | 1 to 65,000 | 1: seed 38035, the needless `writer_timeout` abort, fixed since |
 | `1c3f8c5` | 65,001 to 105,000 | 0 |
-| `20cc90d` | 150,001 to 180,000 | 1: seed 158352, the abort that is not fixed |
+| `20cc90d` | 150,001 to 180,000 | 1: seed 158352, an abort during a move |
 
 Together they covered 26 simulated days, 2.9 million committed and 525,000 aborted epochs, 34.7
 million checked reads, 3.0 million drawn faults (one that would exceed the fault model is skipped),
