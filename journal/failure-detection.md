@@ -24,5 +24,29 @@ The cost of the choice is that each server's first long stall in a checkpoint is
 
 With all of them, the same job on another 400 machines with the default timeouts had two leader changes in six epochs,
 commit times of 0.5 to 1.8 s and a write amplification of 1.002. The long stalls and the needless transfers are gone,
-but commits are still slower than with the longer timeouts. The likely cause, not verified, is that a client skips a
-storage server after `suspect_timeout` of silence, without any backoff, so that the seal has to repair it.
+but commits were still slower than with the longer timeouts.
+
+## Writers
+
+A writer skipped a server after `suspect_timeout` of silence, with no backoff, and the seal then had to repair that
+server. Twelve 4-core machines reproduce this with 30 ms of added delay and random packet loss, where retransmission
+timeouts stall single connections. The writer's timeout now stays above twice the stalls that it has seen, up to eight
+times `suspect_timeout`.
+
+`tiles`, 2,000 ranks in 48 processes, six epochs of 1 GB, three alternating runs each:
+
+| Loss | Writer's timeout | Write rate, MB/s | Commit of epochs 2 to 6, s | First commit, s |
+|---|---|---|---|---|
+| 3% | fixed | 195 to 199 | 0.8 to 2.0 | 1.8 to 2.4 |
+| 3% | adaptive | 218 to 226 | 0.3 to 1.3 | 1.6 to 2.2 |
+| 8% | fixed | 127 to 133 | 1.7 to 3.7 | 3.3 to 4.3 |
+| 8% | adaptive | 134 to 137 | 0.9 to 3.6 | 3.0 to 4.1 |
+
+The first epoch gains little, because each process learns by itself. At 8%, two of the three adaptive runs had a commit
+with two copies, and no fixed run had. The coordinator probably suspected a server in both, and the longer repairs gave
+it time to report again; this was not verified.
+
+Unlike the coordinator's, this timeout is shared by all servers: one connection of 400 stalls too rarely to adapt. A
+failed server is still found quickly, because a writer with a raised timeout asks the coordinator for its suspects.
+Relying on the coordinator alone was only reasoned about: a cut between one client and one server would then cost
+`lag_timeout` on a healthy network too.
