@@ -8,9 +8,7 @@
 namespace epochstore::client {
 namespace {
 
-constexpr size_t kFrameBytes = size_t{1} << 20;
-constexpr size_t kCreditBytes = 2 * kFrameBytes;
-constexpr size_t kServerWindowBytes = 4 * kFrameBytes;
+constexpr size_t kServerWindowBytes = 4 * kWriteFrameBytes;
 constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
@@ -155,7 +153,7 @@ void BatchSender::send_queued(ServerId server) {
   ServerQueue& queue = queues_[server.value];
   if (queue.batches.empty() || links_.get_link(server).is_down()) return;
   while (!queue.is_awaiting_credit && queue.sent_bytes < kServerWindowBytes) {
-    const size_t byte_count = measure_queue(server, kCreditBytes);
+    const size_t byte_count = measure_queue(server, kWriteCreditBytes);
     if (byte_count == 0) return;
     if (queue.uncredited_bytes + byte_count <= kUncreditedWriteBytes) {
       send_frame(server, byte_count, /*is_credited=*/false);
@@ -194,7 +192,7 @@ void BatchSender::request_credit(ServerId server, size_t byte_count) {
         }
         for (size_t sent_bytes = 0; sent_bytes < byte_count;) {
           const size_t frame_bytes =
-              send_frame(server, std::min(kFrameBytes, byte_count - sent_bytes), true);
+              send_frame(server, std::min(kWriteFrameBytes, byte_count - sent_bytes), true);
           if (frame_bytes == 0) break;
           sent_bytes += frame_bytes;
         }

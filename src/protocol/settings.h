@@ -10,6 +10,10 @@ namespace epochstore {
 // Write bytes that one connection may have unacknowledged without credit.
 inline constexpr size_t kUncreditedWriteBytes = size_t{32} << 10;
 
+// A client's largest write frame and credit request, unless one batch exceeds them.
+inline constexpr size_t kWriteFrameBytes = size_t{1} << 20;
+inline constexpr size_t kWriteCreditBytes = 2 * kWriteFrameBytes;
+
 // Cluster-wide timing and budgets: the [settings] table of cluster.toml. No safety property
 // depends on them.
 struct Settings {
