@@ -35,6 +35,18 @@ size_t get_total_size(const BufferList& buffers) {
   return size;
 }
 
+BufferList slice_buffers(const BufferList& buffers, size_t offset, size_t max_bytes) {
+  BufferList slices;
+  for (const Buffer& buffer : buffers) {
+    const size_t skipped_bytes = std::min(offset, buffer.size());
+    const size_t size = std::min(buffer.size() - skipped_bytes, max_bytes);
+    if (size != 0) slices.push_back(buffer.slice(skipped_bytes, size));
+    offset -= skipped_bytes;
+    max_bytes -= size;
+  }
+  return slices;
+}
+
 Buffer concatenate_buffers(const BufferList& buffers) {
   if (buffers.size() == 1) return buffers.front();
   Buffer result = Buffer::allocate(get_total_size(buffers));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,8 @@ class Buffer {
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   std::string_view view() const { return {data(), size_}; }
+  // The address modulo kDiskBlockBytes.
+  size_t get_block_offset() const { return reinterpret_cast<uintptr_t>(data()) % kDiskBlockBytes; }
   Buffer slice(size_t offset, size_t size) const;
 
  private:
@@ -39,6 +42,8 @@ class Buffer {
 using BufferList = std::vector<Buffer>;
 
 size_t get_total_size(const BufferList& buffers);
+// Returns up to `max_bytes` of the concatenation of `buffers`, starting at `offset`.
+BufferList slice_buffers(const BufferList& buffers, size_t offset, size_t max_bytes);
 Buffer concatenate_buffers(const BufferList& buffers);
 
 constexpr size_t round_up(size_t value, size_t multiple) {

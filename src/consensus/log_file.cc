@@ -80,7 +80,7 @@ Task<Status> LogFile::write_record(wire::LogRecord record) {
   const size_t write_size =
       frame_size + (is_extending ? std::min(end_offset_, kMaxPaddingBytes) : 0);
   const Buffer frame = encode_disk_frame(kLogVersion, {}, record, end_offset_, write_size);
-  CO_RETURN_IF_ERROR(co_await disk_.write_file(name, end_offset_, frame));
+  CO_RETURN_IF_ERROR(co_await disk_.write_file(name, end_offset_, {frame}));
   CO_RETURN_IF_ERROR(co_await disk_.sync_file(name));
   file_size_ = std::max(file_size_, end_offset_ + write_size);
   end_offset_ += frame_size;

@@ -33,8 +33,10 @@ class Disk {
 
   // Creates an empty file, replacing any of that name.
   virtual Completion<Status> create_file(const std::string& name) = 0;
-  // `offset`, `data.size()` and `data.data()` are multiples of kDiskBlockBytes.
-  virtual Completion<Status> write_file(const std::string& name, uint64_t offset, Buffer data) = 0;
+  // Writes the concatenation of up to 1,024 buffers. `offset` and the size and address of each are
+  // multiples of kDiskBlockBytes.
+  virtual Completion<Status> write_file(const std::string& name, uint64_t offset,
+                                        BufferList data) = 0;
   // Needs no alignment. Returns fewer than `size` bytes only at the end of the file, and kNotFound
   // for a missing file.
   virtual Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,

@@ -64,7 +64,7 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(std::string_view& input)
 
   const std::span<char> missing = get_missing_payload();
   const std::string_view part = input.substr(0, missing.size());
-  std::ranges::copy(part, missing.data());
+  std::copy_n(part.data(), part.size(), missing.data());
   input.remove_prefix(part.size());
   payload_offset_ += part.size();
   if (payload_offset_ < payload_bytes_) return std::optional<Frame>();

@@ -16,13 +16,14 @@ constexpr std::array<size_t, 3> kLaneDepths = {64, 32, 16};
 
 int64_t run_blocking_request(const IoRequest& request) {
   const auto offset = static_cast<off_t>(request.offset);
+  const auto vector_count = static_cast<int>(request.vectors.size());
   int64_t result = 0;
   switch (request.kind) {
     case IoRequest::Kind::kRead:
-      result = pread(request.file->get(), request.buffer.data(), request.buffer.size(), offset);
+      result = preadv(request.file->get(), request.vectors.data(), vector_count, offset);
       break;
     case IoRequest::Kind::kWrite:
-      result = pwrite(request.file->get(), request.buffer.data(), request.buffer.size(), offset);
+      result = pwritev(request.file->get(), request.vectors.data(), vector_count, offset);
       break;
     case IoRequest::Kind::kSync:
       result = fdatasync(request.file->get());
@@ -37,7 +38,7 @@ IoQueue::IoQueue(EventLoop& loop, bool should_try_io_uring) : loop_(loop) {
   if (!should_try_io_uring) return;
   auto ring = std::make_unique<io_uring>();
   if (io_uring_queue_init(kRingEntryCount, ring.get(), 0) != 0) return;
-  // Kernels without this feature also lack the plain read and write operations.
+  // Kernels without this feature, those before 5.6, have an incomplete io_uring.
   if ((ring->features & IORING_FEAT_RW_CUR_POS) == 0) {
     io_uring_queue_exit(ring.get());
     return;
@@ -77,6 +78,9 @@ void IoQueue::start_request(std::unique_ptr<IoRequest> request) {
     post_completion(std::move(request), -errno);
     return;
   }
+  for (const Buffer& buffer : request->buffers) {
+    request->vectors.push_back({buffer.data(), buffer.size()});
+  }
   if (!ring_) {
     threads_.submit_job([this, request = std::move(request)]() mutable {
       const int64_t result = run_blocking_request(*request);
@@ -88,15 +92,15 @@ void IoQueue::start_request(std::unique_ptr<IoRequest> request) {
   ++ring_request_count_;
   io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
   EPOCHSTORE_CHECK(entry != nullptr);
-  const auto size = static_cast<unsigned>(request->buffer.size());
+  const auto vector_count = static_cast<unsigned>(request->vectors.size());
   switch (request->kind) {
     case IoRequest::Kind::kRead:
-      io_uring_prep_read(entry, request->file->get(), request->buffer.data(), size,
-                         request->offset);
+      io_uring_prep_readv(entry, request->file->get(), request->vectors.data(), vector_count,
+                          request->offset);
       break;
     case IoRequest::Kind::kWrite:
-      io_uring_prep_write(entry, request->file->get(), request->buffer.data(), size,
-                          request->offset);
+      io_uring_prep_writev(entry, request->file->get(), request->vectors.data(), vector_count,
+                           request->offset);
       break;
     case IoRequest::Kind::kSync:
       io_uring_prep_fsync(entry, request->file->get(), IORING_FSYNC_DATASYNC);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <array>
 #include <deque>
 #include <memory>
@@ -21,9 +23,10 @@ struct IoRequest {
   // errno on failure.
   absl::AnyInvocable<SharedFile()> open_file;
   uint64_t offset = 0;
-  Buffer buffer;
+  BufferList buffers;
   Callback<int64_t> on_complete;  // Receives the byte count, or the negated errno.
   SharedFile file;                // The result of `open_file`.
+  std::vector<iovec> vectors;     // Of `buffers`.
 };
 
 // Runs file requests through io_uring, or on threads where io_uring is blocked. Each kind has its

@@ -81,7 +81,8 @@ class SystemDisk final : public Disk {
     });
   }
 
-  Completion<Status> write_file(const std::string& name, uint64_t offset, Buffer data) override {
+  Completion<Status> write_file(const std::string& name, uint64_t offset,
+                                BufferList data) override {
     return start_task(write_all(name, offset, std::move(data)));
   }
 
@@ -195,39 +196,40 @@ class SystemDisk final : public Disk {
   }
 
   Completion<int64_t> submit_request(IoRequest::Kind kind, const std::string& name, uint64_t offset,
-                                     Buffer buffer) {
+                                     BufferList buffers) {
     ++request_count_;
     Completion<int64_t> completion;
     io_queue_.submit_request({kind, [this, name] { return open_file(name); }, offset,
-                              std::move(buffer), completion.make_callback()});
+                              std::move(buffers), completion.make_callback()});
     return completion;
   }
 
-  // Returns the bytes transferred, which are fewer than `buffer.size()` only at the end of a file.
-  Task<Result<size_t>> transfer_buffer(IoRequest::Kind kind, std::string name, uint64_t offset,
-                                       Buffer buffer) {
+  // Returns the bytes transferred, which are fewer than those of `buffers` only at the end of a
+  // file.
+  Task<Result<size_t>> transfer_buffers(IoRequest::Kind kind, std::string name, uint64_t offset,
+                                        BufferList buffers) {
+    const size_t total_bytes = get_total_size(buffers);
     const bool is_read = kind == IoRequest::Kind::kRead;
     size_t done_bytes = 0;
     do {
-      const size_t size = std::min(buffer.size() - done_bytes, kMaxTransferBytes);
-      const int64_t result =
-          co_await submit_request(kind, name, offset + done_bytes, buffer.slice(done_bytes, size));
+      const int64_t result = co_await submit_request(
+          kind, name, offset + done_bytes, slice_buffers(buffers, done_bytes, kMaxTransferBytes));
       if (result == -EINTR || result == -EAGAIN) continue;
       if (result < 0) {
         co_return make_file_error(static_cast<int>(-result), is_read ? "read" : "write", name);
       }
       if (result == 0) break;
       done_bytes += static_cast<size_t>(result);
-    } while (done_bytes < buffer.size() && done_bytes % kDiskBlockBytes == 0);
+    } while (done_bytes < total_bytes && done_bytes % kDiskBlockBytes == 0);
     (is_read ? read_bytes_ : written_bytes_) += static_cast<double>(done_bytes);
     co_return done_bytes;
   }
 
-  Task<Status> write_all(std::string name, uint64_t offset, Buffer data) {
+  Task<Status> write_all(std::string name, uint64_t offset, BufferList data) {
     const Result<size_t> written =
-        co_await transfer_buffer(IoRequest::Kind::kWrite, name, offset, data);
+        co_await transfer_buffers(IoRequest::Kind::kWrite, name, offset, data);
     CO_RETURN_IF_ERROR(written);
-    co_return *written == data.size() ? Status() : make_file_error(ENOSPC, "write", name);
+    co_return *written == get_total_size(data) ? Status() : make_file_error(ENOSPC, "write", name);
   }
 
   Task<Result<Buffer>> read_range(std::string name, uint64_t offset, size_t size) {
@@ -241,7 +243,7 @@ class SystemDisk final : public Disk {
     const Buffer buffer =
         buffer_pool_.allocate_aligned(round_up(head_bytes + size, kDiskBlockBytes));
     const Result<size_t> read =
-        co_await transfer_buffer(IoRequest::Kind::kRead, name, offset - head_bytes, buffer);
+        co_await transfer_buffers(IoRequest::Kind::kRead, name, offset - head_bytes, {buffer});
     CO_RETURN_IF_ERROR(read);
     co_return *read <= head_bytes ? Buffer()
                                   : buffer.slice(head_bytes, std::min(size, *read - head_bytes));

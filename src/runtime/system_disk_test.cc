@@ -35,7 +35,7 @@ class SystemDiskTest : public ::testing::TestWithParam<bool> {
   }
   void store_file(const std::string& name, const Buffer& data) {
     expect_success(disk_->create_file(name));
-    expect_success(disk_->write_file(name, 0, data));
+    expect_success(disk_->write_file(name, 0, {data}));
   }
 
   const TemporaryDirectory directory_;
@@ -58,7 +58,7 @@ TEST_P(SystemDiskTest, MatchesAModelUnderRandomOperations) {
       const Buffer data = generate_blocks(1 + generator() % 4, generator());
       model.resize(std::max(model.size(), block_offset + data.size()));
       model.replace(block_offset, data.size(), data.view());
-      expect_success(disk_->write_file("file", block_offset, data));
+      expect_success(disk_->write_file("file", block_offset, {data}));
     }
     const size_t offset = generator() % 100'000;
     const size_t size = generator() % 30'000;
@@ -100,7 +100,7 @@ TEST_P(SystemDiskTest, BoundsItsDescriptorsAndQueuesRequestsBeyondTheRing) {
   }
   std::vector<Completion<Status>> writes;
   for (size_t index = 0; index < kFileCount; ++index) {
-    writes.push_back(disk_->write_file(std::to_string(index), 0, generate_blocks(1, index)));
+    writes.push_back(disk_->write_file(std::to_string(index), 0, {generate_blocks(1, index)}));
   }
   EXPECT_LT(std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")), 400);
   for (size_t index = 0; index < kFileCount; ++index) {
@@ -118,7 +118,7 @@ TEST_P(SystemDiskTest, ReportsAShortWriteAsAnError) {
   const rlimit limit{2 * kDiskBlockBytes, original_limit.rlim_max};
   const auto original_handler = signal(SIGXFSZ, SIG_IGN);
   ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
-  const Status status = wait_for(disk_->write_file("file", 0, generate_blocks(4, 1)));
+  const Status status = wait_for(disk_->write_file("file", 0, {generate_blocks(4, 1)}));
   setrlimit(RLIMIT_FSIZE, &original_limit);
   signal(SIGXFSZ, original_handler);
   EXPECT_THAT(status.message(), HasSubstr("write file: File too large"));
@@ -129,7 +129,7 @@ TEST_P(SystemDiskTest, DropsCompletionsWhenDestroyedWithRequestsInFlight) {
   std::vector<Completion<Status>> completions;
   for (uint64_t index = 0; index < 100; ++index) {
     completions.push_back(
-        disk_->write_file("file", index * kDiskBlockBytes, generate_blocks(1, 1)));
+        disk_->write_file("file", index * kDiskBlockBytes, {generate_blocks(1, 1)}));
   }
   completions.push_back(disk_->sync_directory());
   disk_.reset();

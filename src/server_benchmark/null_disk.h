@@ -14,7 +14,8 @@ class NullDisk final : public Disk {
   Completion<Status> create_file(const std::string& name) override {
     return disk_.create_file(name);
   }
-  Completion<Status> write_file(const std::string& name, uint64_t offset, Buffer data) override {
+  Completion<Status> write_file(const std::string& name, uint64_t offset,
+                                BufferList data) override {
     return is_segment(name) ? complete_later(Status()) : disk_.write_file(name, offset, data);
   }
   Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,

@@ -107,7 +107,7 @@ Task<Status> ManifestFile::write_manifest(const disk::Manifest& manifest) {
   }
   const std::string name = get_file_name(next_file_index_);
   context_.written_bytes += static_cast<double>(file.size());
-  CO_RETURN_IF_ERROR(co_await context_.disk.write_file(name, 0, file));
+  CO_RETURN_IF_ERROR(co_await context_.disk.write_file(name, 0, {file}));
   // With a stale size, reserve_space() could truncate a file that this write extended.
   uint64_t& file_size = file_sizes_[next_file_index_];
   if (file.size() > file_size) {

@@ -70,7 +70,7 @@ Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder&
   segment.set_size(offset + data.size());
   context.written_bytes += static_cast<double>(data.size());
   context.count_event("storage_reindexed_segments_total");
-  CO_RETURN_IF_ERROR(co_await context.disk.write_file(segment.get_name(), offset, data));
+  CO_RETURN_IF_ERROR(co_await context.disk.write_file(segment.get_name(), offset, {data}));
   co_return co_await context.disk.sync_file(segment.get_name());
 }
 

@@ -163,7 +163,7 @@ Task<> SegmentWriter::run_writes() {
     Status status;
     if (!has_failed()) {
       co_await allocate_through(write.offset + write.data.size());
-      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, write.data);
+      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, {write.data});
       context_.written_bytes += static_cast<double>(write.data.size());
     }
     buffered_bytes_ -= write.data.size();

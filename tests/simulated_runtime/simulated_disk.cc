@@ -46,10 +46,13 @@ Completion<Status> SimulatedDisk::create_file(const std::string& name) {
 }
 
 Completion<Status> SimulatedDisk::write_file(const std::string& name, uint64_t offset,
-                                             Buffer data) {
-  EPOCHSTORE_CHECK(offset % kDiskBlockBytes == 0 && data.size() % kDiskBlockBytes == 0);
-  EPOCHSTORE_CHECK(reinterpret_cast<uintptr_t>(data.data()) % kDiskBlockBytes == 0);
-  return start_operation<Status>([this, name, offset, data = std::move(data)] {
+                                             BufferList data) {
+  EPOCHSTORE_CHECK(offset % kDiskBlockBytes == 0);
+  for (const Buffer& buffer : data) {
+    EPOCHSTORE_CHECK(buffer.size() % kDiskBlockBytes == 0 && buffer.get_block_offset() == 0);
+  }
+  return start_operation<Status>([this, name, offset, buffers = std::move(data)] {
+    const Buffer data = concatenate_buffers(buffers);
     if (data.empty()) return find_file(name).status();
     FileChange change{.offset = offset, .bytes = std::string(data.view())};
     written_bytes_ += data.size();

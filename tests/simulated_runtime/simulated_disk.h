@@ -33,7 +33,7 @@ class SimulatedDisk final : public Disk {
       : queue_(queue), process_(process) {}
 
   Completion<Status> create_file(const std::string& name) override;
-  Completion<Status> write_file(const std::string& name, uint64_t offset, Buffer data) override;
+  Completion<Status> write_file(const std::string& name, uint64_t offset, BufferList data) override;
   Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,
                                        size_t size) override;
   Completion<Status> sync_file(const std::string& name) override;

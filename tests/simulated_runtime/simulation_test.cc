@@ -23,9 +23,9 @@ Buffer make_block(char value) {
 Task<Status> write_partly_synced_files(Disk& disk) {
   CO_RETURN_IF_ERROR(co_await disk.create_file("file"));
   CO_RETURN_IF_ERROR(co_await disk.sync_directory());
-  CO_RETURN_IF_ERROR(co_await disk.write_file("file", 0, make_block('a')));
+  CO_RETURN_IF_ERROR(co_await disk.write_file("file", 0, {make_block('a')}));
   CO_RETURN_IF_ERROR(co_await disk.sync_file("file"));
-  CO_RETURN_IF_ERROR(co_await disk.write_file("file", kDiskBlockBytes, make_block('b')));
+  CO_RETURN_IF_ERROR(co_await disk.write_file("file", kDiskBlockBytes, {make_block('b')}));
   co_return co_await disk.create_file("unsynced");
 }
 
@@ -67,7 +67,7 @@ TEST(SimulatedDiskTest, SyncDoesNotCoverAConcurrentWrite) {
     SimulatedNode& node = simulation.add_node("node");
     SimulatedDisk& disk = node.get_disk();
     disk.restore_image({{"file", ""}});
-    auto write = disk.write_file("file", 0, make_block('a'));
+    auto write = disk.write_file("file", 0, {make_block('a')});
     ASSERT_TRUE(simulation.run_task(disk.sync_file("file")).is_ok());
     ASSERT_TRUE(simulation.run_task(std::move(write)).is_ok());
     node.crash(CrashKind::kPowerLoss);
