@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "common/prefetch.h"
 
 namespace epochstore::client {
 namespace {
@@ -21,6 +22,16 @@ constexpr uint64_t kSuspicionRefreshTicks = 4;
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kCorruption ||
          code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
+}
+
+// Loops over batches take a cache miss for each, and their reference counts keep the CPU from
+// overlapping those.
+template <typename Pointers>
+void prefetch_ahead(const Pointers& pointers, size_t index) {
+  constexpr size_t kDistance = 6;
+  if (index + kDistance >= pointers.size()) return;
+  const auto* const object = pointers[index + kDistance].get();
+  prefetch_bytes({reinterpret_cast<const char*>(object), sizeof *object});
 }
 
 }  // namespace
@@ -206,6 +217,7 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
   BufferList payload;
   size_t byte_count = 0;
   for (; !queue.batches.empty(); queue.batches.pop_front()) {
+    prefetch_ahead(queue.batches, 0);
     PendingPointer& pending = queue.batches.front();
     Target* const target = pending->find_target(server, Delivery::kQueued);
     if (target == nullptr) continue;
@@ -261,6 +273,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
     if (refusal.batch_index() < refusals.size()) refusals[refusal.batch_index()] = &refusal.error();
   }
   for (size_t index = 0; index < batches.size(); ++index) {
+    prefetch_ahead(batches, index);
     Target* const target = batches[index]->find_target(server, Delivery::kSent);
     if (target == nullptr) continue;
     if (batches[index]->relay == server) has_fallback |= end_relay(batches[index]);

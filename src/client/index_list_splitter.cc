@@ -1,6 +1,7 @@
 #include "client/index_list_splitter.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/radix_sort.h"
 #include "protocol/record.h"
@@ -26,9 +27,28 @@ IndexListSplitter::IndexListSplitter(const ArraySpec& spec, std::span<const uint
     while (is_contiguous && end < indexes.size() && indexes[end] == indexes[end - 1] + 1) ++end;
     while (position < end) position += add_segment(indexes[position], end - position, position);
   }
-  sort_by_integer_key(segments_, [](const Segment& segment) {
-    return static_cast<unsigned __int128>(segment.chunk_index) << 32 | segment.run.offset;
-  });
+  sort_segments();
+}
+
+// A dense key needs the fewest passes, and one of 64 bits makes them cheaper.
+void IndexListSplitter::sort_segments() {
+  uint64_t chunk_bits = 0;
+  uint32_t offset_bits = 0;
+  for (const Segment& segment : segments_) {
+    chunk_bits |= segment.chunk_index;
+    offset_bits |= segment.run.offset;
+  }
+  const int shift = static_cast<int>(std::bit_width(offset_bits));
+  const auto sort_by_key = [&]<typename Key>() {
+    sort_by_integer_key(segments_, [shift](const Segment& segment) {
+      return Key{segment.chunk_index} << shift | segment.run.offset;
+    });
+  };
+  if (std::countl_zero(chunk_bits) >= shift) {
+    sort_by_key.operator()<uint64_t>();
+  } else {
+    sort_by_key.operator()<unsigned __int128>();
+  }
 }
 
 uint64_t IndexListSplitter::add_segment(uint64_t index, uint64_t count, uint64_t list_position) {

@@ -27,6 +27,7 @@ class IndexListSplitter : public SelectionSplitter {
 
   // Adds the longest prefix of `count` consecutive elements that is a segment; returns its length.
   uint64_t add_segment(uint64_t index, uint64_t count, uint64_t list_position);
+  void sort_segments();
   std::string encode_key(uint64_t chunk_index) const;
 
   const ArraySpec& spec_;

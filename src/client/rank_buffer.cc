@@ -32,7 +32,7 @@ RankBuffer::~RankBuffer() { release_staged(); }
 
 void RankBuffer::add_record(GroupId group, const Record& record) {
   add_record(group, record, record.payload.size(),
-             [&](char* payload) { std::ranges::copy(record.payload, payload); });
+             [&](char* payload) { write_bytes(payload, record.payload); });
 }
 
 void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
@@ -81,8 +81,8 @@ char* RankBuffer::stage_record(GroupId group, const Record& record, size_t paylo
   const size_t previous_capacity = entries_.capacity();
   entries_.push_back({group, static_cast<uint32_t>(field_bytes), staged});
   staged_bytes_ += (entries_.capacity() - previous_capacity) * sizeof(StagedEntry);
-  char* const region = std::ranges::copy(record.key, address + sizeof(StagedRecord)).out;
-  return std::ranges::copy(record.region, region).out;
+  char* const region = write_bytes(address + sizeof(StagedRecord), record.key);
+  return write_bytes(region, record.region);
 }
 
 Digest RankBuffer::flush() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "common/coding.h"
 #include "common/error.h"
 
 namespace epochstore {
@@ -20,7 +21,7 @@ Buffer Buffer::allocate_aligned(size_t size) {
 
 Buffer Buffer::copy_from(std::string_view bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  write_bytes(buffer.data(), bytes);
   return buffer;
 }
 

@@ -7,6 +7,7 @@
 #include <limits>
 #include <string>
 #include <string_view>
+#include <utility>
 
 // Integer and string encodings for the formats that bypass Protocol Buffers.
 namespace epochstore {
@@ -30,8 +31,13 @@ char* write_fixed(char* output, Integer value) {
   return output + sizeof value;
 }
 
+// With libstdc++ 12, std::ranges::copy() of a string_view is a loop instead of a memcpy().
+inline char* write_bytes(char* output, std::string_view bytes) {
+  return std::copy_n(bytes.data(), bytes.size(), output);
+}
+
 inline char* write_length_prefixed(char* output, std::string_view bytes) {
-  return std::ranges::copy(bytes, write_varint(output, bytes.size())).out;
+  return write_bytes(write_varint(output, bytes.size()), bytes);
 }
 
 inline void append_varint(std::string& output, uint64_t value) {
@@ -61,31 +67,27 @@ class ByteReader {
 
   template <typename Integer = uint64_t>
   [[gnu::always_inline]] Integer read_varint() {
-    // Most values have one or two bytes.
-    if (sizeof(Integer) >= 2 && remaining_.size() >= 2 &&
-        (remaining_[0] & remaining_[1] & 0x80) == 0) {
-      const unsigned first = static_cast<uint8_t>(remaining_[0]);
-      const unsigned second = static_cast<uint8_t>(remaining_[1]);
-      remaining_.remove_prefix(1 + (first >> 7));
-      return static_cast<Integer>(first < 0x80 ? first : (first & 0x7fU) | second << 7);
+    if (!remaining_.empty() && get_byte(0) < 0x80) return take_bytes<Integer>(1, get_byte(0));
+    if (remaining_.size() >= 2 && get_byte(1) < 0x80) {
+      return take_bytes<Integer>(2, (get_byte(0) & 0x7f) | get_byte(1) << 7);
     }
-    return read_long_varint<Integer>();
+    const auto [size, value] = decode_long_varint(remaining_);
+    if (size == 0) set_failed();
+    return take_bytes<Integer>(size, value);
   }
 
-  template <typename Integer>
-  Integer read_long_varint() {
-    uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(remaining_.front());
-      remaining_.remove_prefix(1);
-      if (shift == 63 && byte > 1) break;
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte >= 0x80) continue;
-      if (value > std::numeric_limits<Integer>::max()) break;
-      return static_cast<Integer>(value);
-    }
-    set_failed();
-    return 0;
+  // Like read_varint(), but without a branch on sizes of up to four bytes. It is faster only where
+  // the size is unpredictable.
+  template <typename Integer = uint64_t>
+  [[gnu::always_inline]] Integer read_short_varint() {
+    uint32_t word = UINT32_MAX;
+    if (remaining_.size() >= sizeof word) std::memcpy(&word, remaining_.data(), sizeof word);
+    const uint32_t final_byte_bits = ~word & 0x80808080;
+    if (final_byte_bits == 0) return read_varint<Integer>();
+    word &= final_byte_bits ^ (final_byte_bits - 1);
+    word = (word & 0x007f007f) | (word & 0x7f007f00) >> 1;
+    return take_bytes<Integer>(std::countr_zero(final_byte_bits) / 8 + 1,
+                               (word & 0x3fff) | (word & 0x3fff0000) >> 2);
   }
 
   template <typename Integer>
@@ -106,7 +108,9 @@ class ByteReader {
     return bytes;
   }
 
-  std::string_view read_length_prefixed() { return read_bytes(read_varint()); }
+  [[gnu::always_inline]] std::string_view read_length_prefixed() {
+    return read_bytes(read_varint());
+  }
 
   void set_failed() {
     has_failed_ = true;
@@ -114,6 +118,29 @@ class ByteReader {
   }
 
  private:
+  // Returns the size, or 0 if the varint is invalid, and the value. It is static and out of line,
+  // so that callers keep the reader in registers.
+  [[gnu::noinline]] static std::pair<size_t, uint64_t> decode_long_varint(std::string_view bytes) {
+    uint64_t value = 0;
+    for (size_t index = 0; index < std::min(bytes.size(), kMaxVarintBytes); ++index) {
+      const auto byte = static_cast<uint8_t>(bytes[index]);
+      if (index + 1 == kMaxVarintBytes && byte > 1) break;
+      value |= uint64_t{byte & 0x7fU} << 7 * index;
+      if (byte < 0x80) return {index + 1, value};
+    }
+    return {0, 0};
+  }
+
+  uint64_t get_byte(size_t index) const { return static_cast<uint8_t>(remaining_[index]); }
+
+  template <typename Integer>
+  Integer take_bytes(size_t size, uint64_t value) {
+    remaining_.remove_prefix(size);
+    if (value <= std::numeric_limits<Integer>::max()) return static_cast<Integer>(value);
+    set_failed();
+    return 0;
+  }
+
   std::string_view remaining_;
   bool has_failed_ = false;
 };

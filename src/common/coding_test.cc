@@ -28,7 +28,19 @@ TEST(CodingTest, EncodesVarintsAtEveryLengthBoundary) {
     std::array<char, kMaxVarintBytes> buffer{};
     const std::string_view encoded(buffer.data(), write_varint(buffer.data(), value));
     EXPECT_EQ(encoded.size(), (bit_count + 6) / 7);
+    EXPECT_EQ(get_varint_size(value), encoded.size());
     EXPECT_EQ(ByteReader(encoded).read_varint(), value);
+  }
+}
+
+RC_GTEST_PROP(CodingTest, BothVarintDecodersAgreeOnAnyBytes, (const std::vector<uint8_t>& bytes)) {
+  const std::string encoded(bytes.begin(), bytes.end());
+  ByteReader expected(encoded);
+  ByteReader actual(encoded);
+  while (!expected.is_at_end()) {
+    RC_ASSERT(actual.read_short_varint<uint32_t>() == expected.read_varint<uint32_t>());
+    RC_ASSERT(actual.get_remaining().size() == expected.get_remaining().size());
+    RC_ASSERT(actual.has_failed() == expected.has_failed());
   }
 }
 

@@ -17,7 +17,6 @@ constexpr uint8_t kBatchVersion = 1;
 constexpr size_t kHashBytes = 16;
 constexpr size_t kMaxHeaderBytes = kBatchPrefixBytes + 8 + 5 * kMaxVarintBytes;
 constexpr size_t kMaxRecordOverheadBytes = 1 + kHashBytes + 4 * kMaxVarintBytes;
-constexpr uint8_t kNewObjectFlag = 0x80;
 
 char* write_hash(char* output, const Hash128& hash) {
   return write_fixed(write_fixed(output, hash.high), hash.low);
@@ -70,17 +69,19 @@ Result<size_t> get_batch_size(std::string_view bytes) {
   return size;
 }
 
-Result<Batch> decode_batch(const Buffer& bytes) {
-  const Result<size_t> size = get_batch_size(bytes.view());
+namespace {
+
+Status decode_batch_into(const Buffer& bytes, size_t offset, Batch& batch) {
+  const Result<size_t> size = get_batch_size(bytes.view().substr(offset));
   RETURN_IF_ERROR(size);
-  if (*size > bytes.size()) {
+  if (*size > bytes.size() - offset) {
     return make_error(ErrorCode::kCorruption, "batch of {} bytes is truncated to {}", *size,
-                      bytes.size());
+                      bytes.size() - offset);
   }
 
-  Batch batch;
-  batch.bytes = bytes.slice(0, *size);
-  ByteReader reader(batch.bytes.view());
+  batch.bytes = bytes.slice(offset, *size);
+  batch.encoding = batch.bytes.view();
+  ByteReader reader(batch.encoding);
   batch.hash = read_hash(reader);
   if (batch.hash != compute_hash128(reader.get_remaining())) {
     return make_error(ErrorCode::kCorruption, "batch of {} bytes fails its checksum", *size);
@@ -99,33 +100,23 @@ Result<Batch> decode_batch(const Buffer& bytes) {
     return make_error(ErrorCode::kCorruption, "batch {} of rank {} in epoch {} is malformed",
                       header.key.sequence, header.key.rank, header.epoch);
   }
+  return {};
+}
+
+}  // namespace
+
+Result<Batch> decode_batch(const Buffer& bytes) {
+  Batch batch;
+  RETURN_IF_ERROR(decode_batch_into(bytes, 0, batch));
   return batch;
 }
 
 Result<std::vector<Batch>> decode_batches(const Buffer& bytes) {
   std::vector<Batch> batches;
   for (size_t offset = 0; offset < bytes.size(); offset += batches.back().bytes.size()) {
-    Result<Batch> batch = decode_batch(bytes.slice(offset, bytes.size() - offset));
-    RETURN_IF_ERROR(batch);
-    batches.push_back(*std::move(batch));
+    RETURN_IF_ERROR(decode_batch_into(bytes, offset, batches.emplace_back()));
   }
   return batches;
-}
-
-RecordReader::RecordReader(const Batch& batch) : reader_(batch.encoded_records) {
-  record_.order = {batch.header.epoch, batch.header.key.rank, 0};
-}
-
-bool RecordReader::read_next() {
-  if (reader_.is_at_end()) return false;
-  const auto tag = reader_.read_fixed<uint8_t>();
-  record_.kind = static_cast<RecordKind>(tag & ~kNewObjectFlag);
-  if ((tag & kNewObjectFlag) != 0) record_.object = read_hash(reader_);
-  record_.order.sequence += reader_.read_varint();
-  record_.key = reader_.read_length_prefixed();
-  record_.region = reader_.read_length_prefixed();
-  record_.payload = reader_.read_length_prefixed();
-  return !reader_.has_failed();
 }
 
 size_t BatchBuilder::get_max_bytes(size_t record_count, size_t field_bytes) {
@@ -142,7 +133,7 @@ void BatchBuilder::reserve(size_t record_bytes) {
 }
 
 void BatchBuilder::add_record(const Record& record) {
-  std::ranges::copy(record.payload, add_record_with_space(record, record.payload.size()));
+  write_bytes(add_record_with_space(record, record.payload.size()), record.payload);
 }
 
 char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_bytes) {
@@ -186,7 +177,8 @@ Batch BatchBuilder::finish(const BatchHeader& header) {
   std::copy(fields.data(), fields_end, write_fixed(output, kBatchVersion));
   batch.hash = compute_hash128(batch.bytes.view().substr(kHashBytes));
   write_hash(batch.bytes.data(), batch.hash);
-  batch.encoded_records = batch.bytes.view().substr(header_bytes);
+  batch.encoding = batch.bytes.view();
+  batch.encoded_records = batch.encoding.substr(header_bytes);
   batch.record_count = record_count_;
   *this = {};
   return batch;

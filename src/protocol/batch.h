@@ -34,12 +34,17 @@ struct BatchHeader {
   BatchKey key;
 };
 
-struct Batch {
+// Does not own the encoding.
+struct BatchView {
   BatchHeader header;
   Hash128 hash;  // Covers the header and the records.
-  Buffer bytes;  // The whole encoding.
-  std::string_view encoded_records;
+  std::string_view encoding;
+  std::string_view encoded_records;  // The end of `encoding`.
   uint32_t record_count = 0;
+};
+
+struct Batch : BatchView {
+  Buffer bytes;  // Owns `encoding`.
 };
 
 // Returns the encoded size of the batch that starts `bytes`, from its first kBatchPrefixBytes.
@@ -51,12 +56,30 @@ Result<size_t> get_batch_size(std::string_view bytes);
 Result<Batch> decode_batch(const Buffer& bytes);
 Result<std::vector<Batch>> decode_batches(const Buffer& bytes);
 
+// In a record's first byte: an object id follows. batch.cc describes the encoding.
+inline constexpr uint8_t kNewObjectFlag = 0x80;
+
 // Iterates over the records of a batch: `while (reader.read_next()) use(reader.get_record());`
 class RecordReader {
  public:
-  explicit RecordReader(const Batch& batch);
+  explicit RecordReader(const BatchView& batch) : reader_(batch.encoded_records) {
+    record_.order = {batch.header.epoch, batch.header.key.rank, 0};
+  }
 
-  bool read_next();
+  // Inline, because it lets the compiler keep the decoder in registers.
+  [[gnu::always_inline]] bool read_next() {
+    if (reader_.is_at_end()) return false;
+    const auto tag = reader_.read_fixed<uint8_t>();
+    record_.kind = static_cast<RecordKind>(tag & ~kNewObjectFlag);
+    if ((tag & kNewObjectFlag) != 0) {
+      record_.object = {reader_.read_fixed<uint64_t>(), reader_.read_fixed<uint64_t>()};
+    }
+    record_.order.sequence += reader_.read_short_varint();
+    record_.key = reader_.read_length_prefixed();
+    record_.region = reader_.read_length_prefixed();
+    record_.payload = reader_.read_length_prefixed();
+    return !reader_.has_failed();
+  }
   const Record& get_record() const { return record_; }
   bool has_failed() const { return reader_.has_failed(); }
 

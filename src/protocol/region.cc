@@ -35,7 +35,7 @@ Result<RegionBounds> parse_region(std::string_view encoded, RunVisitor visit_run
 
   RegionBounds bounds;
   do {
-    const uint64_t offset = bounds.end + (uint64_t{reader.read_varint<uint32_t>()} << shift);
+    const uint64_t offset = bounds.end + (uint64_t{reader.read_short_varint<uint32_t>()} << shift);
     const uint64_t length = uint64_t{reader.read_varint<uint32_t>()} << shift;
     if (length == 0 || offset + length > kMaxChunkBytes) return make_region_error(encoded);
     const Run run{static_cast<uint32_t>(offset), static_cast<uint32_t>(length)};
@@ -164,13 +164,15 @@ std::string encode_region(const RunList& runs) {
   uint32_t used_bits = 0;
   for (const Run& run : runs) used_bits |= run.offset | run.length;
   const int shift = std::countr_zero(used_bits);
-  std::string encoded(1, static_cast<char>(kListTag + shift));
+  constexpr size_t kMaxRunBytes = 10;  // Two varints of 32 bits.
+  std::string encoded(1 + runs.size() * kMaxRunBytes, '\0');
+  char* output = write_fixed(encoded.data(), static_cast<uint8_t>(kListTag + shift));
   uint32_t end = 0;
   for (const Run& run : runs) {
-    append_varint(encoded, (run.offset - end) >> shift);
-    append_varint(encoded, run.length >> shift);
+    output = write_varint(write_varint(output, (run.offset - end) >> shift), run.length >> shift);
     end = run.get_end();
   }
+  encoded.resize(static_cast<size_t>(output - encoded.data()));
   return encoded;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "common/radix_sort.h"
 #include "protocol/placement.h"
 
@@ -18,6 +19,7 @@ void add_catalog_update(const Record& record, BatchSection& section) {
 struct PayloadSlot {
   uint32_t locality_key = 0;
   uint32_t record_index = 0;
+  std::string_view payload;
 };
 
 // Equal for the payloads that one read is likely to need. Values stay in arrival order, in which a
@@ -30,67 +32,65 @@ uint32_t get_locality_key(const Record& record) {
 
 }  // namespace
 
-void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index, BatchTable& table) {
+void index_batch(const BatchView& batch, uint64_t offset, IndexBuilder& index, BatchTable& table) {
   BatchSection& section = table[batch.header.group];
   section.digest.add_hash(batch.hash);
   section.batches.push_back({.key = batch.header.key,
-                             .size = static_cast<uint32_t>(batch.bytes.size()),
+                             .size = static_cast<uint32_t>(batch.encoding.size()),
                              .offset = offset});
   for (RecordReader reader(batch); reader.read_next();) {
     const Record& record = reader.get_record();
     index.add_record(batch.header.group, record,
-                     offset + static_cast<uint64_t>(record.payload.data() - batch.bytes.data()));
+                     offset + static_cast<uint64_t>(record.payload.data() - batch.encoding.data()));
     add_catalog_update(record, section);
   }
 }
 
-Buffer pack_batches(std::span<const Batch> batches, uint64_t offset, IndexBuilder& index,
+Buffer pack_batches(std::span<const BatchView> batches, uint64_t offset, IndexBuilder& index,
                     BatchTable& table) {
   const GroupId group = batches.front().header.group;
   BatchSection& section = table[group];
   size_t record_count = 0;
-  for (const Batch& batch : batches) record_count += batch.record_count;
-  std::vector<Record> records;
-  records.reserve(record_count);
+  for (const BatchView& batch : batches) record_count += batch.record_count;
   std::vector<PayloadSlot> slots;
   slots.reserve(record_count);
   size_t payload_bytes = 0;
-  for (const Batch& batch : batches) {
-    section.digest.add_hash(batch.hash);
-    section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.bytes.size()),
-                               batch.record_count, section.entry_positions.size()});
-    for (RecordReader reader(batch); reader.read_next();) {
+  for (uint32_t record_index = 0; const BatchView& batch : batches) {
+    // The window has left the CPU's cache, and each record's address depends on the one before.
+    if (&batch != &batches.back()) prefetch_bytes((&batch + 1)->encoded_records);
+    for (RecordReader reader(batch); reader.read_next(); ++record_index) {
       const Record& record = reader.get_record();
-      const auto record_index = static_cast<uint32_t>(records.size());
-      // encode_trailer() replaces the order of addition by the position.
-      section.entry_positions.push_back(static_cast<uint32_t>(index.get_entry_count()) +
-                                        record_index);
-      records.push_back(record);
-      add_catalog_update(record, section);
       if (is_inline_size(record.payload.size())) continue;
-      slots.push_back({get_locality_key(record), record_index});
+      slots.push_back({get_locality_key(record), record_index, record.payload});
       payload_bytes += record.payload.size();
     }
   }
-
   sort_by_integer_key(slots, [](const PayloadSlot& slot) { return slot.locality_key; });
   Buffer payloads = Buffer::allocate(payload_bytes);
-  std::vector<uint64_t> payload_offsets(records.size());
-  char* output = payloads.data();
-  for (const PayloadSlot& slot : slots) {
+  std::vector<uint64_t> payload_offsets(record_count);
+  for (char* output = payloads.data(); const PayloadSlot& slot : slots) {
     payload_offsets[slot.record_index] = offset + static_cast<uint64_t>(output - payloads.data());
-    output = std::ranges::copy(records[slot.record_index].payload, output).out;
+    output = write_bytes(output, slot.payload);
   }
-  for (size_t record_index = 0; record_index < records.size(); ++record_index) {
-    index.add_record(group, records[record_index], payload_offsets[record_index]);
+
+  for (size_t record_index = 0; const BatchView& batch : batches) {
+    section.digest.add_hash(batch.hash);
+    section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.encoding.size()),
+                               batch.record_count, section.entry_positions.size()});
+    for (RecordReader reader(batch); reader.read_next(); ++record_index) {
+      // encode_trailer() replaces the order of addition by the position.
+      section.entry_positions.push_back(static_cast<uint32_t>(index.get_entry_count()));
+      index.add_record(group, reader.get_record(), payload_offsets[record_index]);
+      add_catalog_update(reader.get_record(), section);
+    }
   }
   return payloads;
 }
 
-std::string encode_trailer(uint64_t offset, const IndexBuilder& index, BatchTable& table,
+std::string encode_trailer(uint64_t offset, IndexEncoder& index, BatchTable& table,
                            disk::SegmentInfo& info) {
-  std::vector<uint32_t> positions;
-  std::string trailer = index.encode_index(offset, info, &positions);
+  std::string trailer = index.finish(offset, info);
+  const std::vector<uint32_t>& positions = index.get_positions();
   for (auto& [group, section] : table) {
     for (uint32_t& position : section.entry_positions) position = positions[position];
   }

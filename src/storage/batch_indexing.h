@@ -9,11 +9,11 @@
 namespace epochstore::storage {
 
 // Adds a verbatim batch that is at `offset` in the segment.
-void index_batch(const Batch& batch, uint64_t offset, IndexBuilder& index, BatchTable& table);
+void index_batch(const BatchView& batch, uint64_t offset, IndexBuilder& index, BatchTable& table);
 
 // Adds `batches`, which belong to one group, as packed. Returns the payloads that are not inline,
 // to be stored at `offset`. Those of one chunk are adjacent.
-Buffer pack_batches(std::span<const Batch> batches, uint64_t offset, IndexBuilder& index,
+Buffer pack_batches(std::span<const BatchView> batches, uint64_t offset, IndexBuilder& index,
                     BatchTable& table);
 
 struct Trailer {
@@ -23,7 +23,7 @@ struct Trailer {
 
 // Returns the index, the table and `info`, which it completes, to be stored at `offset`. Only this
 // call makes the table's `entry_positions` valid.
-std::string encode_trailer(uint64_t offset, const IndexBuilder& index, BatchTable& table,
+std::string encode_trailer(uint64_t offset, IndexEncoder& index, BatchTable& table,
                            disk::SegmentInfo& info);
 // Fails unless the trailer has the id, container and epoch of `expected`.
 std::optional<Trailer> decode_trailer(std::string_view encoded, const disk::SegmentInfo& expected);

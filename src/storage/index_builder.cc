@@ -23,8 +23,10 @@ size_t count_common_bytes(std::string_view left, std::string_view right) {
   return size;
 }
 
+}  // namespace
+
 // Encodes ascending entries into blocks, followed by their directory.
-class BlockEncoder {
+class IndexEncoder::BlockEncoder {
  public:
   explicit BlockEncoder(size_t expected_bytes) { index_.reserve(expected_bytes); }
 
@@ -46,7 +48,7 @@ class BlockEncoder {
     key_ = key;
     if (!is_same_key) {
       if (sort_key_.size() < get_sort_key().size()) sort_key_.resize(get_sort_key().size());
-      std::ranges::copy(key, sort_key_.data() + kObjectPrefixBytes);
+      write_bytes(sort_key_.data() + kObjectPrefixBytes, key);
     }
     const std::string_view sort_key = get_sort_key();
     if (!is_same_key || key_hashes_.empty()) key_hashes_.push_back(compute_hash64(sort_key));
@@ -59,7 +61,7 @@ class BlockEncoder {
     if (block_.size() < max_bytes) block_.resize(2 * max_bytes);
     char* output = write_varint(block_.data() + block_bytes_, common_bytes);
     output = write_length_prefixed(output, sort_key.substr(common_bytes));
-    block_bytes_ = static_cast<size_t>(std::ranges::copy(body, output).out - block_.data());
+    block_bytes_ = static_cast<size_t>(write_bytes(output, body) - block_.data());
     if (block_bytes_ >= kBlockBytes) finish_block();
   }
 
@@ -106,8 +108,6 @@ class BlockEncoder {
   size_t prefix_common_bytes_ = 0;
 };
 
-}  // namespace
-
 uint64_t get_key_word(std::string_view key, size_t offset) {
   constexpr size_t kWordBytes = sizeof(uint64_t);
   if (offset >= key.size()) return 0;
@@ -144,7 +144,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   char* const data =
       reserve_bytes(record.key.size() + 1 + 6 * kMaxVarintBytes + record.region.size() +
                     (is_inline ? payload.size() : (payload.size() / kPieceBytes + 1) * 4));
-  char* const body = std::ranges::copy(record.key, data).out;
+  char* const body = write_bytes(data, record.key);
   const auto tag =
       static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | (is_inline ? kInlineFlag : 0));
   char* end = write_varint(write_fixed(body, tag), record.order.epoch);
@@ -218,53 +218,70 @@ void IndexBuilder::sort_items(std::vector<SortItem>& items, size_t depth) const 
   }
 }
 
-std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo& info,
-                                       std::vector<uint32_t>* positions) const {
-  // A counting sort by prefix leaves parts that fit the CPU's cache.
-  const std::vector<Prefix>& prefixes = prefixes_.get_values();
-  std::vector<uint32_t> offsets(prefixes.size() + 1);
-  for (const Slot& slot : slots_) ++offsets[slot.prefix_index];
-  std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
-  std::vector<uint32_t> slot_indexes(slots_.size());
-  for (auto index = static_cast<uint32_t>(slots_.size()); index-- > 0;) {
-    slot_indexes[--offsets[slots_[index].prefix_index]] = index;
-  }
-  std::vector<uint32_t> prefix_indexes(prefixes.size());
-  std::iota(prefix_indexes.begin(), prefix_indexes.end(), 0);
-  std::ranges::sort(prefix_indexes, {}, [&](uint32_t index) { return prefixes[index]; });
+std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo& info) const {
+  return IndexEncoder(*this).finish(index_offset, info);
+}
 
-  if (positions != nullptr) positions->resize(slots_.size());
-  BlockEncoder encoder(entry_bytes_ + 10 * slots_.size());
-  std::vector<SortItem> items;
-  std::optional<GroupId> group;
-  uint32_t group_count = 0;
-  uint32_t position = 0;
-  for (const uint32_t prefix_index : prefix_indexes) {
-    const Prefix& prefix = prefixes[prefix_index];
-    if (std::exchange(group, prefix.group) != prefix.group) {
-      ++group_count;
-      position = 0;
-    }
-    items.resize(offsets[prefix_index + 1] - offsets[prefix_index]);
-    for (size_t index = 0; index < items.size(); ++index) {
-      items[index].slot_index = slot_indexes[offsets[prefix_index] + index];
-    }
-    if (items.size() > 1) sort_items(items, 0);
-    encoder.set_prefix(prefix.group, prefix.object);
-    for (const SortItem& item : items) {
-      encoder.add_entry(slots_[item.slot_index].get_key(), slots_[item.slot_index].get_body());
-      if (positions != nullptr) (*positions)[item.slot_index] = position++;
-    }
+// A counting sort by prefix leaves parts that fit the CPU's cache.
+IndexEncoder::IndexEncoder(const IndexBuilder& builder)
+    : builder_(builder),
+      blocks_(std::make_unique<BlockEncoder>(builder.entry_bytes_ + 10 * builder.slots_.size())),
+      remaining_prefixes_(builder.prefixes_.get_values().size()),
+      slot_indexes_(builder.slots_.size()),
+      prefix_offsets_(remaining_prefixes_.size() + 1),
+      positions_(builder.slots_.size()) {
+  for (const IndexBuilder::Slot& slot : builder.slots_) ++prefix_offsets_[slot.prefix_index];
+  std::inclusive_scan(prefix_offsets_.begin(), prefix_offsets_.end(), prefix_offsets_.begin());
+  for (auto index = static_cast<uint32_t>(slot_indexes_.size()); index-- > 0;) {
+    slot_indexes_[--prefix_offsets_[builder.slots_[index].prefix_index]] = index;
   }
+  std::iota(remaining_prefixes_.begin(), remaining_prefixes_.end(), 0);
+  std::ranges::sort(remaining_prefixes_, std::greater(),
+                    [&](uint32_t index) { return builder.prefixes_.get_values()[index]; });
+}
 
-  info.set_has_object_erasers(has_object_erasers_);
-  info.set_min_epoch(min_epoch_);
-  info.set_max_epoch(max_epoch_);
-  info.set_entry_count(slots_.size());
-  info.set_entry_memory_bytes(get_memory_bytes());
-  info.set_cost_bytes(cost_bytes_ + index_offset - external_payload_bytes_);
-  info.set_group_count(group_count);
-  return encoder.finish(index_offset, info);
+IndexEncoder::~IndexEncoder() = default;
+
+size_t IndexEncoder::encode_prefix(uint32_t prefix_index) {
+  const IndexBuilder::Prefix& prefix = builder_.prefixes_.get_values()[prefix_index];
+  if (std::exchange(group_, prefix.group) != prefix.group) {
+    ++group_count_;
+    next_position_ = 0;
+  }
+  const uint32_t offset = prefix_offsets_[prefix_index];
+  items_.resize(prefix_offsets_[prefix_index + 1] - offset);
+  for (size_t index = 0; index < items_.size(); ++index) {
+    items_[index].slot_index = slot_indexes_[offset + index];
+  }
+  if (items_.size() > 1) builder_.sort_items(items_, 0);
+  blocks_->set_prefix(prefix.group, prefix.object);
+  for (const IndexBuilder::SortItem& item : items_) {
+    const IndexBuilder::Slot& slot = builder_.slots_[item.slot_index];
+    blocks_->add_entry(slot.get_key(), slot.get_body());
+    positions_[item.slot_index] = next_position_++;
+  }
+  return items_.size();
+}
+
+bool IndexEncoder::encode_step() {
+  constexpr size_t kStepEntryCount = 16'384;
+  for (size_t entry_count = 0; entry_count < kStepEntryCount && !remaining_prefixes_.empty();
+       remaining_prefixes_.pop_back()) {
+    entry_count += encode_prefix(remaining_prefixes_.back());
+  }
+  return !remaining_prefixes_.empty();
+}
+
+std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info) {
+  while (encode_step()) continue;
+  info.set_has_object_erasers(builder_.has_object_erasers_);
+  info.set_min_epoch(builder_.min_epoch_);
+  info.set_max_epoch(builder_.max_epoch_);
+  info.set_entry_count(builder_.slots_.size());
+  info.set_entry_memory_bytes(builder_.get_memory_bytes());
+  info.set_cost_bytes(builder_.cost_bytes_ + index_offset - builder_.external_payload_bytes_);
+  info.set_group_count(group_count_);
+  return blocks_->finish(index_offset, info);
 }
 
 }  // namespace epochstore::storage

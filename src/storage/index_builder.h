@@ -1,6 +1,7 @@
 #pragma once
 
-#include <span>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@ namespace epochstore::storage {
 // Eight bytes of `key`, from `offset`, as a big-endian number that is padded with zeros.
 uint64_t get_key_word(std::string_view key, size_t offset);
 
-// Collects a segment's entries in any order, and encodes its index.
+// Collects a segment's entries in any order.
 class IndexBuilder {
  public:
   // `record.payload` is inline, or at `payload_offset` in the segment.
@@ -25,13 +26,12 @@ class IndexBuilder {
   }
   size_t get_entry_count() const { return slots_.size(); }
 
-  // Returns the blocks and the directory. Describes them in `info`, as placed at `index_offset`.
-  // `positions` receives, for each record in the order of addition, the count of its group's
-  // entries that precede it in the index.
-  std::string encode_index(uint64_t index_offset, disk::SegmentInfo& info,
-                           std::vector<uint32_t>* positions = nullptr) const;
+  // IndexEncoder::finish() in one call.
+  std::string encode_index(uint64_t index_offset, disk::SegmentInfo& info) const;
 
  private:
+  friend class IndexEncoder;
+
   // Compares like the first kObjectPrefixBytes of a sort key.
   struct Prefix {
     GroupId group;
@@ -71,6 +71,40 @@ class IndexBuilder {
   bool has_object_erasers_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};
   EpochNumber max_epoch_ = 0;
+};
+
+// Sorts and encodes the entries of `builder`, which outlives it and does not change meanwhile.
+class IndexEncoder {
+ public:
+  explicit IndexEncoder(const IndexBuilder& builder);
+  ~IndexEncoder();
+
+  // Works for about a millisecond, or sorts one object's entries in one group if that is longer.
+  // Returns whether entries remain.
+  bool encode_step();
+  // Encodes the rest. Returns the blocks and the directory, and describes them in `info`, as placed
+  // at `index_offset`.
+  std::string finish(uint64_t index_offset, disk::SegmentInfo& info);
+  // After finish(): for each record in the order of addition, the count of its group's entries
+  // that precede it in the index.
+  const std::vector<uint32_t>& get_positions() const { return positions_; }
+
+ private:
+  class BlockEncoder;
+
+  // Returns the count of its entries.
+  size_t encode_prefix(uint32_t prefix_index);
+
+  const IndexBuilder& builder_;
+  const std::unique_ptr<BlockEncoder> blocks_;
+  std::vector<uint32_t> remaining_prefixes_;  // Their indexes, from the highest prefix down.
+  std::vector<uint32_t> slot_indexes_;        // Grouped by prefix.
+  std::vector<uint32_t> prefix_offsets_;      // Into `slot_indexes_`.
+  std::vector<IndexBuilder::SortItem> items_;
+  std::vector<uint32_t> positions_;
+  std::optional<GroupId> group_;
+  uint32_t group_count_ = 0;
+  uint32_t next_position_ = 0;
 };
 
 }  // namespace epochstore::storage

@@ -44,7 +44,7 @@ void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& objec
   sort_key.resize(kObjectPrefixBytes + key.size());
   char* output = write_fixed(sort_key.data(), __builtin_bswap32(group.value));
   output = write_fixed(output, __builtin_bswap64(object.high));
-  std::ranges::copy(key, write_fixed(output, __builtin_bswap64(object.low)));
+  write_bytes(write_fixed(output, __builtin_bswap64(object.low)), key);
 }
 
 std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key) {

@@ -56,8 +56,8 @@ RC_GTEST_PROP(IndexFormatTest, PositionsIdentifyEntriesWithinTheirGroup, ()) {
                        {.order = {1, 0, sort_keys.size() - 1}, .region = std::string(900, 'r')}, 0);
   }
   disk::SegmentInfo info;
-  std::vector<uint32_t> positions;
-  const std::string index = builder.encode_index(0, info, &positions);
+  IndexEncoder encoder(builder);
+  const std::string index = encoder.finish(0, info);
   disk::Directory directory;
   RC_ASSERT(directory.ParseFromString(index.substr(info.directory_offset())));
 
@@ -71,7 +71,7 @@ RC_GTEST_PROP(IndexFormatTest, PositionsIdentifyEntriesWithinTheirGroup, ()) {
       RC_ASSERT(key == sort_keys.at(record_index));
       RC_ASSERT(may_contain_key(block, compute_hash64(key)));
       const uint32_t expected_position = group_entry_counts[key.substr(0, kGroupPrefixBytes)]++;
-      RC_ASSERT(positions[record_index] == expected_position);
+      RC_ASSERT(encoder.get_positions()[record_index] == expected_position);
     }
     RC_ASSERT(block.last_key() == decoded_keys.back());
   }

@@ -12,22 +12,14 @@ namespace {
 constexpr uint64_t kMaxWindowBytes = uint64_t{12} << 20;
 // Bounds what slow writers leave for the flush at seal.
 constexpr auto kWindowDelay = std::chrono::milliseconds(250);
-// A smaller window is written verbatim, which a scan can recover before the segment is finished.
+// With less in all windows, batches are written verbatim, which a scan recovers from an unfinished
+// segment.
 constexpr size_t kMinPackedWindowBytes = size_t{128} << 10;
 // Packed batches survive a crash only in a finished segment, so it ends when they stop arriving.
 constexpr auto kPackedSegmentDelay = std::chrono::seconds(2);
-constexpr size_t kMaxWindowBatchBytes = size_t{128} << 10;
 // These bound the memory of packing, and by how much a segment exceeds its limits.
 constexpr size_t kMaxPackBytes = size_t{1} << 20;
 constexpr size_t kMaxPackRecordCount = 8192;
-
-// For any other batch, framing and a disk request per batch are cheaper than another copy.
-bool should_use_window(const Batch& batch) {
-  constexpr size_t kSmallBatchBytes = size_t{8} << 10;
-  constexpr size_t kSmallRecordBytes = size_t{2} << 10;
-  return batch.bytes.size() <=
-         std::clamp(batch.record_count * kSmallRecordBytes, kSmallBatchBytes, kMaxWindowBatchBytes);
-}
 
 }  // namespace
 
@@ -76,54 +68,68 @@ Status PendingBatches::append_batch(const Batch& batch) {
   context_.last_append_time = context_.runtime.get_time();
   Group& group = get_or_add_group({header.container, header.group}, header.epoch);
   group.keys.insert_key(header.key);
-  if (!should_use_window(batch)) {
+  if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
     write_verbatim(key, epochs_.at(key), group, batch);
     return {};
   }
   add_to_window(group, batch);
-  if (window_bytes_ >= get_max_window_bytes()) {
-    write_window();
-  } else if (!window_timer_) {
-    window_timer_ = context_.runtime.start_timer(kWindowDelay, [this] { write_window(); });
-  }
+  while (window_bytes_ >= get_max_window_bytes()) write_oldest_window();
+  if (!window_timer_) write_expired_windows();
   return {};
 }
 
-size_t PendingBatches::get_max_window_bytes() const {
-  return std::min(kMaxWindowBytes, context_.options.memory_bytes / 16);
+uint64_t PendingBatches::get_max_window_bytes() const {
+  return std::clamp(context_.options.memory_bytes / 16, uint64_t{1}, kMaxWindowBytes);
 }
 
-// Copies `batch`, which may share its buffer with a much larger frame.
 void PendingBatches::add_to_window(Group& group, const Batch& batch) {
-  const size_t size = batch.bytes.size();
-  if (window_free_space_.size() < size) {
-    window_free_space_ = Buffer::allocate(
-        std::max(size, std::clamp(window_bytes_, size_t{16} << 10, 8 * kMaxWindowBatchBytes)));
+  const BatchHeader& header = batch.header;
+  if (group.window.get_batches().empty()) {
+    window_starts_.push_back(
+        {{header.container, header.epoch}, header.group, context_.last_append_time});
   }
-  Buffer bytes = window_free_space_.slice(0, size);
-  window_free_space_ = window_free_space_.slice(size, window_free_space_.size() - size);
-  std::copy_n(batch.bytes.data(), size, bytes.data());
-  const std::string_view records = bytes.view().substr(size - batch.encoded_records.size());
-  group.window.push_back({batch.header, batch.hash, std::move(bytes), records, batch.record_count});
-  window_bytes_ += size + sizeof(Batch);
+  window_bytes_ -= group.window.get_memory_bytes();
+  group.window.add_batch(batch);
+  window_bytes_ += group.window.get_memory_bytes();
 }
 
-void PendingBatches::write_window(std::optional<EpochKey> flushed_epoch) {
-  window_timer_.reset();
-  if (window_bytes_ == 0) return;
+BatchWindow PendingBatches::take_window(Group& group) {
+  window_bytes_ -= group.window.get_memory_bytes();
+  return std::exchange(group.window, {});
+}
+
+void PendingBatches::write_oldest_window() {
+  const auto [key, id, time] = window_starts_.front();
+  window_starts_.pop_front();
+  if (find_group({key.first, id}, key.second) == nullptr) return;
+  Epoch& epoch = epochs_.at(key);
+  Group& group = epoch.groups.at(id);
   const bool is_large = window_bytes_ >= std::min(kMinPackedWindowBytes, get_max_window_bytes());
-  window_bytes_ = 0;
-  window_free_space_ = {};
-  for (auto& [key, epoch] : epochs_) {
-    for (auto& [id, group] : epoch.groups) {
-      const std::vector<Batch> batches = std::exchange(group.window, {});
-      if (is_large || key == flushed_epoch) {
-        write_packed(key, epoch, group, batches);
-      } else {
-        for (const Batch& batch : batches) write_verbatim(key, epoch, group, batch);
-      }
+  if (!is_large && !epoch.close_timer) {
+    const BatchWindow window = take_window(group);
+    for (const BatchView& batch : window.get_batches()) write_verbatim(key, epoch, group, batch);
+    return;
+  }
+  write_window_packed(key, epoch, group);
+  if (is_large && epoch.writer) {
+    epoch.close_timer = context_.runtime.start_timer(
+        kPackedSegmentDelay, [this, key] { close_segment(key, epochs_.at(key)); });
+  }
+}
+
+void PendingBatches::write_expired_windows() {
+  window_timer_.reset();
+  const Time now = context_.runtime.get_time();
+  const size_t initial_bytes = window_bytes_;
+  while (!window_starts_.empty()) {
+    const Time expiry_time = window_starts_.front().time + kWindowDelay;
+    if (now < expiry_time || initial_bytes - window_bytes_ >= kMaxPackBytes) {
+      window_timer_ = context_.runtime.start_timer(std::max(expiry_time, now) - now,
+                                                   [this] { write_expired_windows(); });
+      return;
     }
+    write_oldest_window();
   }
 }
 
@@ -140,31 +146,26 @@ SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch,
 }
 
 void PendingBatches::write_verbatim(const EpochKey& key, Epoch& epoch, Group& group,
-                                    const Batch& batch) {
+                                    const BatchView& batch) {
   prepare_writer(key, epoch, group).add_batch(batch);
   if (epoch.writer->is_full()) close_segment(key, epoch);
 }
 
-void PendingBatches::write_packed(const EpochKey& key, Epoch& epoch, Group& group,
-                                  std::span<const Batch> batches) {
+void PendingBatches::write_window_packed(const EpochKey& key, Epoch& epoch, Group& group) {
+  const BatchWindow window = take_window(group);
   const size_t max_bytes = std::min(kMaxPackBytes, context_.options.segment_bytes / 4 + 1);
-  while (!batches.empty()) {
+  for (std::span batches = window.get_batches(); !batches.empty();) {
     size_t batch_count = 0;
     for (size_t byte_count = 0, record_count = 0;
          batch_count < batches.size() && byte_count < max_bytes &&
          record_count < kMaxPackRecordCount;
          ++batch_count) {
-      byte_count += batches[batch_count].bytes.size();
+      byte_count += batches[batch_count].encoding.size();
       record_count += batches[batch_count].record_count;
     }
     prepare_writer(key, epoch, group).add_packed_batches(batches.first(batch_count));
     batches = batches.subspan(batch_count);
-    if (epoch.writer->is_full()) {
-      close_segment(key, epoch);
-    } else {
-      epoch.close_timer = context_.runtime.start_timer(
-          kPackedSegmentDelay, [this, key] { close_segment(key, epochs_.at(key)); });
-    }
+    if (epoch.writer->is_full()) close_segment(key, epoch);
   }
 }
 
@@ -254,7 +255,11 @@ void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
 Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
   // Any other segment usually ends at a seal, so it is pending only briefly.
   const bool should_list = writer->is_full();
-  const Status status = co_await writer->finish();
+  // Reads go first, unless a flush waits or the indexes of several segments are in memory.
+  const Status status = co_await writer->finish([this, should_list] {
+    return should_list && closing_segments_.size() == 1 &&
+           closing_segments_.begin()->second.empty();
+  });
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
   Segment& segment = *writer->get_segment();
@@ -282,10 +287,10 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
 
 Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch) {
   const EpochKey key{container, epoch};
-  write_window(key);
-  if (const auto position = epochs_.find(key);
-      position != epochs_.end() && position->second.writer) {
-    close_segment(key, position->second);
+  if (const auto position = epochs_.find(key); position != epochs_.end()) {
+    Epoch& state = position->second;
+    for (auto& [id, group] : state.groups) write_window_packed(key, state, group);
+    if (state.writer) close_segment(key, state);
   }
   std::vector<Completion<Status>> completions;
   for (auto closing = closing_segments_.lower_bound({key, 0});
@@ -453,6 +458,7 @@ void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochN
   auto epoch = epochs_.lower_bound({replica.container, first});
   while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
     if (const auto group = epoch->second.groups.extract(replica.group)) {
+      take_window(group.mapped());
       for (const auto& [id, part] : group.mapped().parts) --part.segment->pending_group_count;
       // Installing a segment shows all of a group's batches in it, so later ones need another.
       if (epoch->second.writer && !epoch->second.groups.empty()) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "storage/batch_key_set.h"
+#include "storage/batch_window.h"
 #include "storage/replica_table.h"
 #include "storage/segment_reader.h"
 #include "storage/segment_writer.h"
@@ -53,9 +55,7 @@ class PendingBatches {
     explicit Group(SessionTable& sessions) : keys(sessions) {}
 
     BatchKeySet keys;
-    // Small batches wait here, so that those of one group become adjacent on disk. In arrival
-    // order, a read would cost one disk request per batch (journal/storage-layout.md).
-    std::vector<Batch> window;
+    BatchWindow window;
     std::map<uint64_t, Part> parts;  // By segment id.
     bool has_duplicates = false;     // A restart found a batch in two segments.
   };
@@ -63,9 +63,14 @@ class PendingBatches {
     SessionTable sessions;
     std::map<GroupId, Group> groups;
     std::unique_ptr<SegmentWriter> writer;
-    std::unique_ptr<Timer> close_timer;
+    std::unique_ptr<Timer> close_timer;  // Set while `writer` has packed batches.
   };
   using EpochKey = std::pair<ContainerId, EpochNumber>;
+  struct WindowStart {
+    EpochKey key;
+    GroupId group;
+    Time time;
+  };
   // Where a repair reads batches from.
   struct Source {
     std::shared_ptr<Segment> segment;
@@ -77,14 +82,15 @@ class PendingBatches {
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
   Group& get_or_add_group(ReplicaId replica, EpochNumber epoch);
   void add_to_window(Group& group, const Batch& batch);
+  BatchWindow take_window(Group& group);
   // Returns the epoch's writer, whose segment becomes a part of `group`.
   SegmentWriter& prepare_writer(const EpochKey& key, Epoch& epoch, Group& group);
-  void write_verbatim(const EpochKey& key, Epoch& epoch, Group& group, const Batch& batch);
-  void write_packed(const EpochKey& key, Epoch& epoch, Group& group,
-                    std::span<const Batch> batches);
-  // Packs the batches of `flushed_epoch` even if the window is small.
-  void write_window(std::optional<EpochKey> flushed_epoch = {});
-  size_t get_max_window_bytes() const;
+  void write_verbatim(const EpochKey& key, Epoch& epoch, Group& group, const BatchView& batch);
+  void write_window_packed(const EpochKey& key, Epoch& epoch, Group& group);
+  // Writing one group at a time keeps each step of the event loop short.
+  void write_oldest_window();
+  void write_expired_windows();
+  uint64_t get_max_window_bytes() const;
   void close_segment(const EpochKey& key, Epoch& epoch);
   Task<> finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer);
   // Forgets the group's batches in a segment that could not be made durable, or is damaged.
@@ -104,8 +110,8 @@ class PendingBatches {
   std::map<EpochKey, Epoch> epochs_;
   // The segments being finished, each with the calls of flush_epoch() that wait for it.
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
-  Buffer window_free_space_;
-  size_t window_bytes_ = 0;  // The memory of all groups' windows.
+  std::deque<WindowStart> window_starts_;  // Ascending. A window may have ended early.
+  size_t window_bytes_ = 0;                // The memory of all groups' windows.
   std::unique_ptr<Timer> window_timer_;
   TaskScope tasks_;
 };

@@ -30,7 +30,7 @@ class FrameChain {
  public:
   explicit FrameChain(uint64_t segment_id) : seed_(segment_id) {}
 
-  void add_batch(const Batch& batch) { add_hash(batch.hash); }
+  void add_batch(const BatchView& batch) { add_hash(batch.hash); }
   // Both add the frame to the chain. `bytes` is one whole element.
   std::string encode_prefix(FrameType type, std::string_view body);
   std::optional<Frame> decode_frame(std::string_view bytes);

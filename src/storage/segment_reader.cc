@@ -246,7 +246,7 @@ Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<co
       return;
     }
     payloads[index] = small_payloads.slice(small_offset, bytes.size());
-    std::ranges::copy(bytes, payloads[index].data());
+    write_bytes(payloads[index].data(), bytes);
     small_offset += bytes.size();
   };
   CO_RETURN_IF_ERROR(co_await reader.visit_payloads(ranges, pattern, keep_payload));

@@ -38,15 +38,15 @@ SegmentWriter::~SegmentWriter() {
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
 
-void SegmentWriter::add_batch(const Batch& batch) {
+void SegmentWriter::add_batch(const BatchView& batch) {
   index_batch(batch, size_, index_, batch_table_);
   batch_table_bytes_ += sizeof(StoredBatch);
   chain_.add_batch(batch);
-  append_bytes(batch.bytes.view());
+  append_bytes(batch.encoding);
 }
 
-void SegmentWriter::add_packed_batches(std::span<const Batch> batches) {
-  for (const Batch& batch : batches) {
+void SegmentWriter::add_packed_batches(std::span<const BatchView> batches) {
+  for (const BatchView& batch : batches) {
     batch_table_bytes_ += sizeof(StoredBatch) + batch.record_count * sizeof(uint32_t);
   }
   const Buffer payloads = pack_batches(batches, size_ + kFramePrefixBytes, index_, batch_table_);
@@ -58,13 +58,17 @@ void SegmentWriter::append_frame(FrameType type, std::string_view body) {
   append_bytes(body);
 }
 
-void SegmentWriter::append_index() {
+Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
+  IndexEncoder encoder(index_);
+  while (encoder.encode_step()) {
+    if (should_yield()) co_await context_.runtime.sleep_for({});
+  }
   disk::SegmentInfo& info = segment_->info;
   if (info.batch_epoch() == 0) {
-    append_bytes(index_.encode_index(size_, info));
+    append_bytes(encoder.finish(size_, info));
   } else {
     append_frame(FrameType::kTrailer,
-                 encode_trailer(size_ + kFramePrefixBytes, index_, batch_table_, info));
+                 encode_trailer(size_ + kFramePrefixBytes, encoder, batch_table_, info));
   }
   index_ = {};
   append_bytes(std::string(round_up(size_, kDiskBlockBytes) - size_, '\0'));
@@ -179,8 +183,8 @@ Task<Status> SegmentWriter::wait_for_capacity() {
   co_return status_;
 }
 
-Task<Status> SegmentWriter::finish() {
-  append_index();
+Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
+  co_await append_index(std::move(should_yield));
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
@@ -212,7 +216,7 @@ Task<Status> RecordSink::wait_for_capacity() {
 
 Task<Status> RecordSink::finish() {
   if (!writer_) co_return Status();
-  const Status status = co_await writer_->finish();
+  const Status status = co_await writer_->finish([] { return true; });
   writer_.reset();
   co_return status;
 }

@@ -17,9 +17,9 @@ class SegmentWriter {
   ~SegmentWriter();
 
   // Stores `batch` verbatim.
-  void add_batch(const Batch& batch);
+  void add_batch(const BatchView& batch);
   // Stores only the payloads of `batches`, which belong to one group.
-  void add_packed_batches(std::span<const Batch> batches);
+  void add_packed_batches(std::span<const BatchView> batches);
   void add_record(std::string_view sort_key, const Record& record);
   bool is_full() const;
   bool has_failed() const { return !status_.is_ok(); }
@@ -31,7 +31,8 @@ class SegmentWriter {
   // Waits until few enough bytes are in flight to add more.
   Task<Status> wait_for_capacity();
   // Appends the index and any batch table, and makes the file durable.
-  Task<Status> finish();
+  // While it encodes the index, it yields to the event loop whenever `should_yield` returns true.
+  Task<Status> finish(std::function<bool()> should_yield);
 
  private:
   struct Write {
@@ -40,7 +41,7 @@ class SegmentWriter {
   };
 
   void append_frame(FrameType type, std::string_view body);
-  void append_index();
+  Task<> append_index(std::function<bool()> should_yield);
   void append_bytes(std::string_view bytes);
   void submit_whole_blocks();
   Task<> create_file();
