@@ -20,10 +20,15 @@ from runner import (
 )
 
 # From the third epoch on, each commit also removes an old one.
-WORKLOAD = f"{STANDARD_SHAPE} --epochs 3 --value-bytes 256 --timeout-seconds 120"
-DEFAULT_EPOCH_BYTES = 1_000_000_000
-# At the default size, one epoch of these would take Ceph minutes or fill its OSDs.
-CEPH_EPOCH_BYTES = {"scatter": 20_000_000, "keys": 200_000_000}
+WORKLOAD = (
+    f"{STANDARD_SHAPE} --epochs 3 --epoch-bytes 1000000000 --value-bytes 256 --timeout-seconds 120"
+)
+# One 1 GB epoch of these patterns would take Ceph minutes or fill its OSDs. The small array of
+# `scatter` needs smaller objects to reach all OSDs.
+CEPH_OPTIONS = {
+    "scatter": "--epoch-bytes 10000000 --chunk-bytes 65536",
+    "keys": "--epoch-bytes 200000000",
+}
 COLUMNS = [
     Column("epochs", "committed_epoch_count"),
     Column("MB each", "mean_epoch_bytes", 1e-6),
@@ -75,8 +80,9 @@ def measure_roofline(arguments: argparse.Namespace) -> Report:
 def run_system(
     system: str, pattern: str, arguments: argparse.Namespace, options: list[str], ceph: CephCluster
 ) -> Report:
-    epoch_bytes = (CEPH_EPOCH_BYTES if system == "ceph" else {}).get(pattern, DEFAULT_EPOCH_BYTES)
-    workload = f"{WORKLOAD} --pattern {pattern} --epoch-bytes {epoch_bytes}"
+    workload = f"{WORKLOAD} --pattern {pattern}"
+    if system == "ceph":
+        workload += " " + CEPH_OPTIONS.get(pattern, "")
     # Versions that predate this option need --seconds 0.
     if arguments.seconds:
         workload += f" --min-checkpoint-seconds {arguments.seconds}"
