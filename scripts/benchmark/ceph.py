@@ -37,6 +37,10 @@ SETTINGS = {
     "osd_op_num_shards": "8",
     "osd_op_num_threads_per_shard": "2",
     "osd_snap_trim_sleep_hdd": "0",
+    "osd_snap_trim_sleep_hybrid": "0",
+    # At the default rate, removed snapshots are freed more slowly than checkpoints fill the OSDs.
+    "osd_snap_trim_priority": "63",
+    "osd_max_trimming_pgs": "16",
     # Diagnostics and client throttles would only slow Ceph down.
     "osd_enable_op_tracker": "false",
     **{
@@ -65,7 +69,10 @@ def prepare_block_file(path: Path, byte_count: int) -> None:
 class CephCluster:
     """Every start formats the cluster anew, so that no run inherits another's garbage."""
 
-    def __init__(self, directory: Path, osd_count: int, osd_bytes: int) -> None:
+    def __init__(
+        self, directory: Path, osd_count: int, osd_bytes: int, settings: dict[str, str]
+    ) -> None:
+        self.settings = {**SETTINGS, **settings}
         self.block_files = [directory / f"block.{osd}" for osd in range(osd_count)]
         self.osd_bytes = osd_bytes
         self.state_directory = directory / "state"
@@ -110,7 +117,7 @@ class CephCluster:
         address = f"[v2:127.0.0.1:{find_free_port()}]"
         cluster_id = uuid.uuid4()
         settings = {
-            **SETTINGS,
+            **self.settings,
             "fsid": cluster_id,
             "mon_host": address,
             "run_dir": self.state_directory,

@@ -62,6 +62,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--roofline-bytes", type=int, default=8 << 30)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--ceph-directory", type=Path, help="keeps Ceph's block files for reuse")
+    parser.add_argument(
+        "--ceph-setting", nargs=2, action="append", default=[], metavar=("NAME", "VALUE")
+    )
     parser.add_argument("--output", type=Path, help="appends each run's JSON as one line")
     return parser.parse_known_args()
 
@@ -128,7 +131,8 @@ def main() -> int:
     table = ResultTable(COLUMNS, arguments.output)
     with tempfile.TemporaryDirectory(prefix="ceph-", dir=arguments.directory) as directory:
         ceph_directory = (arguments.ceph_directory or Path(directory)).resolve()
-        ceph = CephCluster(ceph_directory, arguments.servers, arguments.osd_bytes)
+        settings = dict(arguments.ceph_setting)
+        ceph = CephCluster(ceph_directory, arguments.servers, arguments.osd_bytes, settings)
         try:
             for seed in range(1, arguments.repeats + 1):
                 run_repeat(arguments, merge_options(["--seed", str(seed)], options), ceph, table)
