@@ -32,12 +32,14 @@ uint32_t get_locality_key(const Record& record) {
 
 }  // namespace
 
-void index_batch(const BatchView& batch, uint64_t offset, IndexBuilder& index, BatchTable& table) {
+void index_batch(const NumberedBatch& batch, uint64_t offset, IndexBuilder& index,
+                 BatchTable& table) {
   BatchSection& section = table[batch.header.group];
   section.digest.add_hash(batch.hash);
   section.batches.push_back({.key = batch.header.key,
                              .size = static_cast<uint32_t>(batch.encoding.size()),
-                             .offset = offset});
+                             .offset = offset,
+                             .session_index = batch.session_index});
   for (RecordReader reader(batch); reader.read_next();) {
     const Record& record = reader.get_record();
     index.add_record(batch.header.group, record,
@@ -46,16 +48,16 @@ void index_batch(const BatchView& batch, uint64_t offset, IndexBuilder& index, B
   }
 }
 
-Buffer pack_batches(std::span<const BatchView> batches, uint64_t offset, IndexBuilder& index,
+Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, IndexBuilder& index,
                     BatchTable& table) {
   const GroupId group = batches.front().header.group;
   BatchSection& section = table[group];
   size_t record_count = 0;
-  for (const BatchView& batch : batches) record_count += batch.record_count;
+  for (const NumberedBatch& batch : batches) record_count += batch.record_count;
   std::vector<PayloadSlot> slots;
   slots.reserve(record_count);
   size_t payload_bytes = 0;
-  for (uint32_t record_index = 0; const BatchView& batch : batches) {
+  for (uint32_t record_index = 0; const NumberedBatch& batch : batches) {
     // The window has left the CPU's cache, and each record's address depends on the one before.
     if (&batch != &batches.back()) prefetch_bytes((&batch + 1)->encoded_records);
     for (RecordReader reader(batch); reader.read_next(); ++record_index) {
@@ -73,10 +75,11 @@ Buffer pack_batches(std::span<const BatchView> batches, uint64_t offset, IndexBu
     output = write_bytes(output, slot.payload);
   }
 
-  for (size_t record_index = 0; const BatchView& batch : batches) {
+  for (size_t record_index = 0; const NumberedBatch& batch : batches) {
     section.digest.add_hash(batch.hash);
     section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.encoding.size()),
-                               batch.record_count, section.entry_positions.size()});
+                               batch.record_count, section.entry_positions.size(),
+                               batch.session_index});
     for (RecordReader reader(batch); reader.read_next(); ++record_index) {
       // encode_trailer() replaces the order of addition by the position.
       section.entry_positions.push_back(static_cast<uint32_t>(index.get_entry_count()));
@@ -94,13 +97,14 @@ std::string encode_trailer(uint64_t offset, IndexEncoder& index, BatchTable& tab
   for (auto& [group, section] : table) {
     for (uint32_t& position : section.entry_positions) position = positions[position];
   }
-  const std::string encoded_table = encode_batch_table(table);
+  const size_t index_bytes = trailer.size();
+  append_batch_table(trailer, table);
+  const std::string_view encoded_table = std::string_view(trailer).substr(index_bytes);
   info.set_batch_table_size(encoded_table.size());
   info.set_batch_table_checksum(compute_hash64(encoded_table));
   info.set_cost_bytes(info.cost_bytes() + encoded_table.size());
   const std::string encoded_info = info.SerializeAsString();
-  append_fixed(trailer.append(encoded_table).append(encoded_info),
-               static_cast<uint32_t>(encoded_info.size()));
+  append_fixed(trailer.append(encoded_info), static_cast<uint32_t>(encoded_info.size()));
   return trailer;
 }
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "storage/batch_key_set.h"
 #include "storage/batch_table.h"
 #include "storage/index_builder.h"
 
@@ -9,11 +10,12 @@
 namespace epochstore::storage {
 
 // Adds a verbatim batch that is at `offset` in the segment.
-void index_batch(const BatchView& batch, uint64_t offset, IndexBuilder& index, BatchTable& table);
+void index_batch(const NumberedBatch& batch, uint64_t offset, IndexBuilder& index,
+                 BatchTable& table);
 
 // Adds `batches`, which belong to one group, as packed. Returns the payloads that are not inline,
 // to be stored at `offset`. Those of one chunk are adjacent.
-Buffer pack_batches(std::span<const BatchView> batches, uint64_t offset, IndexBuilder& index,
+Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, IndexBuilder& index,
                     BatchTable& table);
 
 struct Trailer {

@@ -22,9 +22,12 @@ bool BatchKeySet::contains_key(const BatchKey& key) const {
   return next != ranges_.begin() && std::prev(next)->second >= position;
 }
 
-void BatchKeySet::insert_key(const BatchKey& key) {
+uint32_t BatchKeySet::insert_key(const BatchKey& key) {
   const uint32_t index = sessions_.intern_value({key.rank, key.session});
-  if (index >= prefix_counts_.size()) prefix_counts_.resize(index + 1);
+  if (index >= prefix_counts_.size()) {
+    // Otherwise most first batches of a session would resize the vector.
+    prefix_counts_.resize(round_up(index + 1, 16));
+  }
   ++key_count_;
   const Position position = get_position(index, key.sequence);
   Position last = position;
@@ -34,7 +37,7 @@ void BatchKeySet::insert_key(const BatchKey& key) {
   const auto last_sequence = static_cast<uint32_t>(last);
   if (key.sequence == prefix_counts_[index] && last_sequence != kMaxSequence) {
     prefix_counts_[index] = last_sequence + 1;
-    return;
+    return index;
   }
   const auto next = ranges_.upper_bound(position);
   if (key.sequence != 0 && next != ranges_.begin() && std::prev(next)->second + 1 == position) {
@@ -42,6 +45,7 @@ void BatchKeySet::insert_key(const BatchKey& key) {
   } else {
     ranges_.emplace_hint(next, position, last);
   }
+  return index;
 }
 
 void BatchKeySet::erase_key(const BatchKey& key) {
@@ -72,6 +76,7 @@ std::vector<BatchKey> BatchKeySet::list_keys() const {
     }
   };
   for (uint32_t index = 0; index < prefix_counts_.size(); ++index) {
+    if (prefix_counts_[index] == 0) continue;
     add_keys(get_position(index, 0), get_position(index, prefix_counts_[index]));
   }
   for (const auto& [first, last] : ranges_) add_keys(first, last + 1);

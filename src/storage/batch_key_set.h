@@ -18,6 +18,11 @@ struct RankSessionId {
 };
 using SessionTable = Interner<RankSessionId>;
 
+// A batch with the index of its sender in the epoch's SessionTable, which spares further lookups.
+struct NumberedBatch : BatchView {
+  uint32_t session_index = 0;
+};
+
 // The keys of one replica's batches in one epoch. Memory is 4 bytes per session plus a node per gap
 // in a session's sequences, whatever the batch count.
 class BatchKeySet {
@@ -27,8 +32,8 @@ class BatchKeySet {
 
   bool is_empty() const { return key_count_ == 0; }
   bool contains_key(const BatchKey& key) const;
-  // `key` is not in the set.
-  void insert_key(const BatchKey& key);
+  // `key` is not in the set. Returns the index of its session.
+  uint32_t insert_key(const BatchKey& key);
   void erase_key(const BatchKey& key);
   // Sorted.
   std::vector<BatchKey> list_keys() const;

@@ -12,7 +12,8 @@
 namespace epochstore::storage {
 namespace {
 
-void append_section(std::string& output, const BatchSection& section, SessionTable& sessions) {
+void append_section(std::string& output, const BatchSection& section,
+                    std::span<const uint32_t> stored_indexes) {
   append_fixed(output, section.digest.sum.high);
   append_fixed(output, section.digest.sum.low);
   append_varint(output, section.catalog_updates.size());
@@ -27,7 +28,7 @@ void append_section(std::string& output, const BatchSection& section, SessionTab
                 (5 * section.batches.size() + section.entry_positions.size()) * kMaxVarintBytes);
   char* end = output.data() + header_bytes;
   for (const StoredBatch& batch : section.batches) {
-    end = write_varint(end, sessions.intern_value({batch.key.rank, batch.key.session}));
+    end = write_varint(end, stored_indexes[batch.session_index]);
     end = write_varint(write_varint(end, batch.key.sequence), batch.size);
     end = write_varint(end, batch.packed_entry_count);
     if (batch.packed_entry_count == 0) {
@@ -75,23 +76,31 @@ std::optional<BatchSection> decode_section(std::string_view encoded, EpochNumber
 
 }  // namespace
 
-std::string encode_batch_table(const BatchTable& table) {
-  SessionTable sessions;
-  std::string sections;
-  std::string encoded_section;
-  for (const auto& [group, section] : table) {
-    encoded_section.clear();
-    append_section(encoded_section, section, sessions);
-    append_varint(sections, group.value);
-    append_length_prefixed(sections, encoded_section);
-  }
+void append_batch_table(std::string& output, const BatchTable& table) {
+  constexpr uint32_t kUnused = UINT32_MAX;
+  // The table lists only the sessions that this segment has.
+  std::vector<uint32_t> stored_indexes;
+  uint32_t session_count = 0;
   std::string encoded;
-  append_varint(encoded, sessions.get_values().size());
-  for (const RankSessionId& sender : sessions.get_values()) {
-    append_varint(encoded, sender.rank);
-    append_fixed(encoded, sender.session);
+  for (const auto& [group, section] : table) {
+    for (const StoredBatch& batch : section.batches) {
+      if (batch.session_index >= stored_indexes.size()) {
+        stored_indexes.resize(2 * size_t{batch.session_index} + 1, kUnused);
+      }
+      if (stored_indexes[batch.session_index] != kUnused) continue;
+      stored_indexes[batch.session_index] = session_count++;
+      append_varint(encoded, batch.key.rank);
+      append_fixed(encoded, batch.key.session);
+    }
   }
-  return encoded + sections;
+  append_varint(output, session_count);
+  output += encoded;
+  for (const auto& [group, section] : table) {
+    encoded.clear();
+    append_section(encoded, section, stored_indexes);
+    append_varint(output, group.value);
+    append_length_prefixed(output, encoded);
+  }
 }
 
 std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumber epoch,

@@ -20,6 +20,8 @@ struct StoredBatch {
   uint32_t packed_entry_count = 0;  // 0 for a verbatim batch.
   // Verbatim: in the file. Packed: of its first element in BatchSection::entry_positions.
   uint64_t offset = 0;
+  // Equal for batches of the same rank and session, and small. Only encoding needs it.
+  uint32_t session_index = 0;
 };
 
 using CatalogUpdateList = std::vector<std::pair<std::string, CatalogUpdate>>;
@@ -40,7 +42,7 @@ struct BatchSection {
 // Lets a restart register a segment's batches, and a repair find them.
 using BatchTable = std::map<GroupId, BatchSection>;
 
-std::string encode_batch_table(const BatchTable& table);
+void append_batch_table(std::string& output, const BatchTable& table);
 // Skips all sections but that of `only_group`, if it is given.
 std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumber epoch,
                                              std::optional<GroupId> only_group = {});

@@ -17,7 +17,7 @@ bool BatchWindow::is_small_batch(const BatchView& batch) {
          std::clamp(batch.record_count * kSmallRecordBytes, kSmallBatchBytes, kMaxSmallBatchBytes);
 }
 
-void BatchWindow::add_batch(const BatchView& batch) {
+void BatchWindow::add_batch(const NumberedBatch& batch) {
   const size_t size = batch.encoding.size();
   if (free_bytes_ < size) {
     // Whole multiples leave little unused if the following batches are similar.
@@ -26,7 +26,7 @@ void BatchWindow::add_batch(const BatchView& batch) {
   }
   char* const copy = buffers_.back().data() + buffers_.back().size() - free_bytes_;
   free_bytes_ -= size;
-  BatchView& stored = batches_.emplace_back(batch);
+  NumberedBatch& stored = batches_.emplace_back(batch);
   stored.encoding = {copy, size};
   stored.encoded_records = stored.encoding.substr(size - batch.encoded_records.size());
   write_bytes(copy, batch.encoding);

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/batch.h"
+#include "storage/batch_key_set.h"
 
 namespace epochstore::storage {
 
@@ -15,13 +15,15 @@ class BatchWindow {
   static bool is_small_batch(const BatchView& batch);
 
   // Copies `batch`, which may share its buffer with a much larger frame.
-  void add_batch(const BatchView& batch);
+  void add_batch(const NumberedBatch& batch);
   // In arrival order.
-  std::span<const BatchView> get_batches() const { return batches_; }
-  size_t get_memory_bytes() const { return buffer_bytes_ + batches_.size() * sizeof(BatchView); }
+  std::span<const NumberedBatch> get_batches() const { return batches_; }
+  size_t get_memory_bytes() const {
+    return buffer_bytes_ + batches_.size() * sizeof(NumberedBatch);
+  }
 
  private:
-  std::vector<BatchView> batches_;
+  std::vector<NumberedBatch> batches_;
   BufferList buffers_;
   size_t buffer_bytes_ = 0;
   size_t free_bytes_ = 0;  // At the end of the last buffer.

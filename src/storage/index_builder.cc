@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kBlockBytes = size_t{16} << 10;
 // Every so many entries, one has its whole key, which allows a binary search.
 constexpr size_t kRestartInterval = 32;
+// Besides the entry itself; it leaves room for a batch table. Pages that stay unused cost nothing.
+constexpr size_t kReservedBytesPerEntry = 24;
 constexpr size_t kMinArenaBufferBytes = size_t{1} << 10;
 constexpr size_t kMaxArenaBufferBytes = size_t{256} << 10;
 
@@ -225,7 +227,8 @@ std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo&
 // A counting sort by prefix leaves parts that fit the CPU's cache.
 IndexEncoder::IndexEncoder(const IndexBuilder& builder)
     : builder_(builder),
-      blocks_(std::make_unique<BlockEncoder>(builder.entry_bytes_ + 10 * builder.slots_.size())),
+      blocks_(std::make_unique<BlockEncoder>(builder.entry_bytes_ +
+                                             kReservedBytesPerEntry * builder.slots_.size())),
       remaining_prefixes_(builder.prefixes_.get_values().size()),
       slot_indexes_(builder.slots_.size()),
       prefix_offsets_(remaining_prefixes_.size() + 1),

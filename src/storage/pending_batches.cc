@@ -40,6 +40,10 @@ const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
   return group != position->second.groups.end() ? &group->second : nullptr;
 }
 
+PendingBatches::Group* PendingBatches::find_group(ReplicaId replica, EpochNumber epoch) {
+  return const_cast<Group*>(std::as_const(*this).find_group(replica, epoch));
+}
+
 PendingBatches::Group& PendingBatches::get_or_add_group(ReplicaId replica, EpochNumber epoch) {
   Epoch& state = epochs_[{replica.container, epoch}];
   return state.groups.try_emplace(replica.group, state.sessions).first->second;
@@ -52,13 +56,17 @@ bool PendingBatches::has_batch(const BatchHeader& header) const {
 
 Status PendingBatches::append_batch(const Batch& batch) {
   const BatchHeader& header = batch.header;
-  const EpochNumber installed_through =
-      table_.get_replica({header.container, header.group}).state.installed_through;
-  if (header.epoch <= installed_through) {
+  const ReplicaId replica{header.container, header.group};
+  Group* group = find_group(replica, header.epoch);
+  if (group != nullptr) {
+    // An install discards the groups of its epoch and of earlier ones, so this epoch is open.
+    if (group->keys.contains_key(header.key)) return {};
+  } else if (const EpochNumber installed_through =
+                 table_.get_replica(replica).state.installed_through;
+             header.epoch <= installed_through) {
     return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
                       header.epoch, installed_through);
   }
-  if (has_batch(header)) return {};
   if (batch.bytes.size() + window_bytes_ > context_.get_available_bytes()) {
     context_.count_event("storage_no_space_total");
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
@@ -66,14 +74,14 @@ Status PendingBatches::append_batch(const Batch& batch) {
   }
 
   context_.last_append_time = context_.runtime.get_time();
-  Group& group = get_or_add_group({header.container, header.group}, header.epoch);
-  group.keys.insert_key(header.key);
+  if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
+  const NumberedBatch numbered_batch{batch, group->keys.insert_key(header.key)};
   if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
-    write_verbatim(key, epochs_.at(key), group, batch);
+    write_verbatim(key, epochs_.at(key), *group, numbered_batch);
     return {};
   }
-  add_to_window(group, batch);
+  add_to_window(*group, numbered_batch);
   while (window_bytes_ >= get_max_window_bytes()) write_oldest_window();
   if (!window_timer_) write_expired_windows();
   return {};
@@ -83,7 +91,7 @@ uint64_t PendingBatches::get_max_window_bytes() const {
   return std::clamp(context_.options.memory_bytes / 16, uint64_t{1}, kMaxWindowBytes);
 }
 
-void PendingBatches::add_to_window(Group& group, const Batch& batch) {
+void PendingBatches::add_to_window(Group& group, const NumberedBatch& batch) {
   const BatchHeader& header = batch.header;
   if (group.window.get_batches().empty()) {
     window_starts_.push_back(
@@ -108,7 +116,8 @@ void PendingBatches::write_oldest_window() {
   const bool is_large = window_bytes_ >= std::min(kMinPackedWindowBytes, get_max_window_bytes());
   if (!is_large && !epoch.close_timer) {
     const BatchWindow window = take_window(group);
-    for (const BatchView& batch : window.get_batches()) write_verbatim(key, epoch, group, batch);
+    for (const NumberedBatch& batch : window.get_batches())
+      write_verbatim(key, epoch, group, batch);
     return;
   }
   write_window_packed(key, epoch, group);
@@ -146,7 +155,7 @@ SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch,
 }
 
 void PendingBatches::write_verbatim(const EpochKey& key, Epoch& epoch, Group& group,
-                                    const BatchView& batch) {
+                                    const NumberedBatch& batch) {
   prepare_writer(key, epoch, group).add_batch(batch);
   if (epoch.writer->is_full()) close_segment(key, epoch);
 }
@@ -234,15 +243,14 @@ Task<Status> PendingBatches::add_recovered_batches(std::shared_ptr<Segment> segm
 void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSection* section) {
   const ReplicaId replica{ContainerId(segment.info.container()), id};
   const EpochNumber epoch = segment.info.batch_epoch();
-  if (find_group(replica, epoch) == nullptr) return;
-  Group& group = get_or_add_group(replica, epoch);
-  if (group.parts.erase(segment.info.id()) == 0) return;
+  Group* const group = find_group(replica, epoch);
+  if (group == nullptr || group->parts.erase(segment.info.id()) == 0) return;
   --segment.pending_group_count;
-  const bool can_erase_keys = section != nullptr && !group.has_duplicates;
+  const bool can_erase_keys = section != nullptr && !group->has_duplicates;
   if (can_erase_keys) {
-    for (const StoredBatch& batch : section->batches) group.keys.erase_key(batch.key);
+    for (const StoredBatch& batch : section->batches) group->keys.erase_key(batch.key);
   }
-  if (!can_erase_keys || group.keys.is_empty()) discard_epochs(replica, epoch, epoch);
+  if (!can_erase_keys || group->keys.is_empty()) discard_epochs(replica, epoch, epoch);
   table_.report_change(replica.container);
 }
 
@@ -270,12 +278,10 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
     table_.list_pending_segment(writer->get_segment());
   }
   for (auto& [id, section] : std::exchange(writer->get_batch_table(), {})) {
-    const Group* const group = find_group({key.first, id}, key.second);
+    Group* const group = find_group({key.first, id}, key.second);
     if (group == nullptr || !group->parts.contains(segment.info.id())) continue;
     if (status.is_ok()) {
-      get_or_add_group({key.first, id}, key.second)
-          .parts.at(segment.info.id())
-          .set_summary(section);
+      group->parts.at(segment.info.id()).set_summary(section);
     } else {
       forget_part(id, segment, &section);
     }

@@ -80,12 +80,13 @@ class PendingBatches {
   };
 
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
+  Group* find_group(ReplicaId replica, EpochNumber epoch);
   Group& get_or_add_group(ReplicaId replica, EpochNumber epoch);
-  void add_to_window(Group& group, const Batch& batch);
+  void add_to_window(Group& group, const NumberedBatch& batch);
   BatchWindow take_window(Group& group);
   // Returns the epoch's writer, whose segment becomes a part of `group`.
   SegmentWriter& prepare_writer(const EpochKey& key, Epoch& epoch, Group& group);
-  void write_verbatim(const EpochKey& key, Epoch& epoch, Group& group, const BatchView& batch);
+  void write_verbatim(const EpochKey& key, Epoch& epoch, Group& group, const NumberedBatch& batch);
   void write_window_packed(const EpochKey& key, Epoch& epoch, Group& group);
   // Writing one group at a time keeps each step of the event loop short.
   void write_oldest_window();

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "storage/batch_indexing.h"
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {
@@ -111,6 +112,27 @@ TEST_F(PendingBatchesTest, BatchesSurviveProcessCrashSoonAfterWritesEnd) {
   std::ranges::move(append_batches(1000, 1, 1, 300), std::back_inserter(batches));
   simulation_.run_for(3s);
   crash_and_restart(CrashKind::kProcess);
+  expect_durable_batches(batches);
+}
+
+// In storage format version 3, the index directly follows the batches, with no trailer.
+TEST_F(PendingBatchesTest, RecoversUnlistedSegmentOfVersion3OnFullDisk) {
+  const std::vector<Batch> batches{make_put_batch({0, 1, 7}, 3, 300),
+                                   make_put_batch({1, 1, 9}, 1, 8)};
+  std::string contents;
+  IndexBuilder index;
+  BatchTable table;
+  for (const Batch& batch : batches) {
+    index_batch({batch}, contents.size(), index, table);
+    contents += batch.encoding;
+  }
+  disk::SegmentInfo info;
+  contents += index.encode_index(contents.size(), info);
+  contents.resize(round_up(contents.size(), kDiskBlockBytes));
+  store_.crash_node();
+  store_.get_disk().restore_image({{fmt::format("1-{}-{}.segment", kContainer, kEpoch), contents}});
+  store_.get_disk().get_options().capacity_bytes = contents.size();
+  store_.restart_node();
   expect_durable_batches(batches);
 }
 

@@ -32,7 +32,7 @@ bool scan_element(const Buffer& bytes, const disk::SegmentInfo& info, FrameChain
     return false;
   }
   chain.add_batch(*batch);
-  index_batch(*batch, scan.end_offset, scan.index, scan.table);
+  index_batch({*batch}, scan.end_offset, scan.index, scan.table);
   return true;
 }
 

@@ -38,15 +38,15 @@ SegmentWriter::~SegmentWriter() {
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
 
-void SegmentWriter::add_batch(const BatchView& batch) {
+void SegmentWriter::add_batch(const NumberedBatch& batch) {
   index_batch(batch, size_, index_, batch_table_);
   batch_table_bytes_ += sizeof(StoredBatch);
   chain_.add_batch(batch);
   append_bytes(batch.encoding);
 }
 
-void SegmentWriter::add_packed_batches(std::span<const BatchView> batches) {
-  for (const BatchView& batch : batches) {
+void SegmentWriter::add_packed_batches(std::span<const NumberedBatch> batches) {
+  for (const NumberedBatch& batch : batches) {
     batch_table_bytes_ += sizeof(StoredBatch) + batch.record_count * sizeof(uint32_t);
   }
   const Buffer payloads = pack_batches(batches, size_ + kFramePrefixBytes, index_, batch_table_);

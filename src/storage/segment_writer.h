@@ -17,9 +17,9 @@ class SegmentWriter {
   ~SegmentWriter();
 
   // Stores `batch` verbatim.
-  void add_batch(const BatchView& batch);
+  void add_batch(const NumberedBatch& batch);
   // Stores only the payloads of `batches`, which belong to one group.
-  void add_packed_batches(std::span<const BatchView> batches);
+  void add_packed_batches(std::span<const NumberedBatch> batches);
   void add_record(std::string_view sort_key, const Record& record);
   bool is_full() const;
   bool has_failed() const { return !status_.is_ok(); }
