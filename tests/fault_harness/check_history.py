@@ -5,7 +5,7 @@ Usage: check_history.py DIRECTORY...    Exits with 1 if there is a violation.
 Each *.jsonl file below a DIRECTORY holds one process's events, in order:
 
     process      first line; `clock` identifies the host's monotonic clock
-    setup        the job's rank count and array shape
+    setup        the job's rank count and array shapes
     join         open_epochs() for this process's ranks
     write        the operations of each of those ranks
     abort        abort()
@@ -14,7 +14,7 @@ Each *.jsonl file below a DIRECTORY holds one process's events, in order:
     stale_write  a write to an epoch known to be at or below the highest committed epoch
     observe      a call that returns the highest committed epoch
     name, pin    create_named_snapshot(), and acquire_snapshot() by epoch number
-    read         a read through a held snapshot, with its result
+    read         a read through a held snapshot, with its result; `is_borrowed`: without a pin
     audit        the end of a pass over all retained epochs, after the writers have stopped
 """
 
@@ -115,6 +115,8 @@ class HistoryChecker:
 
     def check_errors(self) -> Iterator[Violation]:
         for event in self.failures:
+            if event.get("is_borrowed") and event["status"] == "snapshot_released":
+                continue
             if event["status"] not in EXPECTED_ERRORS.get(event["type"], ()):
                 promise = SNAPSHOTS if event["type"] == "read" else INTERFACE
                 yield make_violation(promise, event, f"{event['status']}: {event['message']}")
@@ -155,7 +157,7 @@ class HistoryChecker:
         return [item for write in writes for rank in write["operations"] for item in rank]
 
     def check_reads(self) -> Iterator[Violation]:
-        model = Model(self.setup["row_count"], self.setup["column_count"])
+        model = Model(self.setup["row_counts"], self.setup["column_count"])
         reads = self.group_by_epoch("read")
         audit_processes = {audit["process"] for audit in self.successes["audit"]}
         for epoch in sorted(self.committed.keys() | reads.keys()):
@@ -164,7 +166,7 @@ class HistoryChecker:
             for read in reads[epoch]:
                 if difference := model.compare_read(read):
                     promise = DURABILITY if read["process"] in audit_processes else ATOMICITY
-                    yield make_violation(promise, read, f"{read['kind']}: {difference}")
+                    yield make_violation(promise, read, f"{read['object']}: {difference}")
 
     def check_monotonicity(self) -> Iterator[Violation]:
         """No call returns less than one that ended before it began.

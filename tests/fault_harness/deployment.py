@@ -1,6 +1,7 @@
 """The processes of a cluster and of the job that loads it, driven through the command line."""
 
 import json
+import shutil
 import subprocess
 import time
 import tomllib
@@ -14,6 +15,7 @@ from network import Network
 
 CONTAINER = "faults"
 CLIENT_HOST_COUNT = 4
+EXIT_CODE_UNAVAILABLE = 4
 NODE_ROLES = ("server", "coordinator")
 
 
@@ -68,8 +70,8 @@ class Process:
 
 
 class Deployment:
-    """Hosts 0 to options.hosts - 1 run nodes and are failure domains. Client hosts follow, and the
-    last host runs the driver's own commands."""
+    """Hosts 0 to options.hosts - 1 run nodes and are failure domains. The hosts of separate
+    coordinators and of clients follow, and the last host runs the driver's own commands."""
 
     def __init__(self, options: Namespace, directory: Path, uses_namespaces: bool) -> None:
         self.options = options
@@ -77,7 +79,9 @@ class Deployment:
         self.config_path = directory / "cluster.toml"
         self.log_directory = directory / "logs"
         self.log_directory.mkdir()
-        self.driver_host: int = options.hosts + CLIENT_HOST_COUNT
+        self.node_host_count: int = options.hosts
+        self.node_host_count += options.coordinators if options.separate_coordinators else 0
+        self.driver_host = self.node_host_count + CLIENT_HOST_COUNT
         self.network = Network(self.driver_host + 1, uses_namespaces)
         self.processes: list[Process] = []
 
@@ -103,17 +107,56 @@ class Deployment:
         arguments += [f"--set={setting}" for setting in options.settings]
         if (result := self.run_cli("cluster", "init", *arguments)).returncode != 0:
             raise HarnessError(f"cluster init: {result.stderr}")
-        config = tomllib.loads(self.config_path.read_text())
+        if options.separate_coordinators:
+            self.move_coordinators()
+        config = self.load_config()
         for role in NODE_ROLES:
-            for index, node in enumerate(config[f"{role}s"]):
-                host = self.network.addresses.index(node["address"].split(":")[0])
-                flags = [f"--config={self.config_path}", f"--id={index}"]
-                command = self.make_command(host, "epochstore", role, *flags)
-                data_directory = self.directory / node["data_directory"]
-                self.start_process(
-                    Process(role, index, host, self.log_directory, command, data_directory)
-                )
+            for node in config[f"{role}s"]:
+                self.start_node(role, node)
         self.wait_until_healthy()
+
+    def load_config(self) -> dict[str, Any]:
+        return tomllib.loads(self.config_path.read_text())
+
+    def move_coordinators(self) -> None:
+        text = self.config_path.read_text()
+        for node in self.load_config()["coordinators"]:
+            address = self.network.addresses[self.options.hosts + node["id"]]
+            text = text.replace(f'"{node["address"]}"', f'"{address}:7400"')
+        self.config_path.write_text(text)
+
+    def start_node(self, role: str, node: dict[str, Any]) -> None:
+        host = self.network.addresses.index(node["address"].split(":")[0])
+        flags = [f"--config={self.config_path}", f"--id={node['id']}"]
+        command = self.make_command(host, "epochstore", role, *flags)
+        directory = self.directory / node["data_directory"]
+        self.start_process(Process(role, node["id"], host, self.log_directory, command, directory))
+
+    def add_server(self, host: int) -> None:
+        """Needs namespaces: on a shared host, `node add` would start the process itself."""
+        index = len(self.load_config()["servers"])
+        address = f"{self.network.addresses[host]}:{10000 + index}"
+        self.run_until_answered("node", "add", "--address", address)
+        self.start_node("server", self.load_config()["servers"][index])
+
+    def remove_server(self, server: Process) -> None:
+        self.run_until_answered("node", "remove", server.index)
+        self.processes.remove(server)
+        server.kill()
+        assert server.data_directory
+        shutil.rmtree(server.data_directory, ignore_errors=True)
+
+    def run_until_answered(self, *arguments: object) -> None:
+        """Runs a `node` command, and repeats it after a timeout, as the manual says."""
+        flags = ["--config", self.config_path, "--timeout-seconds", self.options.timeout_seconds]
+
+        def has_succeeded() -> bool:
+            result = self.run_cli(*arguments, *flags)
+            if result.returncode not in (0, EXIT_CODE_UNAVAILABLE):
+                raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr}")
+            return result.returncode == 0
+
+        self.wait_until(f"success of {arguments}", has_succeeded)
 
     def start_process(self, process: Process) -> Process:
         self.processes.append(process)
@@ -122,7 +165,7 @@ class Deployment:
 
     def start_client(self, role: str, index: int = 0) -> Process:
         options = self.options
-        host = options.hosts + index % CLIENT_HOST_COUNT
+        host = self.node_host_count + index % CLIENT_HOST_COUNT
         arguments = {
             "config": self.config_path,
             "history-directory": self.directory / "history",
@@ -174,9 +217,14 @@ class Deployment:
 
         self.wait_until("commit", has_committed)
 
-    def find_leader(self) -> str | None:
-        leader: str | None = self.query_cluster("cluster", "status").get("leader")
-        return leader
+    def wait_until_replicas_agree(self) -> None:
+        """A failed attempt marks a corrupted replica, which its server then repairs."""
+        command = ["verify", CONTAINER, "--config", self.config_path]
+        self.wait_until("successful verify", lambda: self.run_cli(*command).returncode == 0)
+
+    def find_leader(self) -> Process | None:
+        name = self.query_cluster("cluster", "status").get("leader")
+        return next((process for process in self.processes if process.get_name() == name), None)
 
     def save_diagnostics(self) -> None:
         for command in (["cluster", "status"], ["epoch", "list", CONTAINER], ["metrics"]):

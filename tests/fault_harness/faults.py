@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import NamedTuple
 
 from deployment import NODE_ROLES, Deployment, Process
@@ -17,7 +18,11 @@ class Fault(NamedTuple):
     target: str  # A role; or "host" or "cluster" for all nodes there; or "client_host".
 
     def loses_disk(self) -> bool:
-        return self.action in ("old_disk", "empty_disk")
+        return self.action in ("old_disk", "empty_disk", "corrupt_disk", "remove")
+
+    def get_priority(self) -> tuple[bool, bool]:
+        """A membership change needs a leader, so it precedes the other faults of its episode."""
+        return (self not in MEMBERSHIP_FAULTS, not self.loses_disk())
 
     def permits_commits(self) -> bool:
         """Whether commits must continue while this fault alone lasts."""
@@ -35,7 +40,13 @@ PROCESS_FAULTS = [
         for action in ("old_disk", "empty_disk")
         for target in (*NODE_ROLES, "host")
     ),
+    *(Fault("terminate", target) for target in NODE_ROLES),
+    Fault("corrupt_disk", "server"),
 ]
+# "drain" and "remove" add a replacement on the same host. "remove" first destroys the server.
+MEMBERSHIP_FAULTS = [Fault(action, "server") for action in ("add", "drain", "remove")]
+LEADER_CUT = Fault("cut_from_servers", "coordinator")
+SIGNALS = {"pause": signal.SIGSTOP, "terminate": signal.SIGTERM}
 NETWORK_FAULTS = [
     Fault(action, target)
     for action in ("isolate", "cut_one_way", "cut_some_links")
@@ -51,7 +62,11 @@ class FaultInjector:
     def __init__(self, deployment: Deployment) -> None:
         self.deployment = deployment
         self.random = random.Random(deployment.options.seed)
-        self.faults = PROCESS_FAULTS + NETWORK_FAULTS * deployment.network.uses_namespaces
+        self.faults = list(PROCESS_FAULTS)
+        if deployment.network.uses_namespaces:
+            self.faults += NETWORK_FAULTS + MEMBERSHIP_FAULTS
+            self.faults += [LEADER_CUT] * deployment.options.separate_coordinators
+        self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
         self.counts: Counter[str] = Counter()
         self.image_directory = deployment.directory / "images"
         self.affected_processes: set[Process] = set()  # In the current episode.
@@ -60,20 +75,20 @@ class FaultInjector:
         """Each fault leads an episode once before any does again; others may accompany it."""
         self.save_initial_images()
         leading_faults: list[Fault] = []
-        for episode in range(episode_count):
+        for episode in range(episode_count or len(self.faults)):
             leading_faults = leading_faults or self.random.sample(self.faults, len(self.faults))
             faults = [leading_faults.pop()]
             for fault in self.random.choices(self.faults, k=self.random.choice([0, 0, 1, 2, 3])):
                 if not (fault.loses_disk() and any(map(Fault.loses_disk, faults))):
                     faults.append(fault)
             log_message(f"episode {episode}")
-            self.run_episode(sorted(faults, key=lambda fault: not fault.loses_disk()))
+            self.run_episode(sorted(faults, key=Fault.get_priority))
 
     def run_episode(self, faults: list[Fault]) -> None:
         deployment = self.deployment
         must_commit = len(faults) == 1 and faults[0].permits_commits()
         # Other episodes may begin during the catch-up or rebuild from the previous one.
-        if must_commit or faults[0].loses_disk():
+        if must_commit or any(map(Fault.loses_disk, faults)):
             deployment.wait_until_healthy()
         self.affected_processes.clear()
         repairs = []
@@ -90,17 +105,19 @@ class FaultInjector:
             time.sleep(self.random.uniform(0, 0.2))
         log_message("  repaired")
         deployment.wait_for_progress()
+        while self.retiring_servers:
+            deployment.remove_server(self.retiring_servers.pop())
 
     def choose_processes(self, target: str) -> list[Process]:
         if target in ("host", "cluster"):
             processes = self.deployment.list_processes(*NODE_ROLES)
-            host = self.random.choice(processes).host
+            host = self.random.choice(self.deployment.list_processes("server")).host
             return [node for node in processes if target == "cluster" or node.host == host]
         processes = self.deployment.list_processes(target)
         chosen = self.random.choice(processes)
         if target == "coordinator" and self.random.random() < 0.6:
             leader = None if self.affected_processes else self.deployment.find_leader()
-            return [next((node for node in processes if node.get_name() == leader), chosen)]
+            return [leader or chosen]
         is_whole_job = target == "writer" and self.random.random() < 0.2
         return processes if is_whole_job else [chosen]
 
@@ -109,15 +126,22 @@ class FaultInjector:
         self.deployment.check_processes()
         if fault in NETWORK_FAULTS:
             return self.cut_links(fault)
+        if fault == LEADER_CUT:
+            return self.cut_leader_from_servers()
+        if fault in MEMBERSHIP_FAULTS:
+            self.change_membership(fault)
+            return lambda: None
         processes = self.choose_processes(fault.target)
         processes = [process for process in processes if process not in self.affected_processes]
         self.affected_processes.update(processes)
         if processes:
             self.record_fault(fault, " ".join(process.get_name() for process in processes[:8]))
         for process in processes:
-            process.send_signal(signal.SIGSTOP if fault.action == "pause" else signal.SIGKILL)
+            process.send_signal(SIGNALS.get(fault.action, signal.SIGKILL))
         if fault.action != "pause":
             for process in processes:
+                if fault.action == "terminate":
+                    process.wait_for_success(self.deployment.options.timeout_seconds)
                 process.kill()
                 self.change_disk(process, fault)
 
@@ -130,6 +154,19 @@ class FaultInjector:
 
         return repair_processes
 
+    def change_membership(self, fault: Fault) -> None:
+        servers = self.deployment.list_processes("server")
+        server = self.random.choice([item for item in servers if item not in self.retiring_servers])
+        self.record_fault(fault, f"{server.get_name()} of host {server.host}")
+        if fault.action == "remove":
+            self.affected_processes.add(server)
+            server.kill()
+        self.deployment.add_server(server.host)
+        if fault.action == "drain":
+            self.deployment.run_until_answered("node", "drain", server.index, "--no-wait")
+        if fault.action != "add":
+            self.retiring_servers.append(server)
+
     def record_fault(self, fault: Fault, detail: str) -> None:
         self.counts[f"{fault.action}_{fault.target}"] += 1
         log_message(f"  {fault.action} {fault.target}: {detail}")
@@ -137,12 +174,29 @@ class FaultInjector:
     def change_disk(self, process: Process, fault: Fault) -> None:
         if not process.data_directory:
             return
-        if fault.loses_disk():
+        image = self.image_directory / process.get_name()
+        if fault.action == "corrupt_disk":
+            self.corrupt_files(process.data_directory)
+        elif fault.loses_disk() and process.data_directory.exists():
             shutil.rmtree(process.data_directory)
-        if fault.action == "old_disk":
-            shutil.copytree(self.image_directory / process.get_name(), process.data_directory)
-        if fault.action == "kill" and self.random.random() < 0.5:
+        # A server that was added later may have no image yet.
+        if fault.action == "old_disk" and image.exists():
+            shutil.copytree(image, process.data_directory)
+        if (
+            fault.action == "kill"
+            and self.random.random() < 0.5
+            and process.data_directory.exists()
+        ):
             self.save_image(process)
+
+    def corrupt_files(self, directory: Path) -> None:
+        """Overwrites 64 random bytes in about half of the segments and manifests."""
+        generator = random.Random(self.random.random())  # The file count varies between runs.
+        for path in [*directory.glob("*.segment"), *directory.glob("MANIFEST-*")]:
+            if generator.random() < 0.5 and (size := path.stat().st_size) > 64:
+                with path.open("r+b") as file:
+                    file.seek(generator.randrange(size - 64))
+                    file.write(generator.randbytes(64))
 
     def save_image(self, node: Process) -> None:
         assert node.data_directory and not node.child
@@ -162,7 +216,7 @@ class FaultInjector:
 
     def cut_links(self, fault: Fault) -> Callable[[], None]:
         hosts = range(self.deployment.driver_host)
-        node_host_count = self.deployment.options.hosts
+        node_host_count = self.deployment.node_host_count
         is_client = fault.target == "client_host"
         host = self.random.choice(hosts[node_host_count:] if is_client else hosts[:node_host_count])
         peers = [peer for peer in range(len(hosts) + 1) if peer != host]
@@ -173,5 +227,16 @@ class FaultInjector:
             directions = [self.random.choice(directions)]
         links = [link for direction in directions for link in direction]
         self.record_fault(fault, f"host {host}, {len(links)} links, first {links[0]}, {peers=}")
+        return self.block_links(links)
+
+    def cut_leader_from_servers(self) -> Callable[[], None]:
+        """The leader still reaches the clients and the other coordinators."""
+        leader = None if self.affected_processes else self.deployment.find_leader()
+        leader = leader or self.random.choice(self.deployment.list_processes("coordinator"))
+        self.record_fault(LEADER_CUT, leader.get_name())
+        links = [(leader.host, host) for host in range(self.deployment.options.hosts)]
+        return self.block_links(links + [(target, source) for source, target in links])
+
+    def block_links(self, links: list[tuple[int, int]]) -> Callable[[], None]:
         self.deployment.network.set_links_blocked(links, True)
         return lambda: self.deployment.network.set_links_blocked(links, False)

@@ -23,7 +23,11 @@ Status create_container(const Client& client, const Arguments& arguments, Histor
   RETURN_IF_ERROR(client.create_container(
       arguments.container_name, {.writer_timeout = timeout, .stall_timeout = 2 * timeout}));
   history.record_event("setup", {{"rank_count", arguments.options.rank_count},
-                                 {"row_count", arguments.options.get_row_count()},
+                                 {"row_counts",
+                                  {{kArrayName, arguments.options.get_row_count()},
+                                   {kTilesName, arguments.options.get_row_count()},
+                                   {kBulkName, kBulkRowCount},
+                                   {kSeriesName, 0}}},
                                  {"column_count", kColumnCount}});
   return {};
 }

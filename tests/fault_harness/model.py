@@ -2,6 +2,7 @@
 
 from array import array
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
@@ -27,11 +28,15 @@ def describe_difference(actual: Sequence[Any], expected: Sequence[Any]) -> str |
     return f"{len(actual)} items; expected {len(expected)}"
 
 
+def make_run(stamp: int, length: int) -> array:
+    return array("Q", [stamp]) * length
+
+
 class Model:
-    def __init__(self, row_count: int, column_count: int) -> None:
+    def __init__(self, row_counts: dict[str, int], column_count: int) -> None:
         self.column_count = column_count
-        self.elements = array("Q", [0]) * (row_count * column_count)
-        self.tables: dict[str, dict[str, str]] = {"table": {}, "log": {}}
+        self.arrays = {name: make_run(0, rows * column_count) for name, rows in row_counts.items()}
+        self.tables: dict[str, dict[str, str]] = defaultdict(dict)
         self.sorted_keys: dict[str, list[str]] = {}
 
     def apply_epoch(self, operations: list[Operation]) -> None:
@@ -46,28 +51,40 @@ class Model:
 
     def apply_operation(self, operation: Operation) -> None:
         match operation:
-            case ["box", start, count, stamp]:
-                row = array("Q", [stamp]) * count[1]
-                for row_slice in self.list_row_slices(start, count):
-                    self.elements[row_slice] = row
+            case ["box", name, start, count, step, stamp]:
+                row = make_run(stamp, count[1])
+                for row_slice in self.list_row_slices(start, count, step):
+                    self.arrays[name][row_slice] = row
             case ["put", name, key, digest]:
                 self.tables[name][key] = digest
             case ["delete", name, key]:
                 self.tables[name].pop(key, None)
-            case ["points", indexes, stamp]:
+            case ["put_range", name, first_number, count, prefix]:
+                for number in range(first_number, first_number + count):
+                    self.tables[name][f"record/{number:07}"] = f"{prefix}{number}"
+            case ["delete_range", name, first_number, count]:
+                for number in range(first_number, first_number + count):
+                    self.tables[name].pop(f"record/{number:07}", None)
+            case ["points", name, indexes, stamp]:
                 for index in indexes:
-                    self.elements[index] = stamp
-            case ["delete_object", "array"]:
-                self.elements = array("Q", [0]) * len(self.elements)
+                    self.arrays[name][index] = stamp
+            case ["resize", name, row_count]:
+                elements = self.arrays[name][: row_count * self.column_count]
+                padding = make_run(0, row_count * self.column_count - len(elements))
+                self.arrays[name] = elements + padding
+            case ["delete_object", name] if name in self.arrays:
+                self.arrays[name] = make_run(0, len(self.arrays[name]))
             case ["delete_object", name]:
                 self.tables[name].clear()
             case _:
                 raise ValueError(f"unknown operation {operation}")
 
-    def list_row_slices(self, start: list[int], count: list[int]) -> list[slice]:
+    def list_row_slices(self, start: list[int], count: list[int], step: list[int]) -> list[slice]:
         first = start[0] * self.column_count + start[1]
-        offsets = range(first, first + count[0] * self.column_count, self.column_count)
-        return [slice(offset, offset + count[1]) for offset in offsets]
+        stride = step[0] * self.column_count
+        extent = (count[1] - 1) * step[1] + 1
+        offsets = range(first, first + count[0] * stride, stride)
+        return [slice(offset, offset + extent, step[1]) for offset in offsets]
 
     def list_entries(self, name: str, prefix: str) -> list[list[str]]:
         if name not in self.sorted_keys:
@@ -84,9 +101,16 @@ class Model:
         if read["kind"] == "get":
             table = self.tables[read["object"]]
             return describe_difference(result, [table.get(key) for key in read["keys"]])
+        elements = self.arrays[read["object"]]
+        shape = [len(elements) // self.column_count, self.column_count]
+        if read["shape"] != shape:
+            return f"the shape is {read['shape']}; expected {shape}"
         actual, expected = array("Q"), array("Q")
         for stamp, length in zip(result[::2], result[1::2], strict=True):
-            actual += array("Q", [stamp]) * length
-        for row_slice in self.list_row_slices(read["start"], read["count"]):
-            expected += self.elements[row_slice]
+            actual += make_run(stamp, length)
+        if read["kind"] == "points":
+            expected.extend(elements[index] for index in read["indexes"])
+        else:
+            for row_slice in self.list_row_slices(read["start"], read["count"], read["step"]):
+                expected += elements[row_slice]
         return describe_difference(actual, expected)

@@ -29,7 +29,7 @@ def parse_options() -> argparse.Namespace:
     )
     for name, default, description in [
         ("seed", 1, "selects the faults and operations, but not their interleaving"),
-        ("episodes", 22, "each has one to four faults; 22 cover every kind"),
+        ("episodes", 0, "each has one to four faults; 0: one episode per kind of fault"),
         ("hosts", 5, "hosts with nodes; each is a failure domain"),
         ("servers-per-host", 2, "storage servers on each host"),
         ("coordinators", 3, "3 or 5"),
@@ -47,6 +47,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--bin-directory", type=Path, default=default_directory)
     parser.add_argument("--set", action="append", default=[], help="a cluster setting, NAME=VALUE")
     parser.add_argument("--no-partitions", action="store_true", help="use no network namespaces")
+    parser.add_argument(
+        "--separate-coordinators", action="store_true", help="run them on hosts without servers"
+    )
     options = parser.parse_args()
     options.bin_directory = options.bin_directory.resolve()
     settings = DEFAULT_SETTINGS | dict(setting.split("=", 1) for setting in options.set)
@@ -86,6 +89,7 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
             client.wait_for_success(options.timeout_seconds)
     log_message("auditing, with all hosts and then without one")
     deployment.run_client("audit")
+    deployment.wait_until_replicas_agree()
     deployment.check_processes()
     for node in injector.choose_processes("host"):
         node.kill()
@@ -97,7 +101,7 @@ def main() -> int:
     options = parse_options()
     uses_namespaces = not options.no_partitions and can_create_namespaces()
     if not uses_namespaces:
-        print("Skipping partitions: they need network namespaces, which only root can create.")
+        print("Skipping partitions and membership changes: only root can create their namespaces.")
     directory = Path(tempfile.mkdtemp(prefix="epochstore-faults-"))
     log_message(f"seed {options.seed} in {directory}")
     deployment = Deployment(options, directory, uses_namespaces)

@@ -12,20 +12,24 @@ from check_history import HistoryChecker, load_events
 def make_write(epoch, rank):
     """Rank 1 overlaps rank 0 in element 1. Stamps are 10 * epoch + rank."""
     operations = [
-        ["box", [0, rank], [1, 2], 10 * epoch + rank],
+        ["box", "array", [0, rank], [1, 2], [1, 1], 10 * epoch + rank],
         ["put", "table", f"rank/{rank}", f"{epoch}"],
         ["put", "log", f"epoch/{epoch}", ""],
     ]
     if (epoch, rank) == (2, 0):
-        operations += [["put", "table", "shared", "2"], ["points", [3], 29]]
+        operations += [["put", "table", "shared", "2"], ["points", "array", [3], 29]]
+        operations += [["resize", "series", 2], ["box", "series", [0, 0], [2, 2], [1, 2], 28]]
+        operations.append(["put_range", "records", 0, 3, "2#"])
     if (epoch, rank) == (6, 1):
-        operations.append(["delete", "table", "shared"])
+        operations += [["delete", "table", "shared"], ["delete_range", "records", 1, 2]]
+        operations += [["resize", "series", 1], ["resize", "series", 2]]
     return {"type": "write", "epoch": epoch, "first_rank": rank, "operations": [operations]}
 
 
 def make_history():
     """Epochs 2 and 6 commit, and epoch 4 aborts. Events are in time order, by label."""
-    events = {"setup": {"type": "setup", "rank_count": 2, "row_count": 1, "column_count": 4}}
+    setup = {"rank_count": 2, "row_counts": {"array": 1, "series": 0}, "column_count": 4}
+    events = {"setup": {"type": "setup"} | setup}
     for epoch in (2, 4, 6):
         for rank in (0, 1):
             events[f"write {epoch}/{rank}"] = make_write(epoch, rank)
@@ -33,7 +37,9 @@ def make_history():
             events[f"finish {epoch}/{rank}"] = finish
         events[f"commit {epoch}"] = {"type": "commit", "epoch": epoch, "copy_count": 3}
     events["commit 4"]["status"] = "epoch_aborted"
-    box = {"type": "read", "kind": "box", "start": [0, 0], "count": [1, 4]}
+    box = {"type": "read", "kind": "box", "start": [0, 0], "count": [1, 4], "step": [1, 1]}
+    box |= {"object": "array", "shape": [1, 4]}
+    points = {"type": "read", "kind": "points", "object": "series", "indexes": [2, 1, 6]}
     get = {"type": "read", "kind": "get", "object": "table", "keys": ["rank/0", "shared"]}
     listing = {"type": "read", "kind": "list", "epoch": 6, "prefix": ""}
     observe = {"type": "observe", "epoch": 6}
@@ -45,6 +51,8 @@ def make_history():
         "wait": observe | {"source": "wait_for_epoch", "process": "reader"},
         "box 2": box | {"epoch": 2, "result": [20, 1, 21, 2, 29, 1]},
         "box 6": box | {"epoch": 6, "result": [60, 1, 61, 2, 29, 1]},
+        "points": points | {"epoch": 6, "shape": [2, 4], "result": [28, 1, 0, 2]},
+        "records": listing | {"object": "records", "result": [["record/0000000", "2#0"]]},
         "get 6": get | {"epoch": 6, "result": ["6", None]},
         "list": listing | {"object": "table", "result": [["rank/0", "6"], ["rank/1", "6"]]},
         "log": listing | {"object": "log", "result": [["epoch/2", ""], ["epoch/6", ""]]},
@@ -80,6 +88,10 @@ VIOLATIONS = {
         "aborted write": {"box 6": {"result": [40, 1, 61, 2, 29, 1]}},
         "later write": {"box 2": {"result": [60, 1, 21, 2, 29, 1]}},
         "aggregated version": {"box 6": {"result": [60, 1, 61, 2, 0, 1]}},
+        "wrong shape": {"points": {"shape": [1, 4]}},
+        "truncated row": {"points": {"result": [28, 1, 0, 1, 28, 1]}},
+        "wrong borrowed read": {"points": {"result": [0, 3], "is_borrowed": True}},
+        "missing record": {"records": {"result": []}},
         "deleted key": {"get 6": {"result": ["6", "2"]}},
         "missing key": {"get 6": {"result": [None, None]}},
         "short listing": {"list": {"result": [["rank/0", "6"]]}},
@@ -100,6 +112,7 @@ VIOLATIONS = {
     check_history.SNAPSHOTS: {
         "released pin": {"box 2": {"status": "snapshot_released"}},
         "unreadable pin": {"box 2": {"status": "timeout"}},
+        "failed borrowed read": {"box 2": {"status": "corruption", "is_borrowed": True}},
         "dropped named snapshot": {"audit": {"retained_epochs": [6]}},
     },
     check_history.INTERFACE: {
@@ -111,6 +124,7 @@ VIOLATIONS = {
 
 CORRECT_CHANGES = {
     "unchanged": {},
+    "released borrowed epoch": {"box 2": {"status": "snapshot_released", "is_borrowed": True}},
     "commit known only from the log": {"commit 2": None, "name": None},
     "unknown outcome that was an abort": {"commit 4": None},
     "observation concurrent with the commit": {"observe": {"epoch": 2, "start_time": 0}},

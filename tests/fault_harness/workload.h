@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <atomic>
 #include <random>
 
@@ -13,10 +14,19 @@
 namespace epochstore::fault_harness {
 
 inline constexpr std::string_view kArrayName = "array";
+inline constexpr std::string_view kTilesName = "tiles";
+inline constexpr std::string_view kBulkName = "bulk";
+inline constexpr std::string_view kSeriesName = "series";
+inline constexpr std::array kArrayNames{kArrayName, kTilesName, kBulkName, kSeriesName};
 inline constexpr std::string_view kTableName = "table";
+inline constexpr std::string_view kRecordsName = "records";
+// Histories list the container's attributes like a key-value object of this name.
+inline constexpr std::string_view kAttributesName = "attributes";
 // One key per epoch, never deleted. It reveals the outcome of an epoch whose writers all died.
 inline constexpr std::string_view kLogName = "log";
-inline constexpr uint64_t kColumnCount = 512;
+inline constexpr uint64_t kColumnCount = 512;    // Of every array.
+inline constexpr uint64_t kBulkRowCount = 6144;  // 24 MiB.
+inline constexpr uint64_t kRecordCount = 5000;
 // Writers use even epochs, which leaves unused numbers below the highest committed epoch.
 inline constexpr EpochNumber kEpochStep = 2;
 inline constexpr EpochNumber kNamedSnapshotInterval = 50;
@@ -41,7 +51,10 @@ struct Workload {
   std::mt19937_64 random;
 
   uint64_t generate_below(uint64_t limit) { return random() % limit; }
-  Hyperslab generate_box(uint64_t max_row_count, uint64_t max_column_count);
+  // One box in eight has steps above 1. `array_row_count` must be positive.
+  Hyperslab generate_box(uint64_t array_row_count, uint64_t max_row_count,
+                         uint64_t max_column_count);
+  IndexList generate_points(uint64_t array_row_count, size_t point_count);
   // Records the highest committed epoch and returns it, or 0 after an error.
   EpochNumber observe_committed_epoch();
   void record_observation(std::string_view source, int64_t start_time,
@@ -49,11 +62,8 @@ struct Workload {
   void pause() const;
 };
 
-// Returns the array's row-major index of the element at `offset` within `box`.
-inline uint64_t get_element_index(const Hyperslab& box, uint64_t offset) {
-  return (box.start[0] + offset / box.count[1]) * kColumnCount + box.start[1] +
-         offset % box.count[1];
-}
+// Returns the row-major indexes of the selected elements, in selection order.
+std::vector<uint64_t> list_element_indexes(const Selection& selection);
 
 // An element holds a stamp that names its write, mixed with its index so that a misplaced element
 // differs too. The function is its own inverse, and keeps the fill value 0.
@@ -61,8 +71,10 @@ inline uint64_t mix_with_index(uint64_t value, uint64_t index) {
   return value == 0 ? 0 : value ^ (index * 0x9e3779b97f4a7c15);
 }
 
-// Values start with "<epoch>/<rank>#", which the digest keeps for diagnosis.
+// Values start with "<epoch>/<rank>#", which the digest keeps for diagnosis. A short value is its
+// own digest.
 inline std::string compute_value_digest(std::string_view value) {
+  if (value.size() <= 32) return std::string(value);
   return fmt::format("{}#{:x}", value.substr(0, std::min<size_t>(value.find('#'), 20)),
                      compute_hash64(value));
 }

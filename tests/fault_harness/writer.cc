@@ -3,116 +3,12 @@
 #include <map>
 
 #include "common/error.h"
-#include "fault_harness/workload.h"
+#include "fault_harness/rank_writer.h"
 
 namespace epochstore::fault_harness {
 namespace {
 
 constexpr std::string_view kRunId = "fault-harness";
-
-// Issues one rank's random operations, and lists them.
-class RankWriter {
- public:
-  RankWriter(Workload& workload, Epoch& epoch, uint32_t rank)
-      : workload_(workload), epoch_(epoch), rank_(rank) {}
-
-  Status write_all_objects() {
-    RETURN_IF_ERROR(write_array());
-    RETURN_IF_ERROR(write_table());
-    if (rank_ != 0) return {};
-    Result<KeyValueWriter> log = epoch_.require_key_value(kLogName);
-    RETURN_IF_ERROR(log);
-    return put_value(*log, kLogName, make_key("epoch", epoch_.get_number()), 0);
-  }
-
-  const Json& get_operations() const { return operations_; }
-
- private:
-  // Is true for one rank in about one of `epoch_count` epochs.
-  bool is_chosen(uint64_t epoch_count) {
-    return workload_.generate_below(epoch_count * workload_.options.rank_count) == 0;
-  }
-
-  Status delete_object_rarely(std::string_view name) {
-    if (!is_chosen(30)) return {};
-    operations_.push_back(Json::array({"delete_object", name}));
-    return epoch_.delete_object(name);
-  }
-
-  uint64_t make_stamp() const {
-    return epoch_.get_number() << 32 | rank_ << 8 | operations_.size();
-  }
-
-  static Status write_elements(ArrayWriter& array, const Selection& selection,
-                               std::vector<uint64_t> indexes, uint64_t stamp) {
-    for (uint64_t& element : indexes) element = mix_with_index(stamp, element);
-    return array.write(selection, {indexes.data(), indexes.size() * sizeof(uint64_t)});
-  }
-
-  Status write_box(ArrayWriter& array, bool is_punch) {
-    const Hyperslab box = workload_.generate_box(6, 100);
-    const uint64_t stamp = is_punch ? 0 : make_stamp();
-    operations_.push_back({"box", box.start, box.count, stamp});
-    if (is_punch) return array.punch(box);
-    std::vector<uint64_t> indexes;
-    for (uint64_t offset = 0; offset < box.count[0] * box.count[1]; ++offset) {
-      indexes.push_back(get_element_index(box, offset));
-    }
-    return write_elements(array, box, std::move(indexes), stamp);
-  }
-
-  Status write_points(ArrayWriter& array) {
-    std::vector<uint64_t> indexes(8);
-    for (uint64_t& index : indexes) {
-      index = workload_.generate_below(workload_.options.get_row_count() * kColumnCount);
-    }
-    const uint64_t stamp = make_stamp();
-    operations_.push_back({"points", indexes, stamp});
-    return write_elements(array, IndexList{indexes}, indexes, stamp);
-  }
-
-  Status write_array() {
-    RETURN_IF_ERROR(delete_object_rarely(kArrayName));
-    Result<ArrayWriter> array = epoch_.require_array(
-        kArrayName, {.data_type = DataType::kUint64,
-                     .shape = {workload_.options.get_row_count(), kColumnCount},
-                     .chunk_shape = {8, 64}});
-    RETURN_IF_ERROR(array);
-    RETURN_IF_ERROR(write_box(*array, /*is_punch=*/false));
-    const uint64_t choice = workload_.generate_below(8);
-    if (choice < 2) return write_box(*array, /*is_punch=*/choice == 0);
-    return choice == 2 ? write_points(*array) : Status();
-  }
-
-  Status put_value(KeyValueWriter& object, std::string_view name, const std::string& key,
-                   size_t random_bytes) {
-    std::string value = fmt::format("{}/{}#", epoch_.get_number(), rank_);
-    while (value.size() < random_bytes) value += std::to_string(workload_.random());
-    operations_.push_back({"put", name, key, compute_value_digest(value)});
-    return object.put(key, value);
-  }
-
-  Status write_table() {
-    RETURN_IF_ERROR(delete_object_rarely(kTableName));
-    Result<KeyValueWriter> table = epoch_.require_key_value(kTableName);
-    RETURN_IF_ERROR(table);
-    // No other rank overwrites this key, so a missing rank is always visible.
-    RETURN_IF_ERROR(put_value(*table, kTableName, make_key("rank", rank_),
-                              workload_.generate_below(workload_.options.max_value_bytes + 1)));
-    const uint64_t choice = workload_.generate_below(8);
-    const std::string key =
-        make_key("shared", workload_.generate_below(workload_.options.rank_count));
-    if (choice < 2) return put_value(*table, kTableName, key, 40);
-    if (choice > 2) return {};
-    operations_.push_back({"delete", kTableName, key});
-    return table->delete_key(key);
-  }
-
-  Workload& workload_;
-  Epoch& epoch_;
-  const uint32_t rank_;
-  Json operations_ = Json::array();
-};
 
 class WriterProcess {
  public:
@@ -160,9 +56,8 @@ class WriterProcess {
     Json operations = Json::array();
     Status status;
     for (size_t offset = 0; offset < ranks->size() && status.is_ok(); ++offset) {
-      RankWriter writer(workload_, (*ranks)[offset], first_rank + offset);
-      status = writer.write_all_objects();
-      operations.push_back(writer.get_operations());
+      status = write_rank(workload_, (*ranks)[offset], first_rank + offset,
+                          operations.emplace_back(Json::array()));
     }
     workload_.history.record_outcome(
         "write", status,

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "fault_harness/workload.h"
+
+namespace epochstore::fault_harness {
+
+// Issues one rank's random operations for `epoch`, and appends them to `operations` in the form
+// that model.py applies.
+Status write_rank(Workload& workload, Epoch& epoch, uint32_t rank, Json& operations);
+
+}  // namespace epochstore::fault_harness
