@@ -17,15 +17,15 @@ class RankWriter {
   RankWriter(Workload& workload, Epoch& epoch, uint32_t rank, Json& operations)
       : workload_(workload), epoch_(epoch), rank_(rank), operations_(operations) {}
 
-  Status write_all_objects() {
+  Status write_all_objects(bool should_append) {
     RETURN_IF_ERROR(write_array());
     RETURN_IF_ERROR(write_tile());
     RETURN_IF_ERROR(write_table());
-    // Rank 0 declares every object in every epoch, so that readers find them all.
+    // Rank 0 declares every object in the first committed epoch, so that readers find them all.
     if (rank_ == 0 || is_chosen(1)) RETURN_IF_ERROR(write_bulk_array());
     if (rank_ == 0 || is_chosen(2)) RETURN_IF_ERROR(write_records());
     if (rank_ != 0) return {};
-    RETURN_IF_ERROR(write_series());
+    if (should_append) RETURN_IF_ERROR(write_series());
     RETURN_IF_ERROR(write_attribute());
     Result<KeyValueWriter> log = epoch_.require_key_value(kLogName);
     RETURN_IF_ERROR(log);
@@ -220,8 +220,9 @@ class RankWriter {
 
 }  // namespace
 
-Status write_rank(Workload& workload, Epoch& epoch, uint32_t rank, Json& operations) {
-  return RankWriter(workload, epoch, rank, operations).write_all_objects();
+Status write_rank(Workload& workload, Epoch& epoch, uint32_t rank, bool should_append,
+                  Json& operations) {
+  return RankWriter(workload, epoch, rank, operations).write_all_objects(should_append);
 }
 
 }  // namespace epochstore::fault_harness

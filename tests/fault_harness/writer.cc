@@ -53,10 +53,13 @@ class WriterProcess {
     workload_.history.record_outcome("join", ranks.status(), {{"epoch", number}});
     if (!ranks.is_ok()) return false;
 
+    // A resize conflicts with that of an undecided predecessor that the epoch does not depend on.
+    const bool should_append =
+        !is_independent || !has_committed_ || workload_.generate_below(4) == 0;
     Json operations = Json::array();
     Status status;
     for (size_t offset = 0; offset < ranks->size() && status.is_ok(); ++offset) {
-      status = write_rank(workload_, (*ranks)[offset], first_rank + offset,
+      status = write_rank(workload_, (*ranks)[offset], first_rank + offset, should_append,
                           operations.emplace_back(Json::array()));
     }
     workload_.history.record_outcome(
@@ -89,6 +92,7 @@ class WriterProcess {
             {{"epoch", number}, {"copy_count", result.is_ok() ? result->min_copy_count : 0}});
       }
       if (code != ErrorCode::kOk) continue;
+      has_committed_ = true;
       write_after_commit(finished.ranks.front());
       if (options_.index == 0 && number % kNamedSnapshotInterval == 0) name_snapshot();
     }
@@ -122,6 +126,7 @@ class WriterProcess {
 
   Workload& workload_;
   const WorkloadOptions& options_;
+  bool has_committed_ = false;
   std::map<EpochNumber, FinishedEpoch> finished_epochs_;  // Their outcomes are not yet observed.
 };
 
