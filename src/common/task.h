@@ -221,4 +221,8 @@ Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {
   co_return results;
 }
 
+inline Task<> wait_for_all(std::vector<Task<>> tasks) {
+  co_await task_internal::AllAwaiter<void>(tasks);
+}
+
 }  // namespace epochstore

@@ -1,6 +1,7 @@
 #include "server/read_service.h"
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 
 #include "epochstore/limits.h"
@@ -10,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxResponseBytes = size_t{128} << 20;
 constexpr size_t kMaxReadItemCount = size_t{1} << 20;
-constexpr size_t kMaxConcurrentItemCount = 256;
+constexpr int kMaxConcurrentItemCount = 512;
 // A request is admitted on the assumption that no value is larger. One that is costs a second
 // lookup.
 constexpr size_t kSmallValueBytes = size_t{16} << 10;
@@ -85,6 +86,12 @@ Status convert_store_error(const Status& error) {
   return {ErrorCode::kCorruption, error.message()};
 }
 
+Result<Buffer> convert_value(storage::View::ValueResult value) {
+  if (!value.is_ok()) return convert_store_error(value.status());
+  if (!value->has_value()) return Status(ErrorCode::kNotFound, "");
+  return **std::move(value);
+}
+
 // Returns the entries of `pages` in order, below the first key that a page omitted.
 Page<KeyValuePair> merge_pages(std::vector<Result<Page<KeyValuePair>>> pages) {
   Page<KeyValuePair> merged;
@@ -152,14 +159,13 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
   bool has_space = true;
   for (int index = 0; has_space && index < request.items_size();) {
     const int first_index = index;
-    std::vector<Task<Result<Buffer>>> reads;
     for (size_t bytes = 0; index < request.items_size() && bytes < window_bytes &&
-                           reads.size() < kMaxConcurrentItemCount;
+                           index - first_index < kMaxConcurrentItemCount;
          ++index) {
       bytes += estimate_item_bytes(region_sizes[static_cast<size_t>(index)]);
-      reads.push_back(read_item(request, index, scope, kSmallValueBytes));
     }
-    std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(reads));
+    std::vector<Result<Buffer>> results(static_cast<size_t>(index - first_index), Buffer());
+    co_await read_window(request, first_index, scope, results);
     if (std::ranges::any_of(results, is_large_value)) {
       large_value_permit.emplace(co_await read_large_values(request, first_index, scope, results));
     }
@@ -171,6 +177,48 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
   reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
   context_.increment_metric("client_read_bytes_total", total_bytes);
   co_return reply;
+}
+
+Task<> ReadService::read_window(const wire::ReadRequest& request, int first_index,
+                                const ReadScope& scope, std::vector<Result<Buffer>>& results) {
+  const auto get_batch_id = [&](int index) {
+    const auto& item = request.items(index);
+    return item.region().empty() ? int64_t{item.group()} : -1 - int64_t{index};
+  };
+  std::vector<int> indexes(results.size());
+  std::iota(indexes.begin(), indexes.end(), first_index);
+  std::ranges::stable_sort(indexes, {}, get_batch_id);
+  std::vector<Task<>> reads;
+  for (auto begin = indexes.begin(); begin != indexes.end();) {
+    const auto end =
+        std::ranges::upper_bound(begin, indexes.end(), get_batch_id(*begin), {}, get_batch_id);
+    reads.push_back(read_batch(request, {begin, end}, scope, first_index, results));
+    begin = end;
+  }
+  co_await wait_for_all(std::move(reads));
+}
+
+Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
+                               const ReadScope& scope, int first_index,
+                               std::vector<Result<Buffer>>& results) {
+  const ViewResult& view = scope.views.at(request.items(indexes.front()).group());
+  if (indexes.size() > 1 && view.is_ok()) {
+    std::vector<std::string_view> keys;
+    keys.reserve(indexes.size());
+    for (const int index : indexes) keys.push_back(request.items(index).key());
+    auto values = co_await (*view)->get_values({request.object_high(), request.object_low()}, keys,
+                                               kSmallValueBytes);
+    if (values.is_ok()) {
+      for (size_t offset = 0; offset < indexes.size(); ++offset) {
+        results[indexes[offset] - first_index] = convert_value(std::move((*values)[offset]));
+      }
+      co_return;
+    }
+  }
+  // Also after a failure, since one damaged value must not fail the others.
+  for (const int index : indexes) {
+    results[index - first_index] = co_await read_item(request, index, scope, kSmallValueBytes);
+  }
 }
 
 Task<Semaphore::Permit> ReadService::read_large_values(const wire::ReadRequest& request,
@@ -211,11 +259,7 @@ Task<Result<Buffer>> ReadService::read_item(const wire::ReadRequest& request, in
   CO_RETURN_IF_ERROR(view);
   const ObjectId object{request.object_high(), request.object_low()};
   if (item.region().empty()) {
-    Result<std::optional<Buffer>> value =
-        co_await (*view)->get_value(object, item.key(), max_value_bytes);
-    if (!value.is_ok()) co_return convert_store_error(value.status());
-    if (!value->has_value()) co_return Status(ErrorCode::kNotFound, "");
-    co_return **std::move(value);
+    co_return convert_value(co_await (*view)->get_value(object, item.key(), max_value_bytes));
   }
   Result<RunList> runs = decode_region(item.region());
   CO_RETURN_IF_ERROR(runs);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "server/inbound_connection.h"
@@ -40,6 +41,13 @@ class ReadService {
                     ReadScope& scope);
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<size_t>& region_sizes,
                          const ReadScope& scope);
+  // Reads the items from `first_index` on into `results`, with one lookup for a group's values.
+  static Task<> read_window(const wire::ReadRequest& request, int first_index,
+                            const ReadScope& scope, std::vector<Result<Buffer>>& results);
+  // `indexes` are values of one group, or one region. `results` start at item `first_index`.
+  static Task<> read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
+                           const ReadScope& scope, int first_index,
+                           std::vector<Result<Buffer>>& results);
   static Task<Result<Buffer>> read_item(const wire::ReadRequest& request, int index,
                                         const ReadScope& scope, size_t max_value_bytes);
   // Reads the values that `results`, which start at item `first_index`, found too large. Drops the

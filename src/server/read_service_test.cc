@@ -122,6 +122,23 @@ TEST_F(ReadServiceTest, ReadsNoLargeValueThatItDoesNotReturn) {
   EXPECT_LT(get_node(0).get_disk().get_read_bytes() - initial_read_bytes, 2 * large_value.size());
 }
 
+TEST_F(ReadServiceTest, DamagedValueDoesNotFailOtherKeysOfItsGroup) {
+  const std::string damaged_value(100, 'd');
+  const std::string intact_value(100, 'i');
+  write_to_servers(kMembers, make_put(1, "damaged", damaged_value));
+  commit_put(1, "intact", intact_value);
+  for (const uint32_t peer : {1, 2}) crash_server(peer);
+  for (const auto& [name, image] : get_node(0).get_disk().capture_image()) {
+    const size_t offset = image.find(damaged_value);
+    if (offset != std::string::npos) get_node(0).get_disk().flip_bit(name, offset);
+  }
+  wire::Message request = make_get(1, "damaged");
+  *request.mutable_read()->add_items() = make_get(1, "intact").read().items(0);
+  const Response response = call_server(0, request);
+  EXPECT_EQ(describe_value(response), "<corruption>");
+  EXPECT_EQ(response->payload.view(), intact_value);
+}
+
 TEST_F(ReadServiceTest, ReaderThatTakesNoResponsesDoesNotBlockOthers) {
   const std::string value(100'000, 'x');
   commit_put(1, "key", value);

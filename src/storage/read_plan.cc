@@ -37,8 +37,7 @@ bool can_join(const DiskRead& read, const Extent& extent) {
   return extent.begin <= read.end + kMaxGapBytes && extent.end - read.begin <= kMaxCoalescedBytes;
 }
 
-}  // namespace
-
+// Returns the cached page through which a lookup reads `extent`, if that is small.
 std::optional<CacheKey> get_page_key(const Extent& extent) {
   const uint64_t file_bytes = extent.segment->get_size();
   if (extent.end - extent.begin > kMaxSmallExtentBytes || extent.end > file_bytes) return {};
@@ -46,6 +45,8 @@ std::optional<CacheKey> get_page_key(const Extent& extent) {
   return CacheKey{extent.segment->info.id(), CacheKind::kPayloadPage, begin,
                   std::min(kPageStepBytes + kMaxSmallExtentBytes, file_bytes - begin)};
 }
+
+}  // namespace
 
 std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern) {
   std::vector<Extent> extents;

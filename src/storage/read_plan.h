@@ -45,8 +45,6 @@ struct DiskRead {
 
 inline constexpr uint64_t kMaxSmallExtentBytes = kDiskBlockBytes;
 
-// Returns the cached page through which a lookup reads `extent`, if that is small.
-std::optional<CacheKey> get_page_key(const Extent& extent);
 // In file order. Empty and inline ranges have no extent.
 std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern);
 // Nearby extents share a read.

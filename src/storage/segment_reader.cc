@@ -33,10 +33,9 @@ bool has_valid_checksums(const PayloadRange& range, std::string_view data, uint6
   return true;
 }
 
-std::string_view get_range_bytes(const PayloadRange& range, std::string_view data,
-                                 uint64_t data_offset) {
-  return data.substr(range.entry->payload_offset + range.begin - data_offset,
-                     range.end - range.begin);
+CacheKey get_read_key(const DiskRead& read) {
+  return {read.extents[0].segment->info.id(), read.cache_kind.value_or(CacheKind::kPayloadExtent),
+          read.begin, read.end - read.begin};
 }
 
 }  // namespace
@@ -165,16 +164,22 @@ Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
   co_return blocks;
 }
 
-std::optional<Buffer> SegmentReader::find_cached_payload(const Entry& entry) {
-  if (entry.inline_payload.size() == entry.payload_bytes) {
-    return Buffer::copy_from(entry.inline_payload);
+Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const DiskRead& read,
+                                 const Buffer& data, PayloadVisitor visit) {
+  for (const Extent& extent : read.extents) {
+    const PayloadRange& range = ranges[extent.range_index];
+    if (!has_valid_checksums(range, data.view(), read.begin)) {
+      // The error may be transient, and must not outlast its cause in the cache.
+      if (read.cache_kind) cache_.erase_segment(extent.segment->info.id());
+      return report_corruption(*extent.segment, extent.begin, "payload checksum mismatch");
+    }
+    const uint64_t offset = range.entry->payload_offset + range.begin - read.begin;
+    visit(extent.range_index, data.view().substr(offset, range.end - range.begin), data);
+    if (!extent.is_shared) continue;
+    cache_.count_used_bytes(get_read_key(read), range.get_used_bytes());
+    ++shared_read_count_;
   }
-  const std::optional<CacheKey> key = get_page_key(
-      {entry.segment, entry.payload_offset, entry.payload_offset + entry.payload_bytes});
-  const CacheValue* const page = key ? cache_.find_value(*key) : nullptr;
-  const PayloadRange range{&entry, 0, entry.payload_bytes};
-  if (page == nullptr || !has_valid_checksums(range, page->bytes.view(), key->offset)) return {};
-  return Buffer::copy_from(get_range_bytes(range, page->bytes.view(), key->offset));
+  return {};
 }
 
 // Several of these take their work from the same `reads`.
@@ -184,23 +189,11 @@ Task<Status> SegmentReader::run_reads(std::span<const PayloadRange> ranges,
     const DiskRead& read = reads.front();
     reads = reads.subspan(1);
     const Segment& segment = *read.extents[0].segment;
-    const CacheKey key{segment.info.id(), read.cache_kind.value_or(CacheKind::kPayloadExtent),
-                       read.begin, read.end - read.begin};
+    const CacheKey key = get_read_key(read);
     const Result<Buffer> data = co_await (
         read.cache_kind ? load_bytes(segment, {key}) : read_exactly(segment, key.offset, key.size));
     CO_RETURN_IF_ERROR(data);
-    for (const Extent& extent : read.extents) {
-      const PayloadRange& range = ranges[extent.range_index];
-      if (!has_valid_checksums(range, data->view(), read.begin)) {
-        // The error may be transient, and must not outlast its cause in the cache.
-        if (read.cache_kind) cache_.erase_segment(key.segment_id);
-        co_return report_corruption(segment, extent.begin, "payload checksum mismatch");
-      }
-      visit(extent.range_index, get_range_bytes(range, data->view(), read.begin), *data);
-      if (!extent.is_shared) continue;
-      cache_.count_used_bytes(key, range.get_used_bytes());
-      ++shared_read_count_;
-    }
+    CO_RETURN_IF_ERROR(visit_read(ranges, read, *data, visit));
   }
   co_return Status();
 }
@@ -214,7 +207,17 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
     ++index;
   }
   const std::vector<Extent> extents = list_extents(ranges, pattern);
-  const std::vector<DiskRead> reads = coalesce_extents(extents, pattern);
+  std::vector<DiskRead> reads;
+  for (const DiskRead& read : coalesce_extents(extents, pattern)) {
+    if (const CacheValue* value =
+            read.cache_kind ? cache_.find_value(get_read_key(read)) : nullptr) {
+      // A copy, since the visit can erase the value.
+      CO_RETURN_IF_ERROR(visit_read(ranges, read, Buffer(value->bytes), visit));
+    } else {
+      reads.push_back(read);
+    }
+  }
+  if (reads.empty()) co_return Status();
   std::span<const DiskRead> remaining_reads = reads;
   std::vector<Task<Status>> tasks;
   while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {

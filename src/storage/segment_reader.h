@@ -27,8 +27,6 @@ class SegmentReader {
   // Reads the blocks [first_index, end_index) with one request, past the cache.
   Task<Result<BufferList>> read_blocks(const Segment& segment, const disk::Directory& directory,
                                        int first_index, int end_index);
-  // Returns a verified copy of the payload, if that needs no disk access.
-  std::optional<Buffer> find_cached_payload(const Entry& entry);
   // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
   // concurrently.
   Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,
@@ -46,6 +44,8 @@ class SegmentReader {
   Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
   Task<> fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request);
   Task<Result<CacheValue>> read_value(const Segment& segment, CacheRequest request);
+  Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
+                    PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
                          PayloadVisitor visit);
   Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size);

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -70,14 +71,19 @@ struct ViewSummary {
 // that follow its creation do not change its answers. It outlives the tasks that it returns.
 class View {
  public:
+  using ValueResult = Result<std::optional<Buffer>>;  // Empty for an absent key.
+
   virtual ~View() = default;
 
   // Returns the data of `runs`, with the repeated `fill_value` where nothing is visible.
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
-  // Fails with kLimitExceeded, reading no payload, if the value is larger than `max_bytes`.
-  virtual Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key,
-                                                        size_t max_bytes = kMaxValueBytes) = 0;
+  // Returns one result per key; `keys` outlive the task. A value that is larger than `max_bytes`
+  // is not read, and yields kLimitExceeded.
+  virtual Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
+                                                            std::span<const std::string_view> keys,
+                                                            size_t max_bytes) = 0;
+  Task<ValueResult> get_value(ObjectId object, std::string key, size_t max_bytes = kMaxValueBytes);
   // Reads no payload. 0 for an absent key.
   virtual Task<Result<size_t>> get_value_size(ObjectId object, std::string key) = 0;
   virtual Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) = 0;

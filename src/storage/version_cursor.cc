@@ -10,11 +10,12 @@ namespace {
 constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
 constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
 
-// Returns the index of the first block that has a key at or above `key`, or the block count.
-int find_block(const disk::Directory& directory, std::string_view key) {
+}  // namespace
+
+int find_block(const disk::Directory& directory, std::string_view key, int first_index) {
   const auto& blocks = directory.blocks();
   const auto block = std::partition_point(
-      blocks.begin(), blocks.end(),
+      blocks.begin() + first_index, blocks.end(),
       [key](const disk::Directory::Block& other) { return other.last_key() < key; });
   return static_cast<int>(block - blocks.begin());
 }
@@ -29,37 +30,9 @@ void sort_versions(std::span<Entry> entries) {
   }
 }
 
-bool append_cached_versions(SegmentReader& reader, const Segment& segment, EpochRange epochs,
-                            uint64_t key_hash, KeyVersions& versions) {
-  const std::shared_ptr<const disk::Directory> directory = reader.find_cached_directory(segment);
-  if (!directory) return false;
-  const std::string& key = versions.sort_key;
-  for (int index = find_block(*directory, key);
-       index < directory->blocks_size() && may_contain_key(directory->blocks(index), key_hash);
-       ++index) {
-    const Buffer* const block = reader.find_cached_block(segment, directory->blocks(index));
-    if (block == nullptr) return false;
-    versions.blocks.push_back(*block);
-    BlockDecoder decoder(block->view(), key);
-    while (decoder.read_next()) {
-      const int comparison = decoder.get_key().compare(key);
-      if (comparison > 0) return true;
-      if (comparison < 0 || !epochs.contains(decoder.get_entry().order.epoch)) continue;
-      versions.entries.emplace_back(decoder.get_entry()).segment = &segment;
-    }
-    if (decoder.has_failed()) return false;
-  }
-  return true;
-}
-
-}  // namespace
-
 VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
                              EpochRange epochs)
-    : reader_(reader),
-      range_(std::move(range)),
-      start_key_hash_(compute_hash64(range_.start_key)),
-      epochs_(epochs) {
+    : reader_(reader), range_(std::move(range)), epochs_(epochs) {
   for (const auto& segment : segments) {
     if (!epochs.overlaps(*segment)) continue;
     Source source{segment.get(), reader.find_cached_directory(*segment)};
@@ -68,14 +41,8 @@ VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments,
 }
 
 bool VersionCursor::select_first_block(Source& source) const {
-  const disk::Directory& directory = *source.directory;
-  const int index = source.next_block_index = find_block(directory, range_.start_key);
-  return index != directory.blocks_size() &&
-         (!range_.is_single_key || may_contain_key(directory.blocks(index), start_key_hash_));
-}
-
-bool VersionCursor::is_in_range(std::string_view key) const {
-  return range_.is_single_key ? key == range_.start_key : key.starts_with(range_.prefix);
+  source.next_block_index = find_block(*source.directory, range_.start_key);
+  return source.next_block_index != source.directory->blocks_size();
 }
 
 // A scan still takes its first and last block from the cache: the scans of other groups share them.
@@ -193,34 +160,6 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   }
   sort_versions(versions.entries);
   co_return !versions.entries.empty();
-}
-
-bool find_cached_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
-                          KeyVersions& versions) {
-  const size_t initial_count = versions.entries.size();
-  const uint64_t key_hash = compute_hash64(versions.sort_key);
-  // Newest first, which mostly spares the sort.
-  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
-    if (epochs.overlaps(**segment) &&
-        !append_cached_versions(reader, **segment, epochs, key_hash, versions)) {
-      versions.entries.resize(initial_count);
-      return false;
-    }
-  }
-  sort_versions(std::span(versions.entries).subspan(initial_count));
-  return true;
-}
-
-Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
-                           KeyVersions& versions) {
-  if (find_cached_versions(reader, segments, epochs, versions)) co_return Status();
-  VersionCursor cursor(reader, segments, {.start_key = versions.sort_key, .is_single_key = true},
-                       epochs);
-  KeyVersions found;
-  CO_RETURN_IF_ERROR(co_await cursor.read_next(found));
-  std::ranges::move(found.entries, std::back_inserter(versions.entries));
-  std::ranges::move(found.blocks, std::back_inserter(versions.blocks));
-  co_return Status();
 }
 
 }  // namespace epochstore::storage

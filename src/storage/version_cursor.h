@@ -19,7 +19,6 @@ struct KeyVersions {
 struct KeyRange {
   std::string prefix;
   std::string start_key;  // Inclusive; not below `prefix`.
-  bool is_single_key = false;
   AccessPattern pattern = AccessPattern::kLookup;
 };
 
@@ -35,7 +34,7 @@ struct EpochRange {
 };
 
 inline KeyRange make_group_scan(GroupId group) {
-  return {make_group_prefix(group), make_group_prefix(group), false, AccessPattern::kScan};
+  return {make_group_prefix(group), make_group_prefix(group), AccessPattern::kScan};
 }
 
 // Merges the indexes of several segments in sort key order, holding few blocks of each.
@@ -65,24 +64,22 @@ class VersionCursor {
   Task<Status> open_sources();
   // Moves to the next entry in the range. Returns false if there is none.
   Task<Result<bool>> advance_source(Source& source);
-  bool is_in_range(std::string_view key) const;
+  bool is_in_range(std::string_view key) const { return key.starts_with(range_.prefix); }
   void restore_heap(bool is_top_exhausted);
   static bool is_after(const Source* left, const Source* right);
 
   SegmentReader& reader_;
   const KeyRange range_;
-  const uint64_t start_key_hash_;
   const EpochRange epochs_;
   std::vector<Source> sources_;
   bool is_open_ = false;
   std::vector<Source*> heap_;  // The sources that have an entry, lowest key on top.
 };
 
-// Appends the versions of `versions.sort_key` in `epochs`, which lie below those that it has.
-Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
-                           KeyVersions& versions);
-// The same without a coroutine. Returns false, and adds no entry, if that needs a disk access.
-bool find_cached_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
-                          KeyVersions& versions);
+// Returns the first block from `first_index` on that has a key at or above `key`, or the block
+// count.
+int find_block(const disk::Directory& directory, std::string_view key, int first_index = 0);
+// Orders the versions of one key as KeyVersions requires.
+void sort_versions(std::span<Entry> entries);
 
 }  // namespace epochstore::storage

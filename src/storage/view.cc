@@ -4,6 +4,7 @@
 #include <array>
 
 #include "storage/chunk_assembler.h"
+#include "storage/key_lookup.h"
 
 namespace epochstore::storage {
 namespace {
@@ -41,9 +42,10 @@ class ReplicaView final : public View {
     return source_.watch_for_damage(
         read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
   }
-  Task<Result<std::optional<Buffer>>> get_value(ObjectId object, std::string key,
-                                                size_t max_bytes) override {
-    return source_.watch_for_damage(read_value(object, std::move(key), max_bytes));
+  Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
+                                                    std::span<const std::string_view> keys,
+                                                    size_t max_bytes) override {
+    return source_.watch_for_damage(read_values(object, keys, max_bytes));
   }
   Task<Result<size_t>> get_value_size(ObjectId object, std::string key) override {
     return source_.watch_for_damage(read_value_size(object, std::move(key)));
@@ -61,7 +63,9 @@ class ReplicaView final : public View {
   }
 
   Task<Status> add_versions(EpochRange epochs, KeyVersions& versions) {
-    return find_versions(source_.reader, source_.replica.segments, epochs, versions);
+    KeyVersions* const key = &versions;
+    co_return co_await find_versions(source_.reader, source_.replica.segments, epochs, {&key, 1},
+                                     versions.blocks);
   }
 
   // Most objects have no erasing record in any segment, which spares a lookup.
@@ -99,45 +103,75 @@ class ReplicaView final : public View {
     return entry != nullptr && entry->kind == RecordKind::kPut ? entry : nullptr;
   }
 
-  // The result points into `versions`.
-  Task<Result<const Entry*>> look_up_put(const ObjectId& object, std::string_view key,
-                                         KeyVersions& versions) {
-    Result<KeyVersions> object_versions = KeyVersions();
-    if (has_object_erasers_) object_versions = co_await find_object_erasers(object);
+  // Returns each key's visible put, which points into `blocks`, or nothing.
+  Task<Result<std::vector<std::optional<Entry>>>> find_puts(const ObjectId& object,
+                                                            std::span<const std::string_view> keys,
+                                                            BufferList& blocks) {
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
-    versions = make_versions(object, key);
-    for (const EpochRange& epochs : epoch_ranges_) {
-      if (!find_cached_versions(source_.reader, source_.replica.segments, epochs, versions)) {
-        CO_RETURN_IF_ERROR(co_await add_versions(epochs, versions));
-      }
-      if (find_visible_update(versions, *object_versions, epoch_) != nullptr) break;
+    std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
+    std::ranges::sort(distinct_keys);
+    distinct_keys.erase(std::ranges::unique(distinct_keys).begin(), distinct_keys.end());
+    std::vector<KeyVersions> versions;
+    std::vector<KeyVersions*> unresolved_keys;
+    versions.reserve(distinct_keys.size());
+    unresolved_keys.reserve(distinct_keys.size());
+    for (const std::string_view key : distinct_keys) {
+      unresolved_keys.push_back(&versions.emplace_back(make_versions(object, key)));
     }
-    co_return find_put(versions, *object_versions);
+    for (const EpochRange& epochs : epoch_ranges_) {
+      if (unresolved_keys.empty()) break;
+      CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, source_.replica.segments, epochs,
+                                                unresolved_keys, blocks));
+      std::erase_if(unresolved_keys, [&](const KeyVersions* key) {
+        return find_visible_update(*key, *object_versions, epoch_) != nullptr;
+      });
+    }
+    std::vector<std::optional<Entry>> puts(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const auto key = std::ranges::lower_bound(versions, keys[index], {}, &KeyVersions::get_key);
+      if (const Entry* const put = find_put(*key, *object_versions)) puts[index] = *put;
+    }
+    co_return puts;
   }
 
   Task<Result<size_t>> read_value_size(ObjectId object, std::string key) {
-    KeyVersions versions;
-    const Result<const Entry*> entry = co_await look_up_put(object, key, versions);
-    CO_RETURN_IF_ERROR(entry);
-    co_return size_t{*entry != nullptr ? (*entry)->payload_bytes : 0};
+    const std::string_view key_view = key;
+    BufferList blocks;
+    const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
+    CO_RETURN_IF_ERROR(puts);
+    co_return size_t{puts->front().value_or(Entry()).payload_bytes};
   }
 
-  Task<Result<std::optional<Buffer>>> read_value(ObjectId object, std::string key,
-                                                 size_t max_bytes) {
-    KeyVersions versions;
-    const Result<const Entry*> put = co_await look_up_put(object, key, versions);
-    CO_RETURN_IF_ERROR(put);
-    const Entry* const entry = *put;
-    if (entry == nullptr) co_return std::optional<Buffer>();
-    if (entry->payload_bytes > max_bytes) {
-      co_return make_error(ErrorCode::kLimitExceeded, "the value has {} bytes; max_bytes is {}",
-                           entry->payload_bytes, max_bytes);
+  Task<Result<std::vector<ValueResult>>> read_values(ObjectId object,
+                                                     std::span<const std::string_view> keys,
+                                                     size_t max_bytes) {
+    BufferList blocks;
+    const auto puts = co_await find_puts(object, keys, blocks);
+    CO_RETURN_IF_ERROR(puts);
+    std::vector<Entry> entries;
+    entries.reserve(keys.size());
+    for (const std::optional<Entry>& put : *puts) {
+      if (put && put->payload_bytes <= max_bytes) entries.push_back(*put);
     }
-    if (auto payload = source_.reader.find_cached_payload(*entry)) co_return std::move(payload);
-    const Result<BufferList> payloads =
-        co_await read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup);
+    Result<BufferList> payloads =
+        co_await read_whole_payloads(source_.reader, entries, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(payloads);
-    co_return std::optional(payloads->front());
+    std::vector<ValueResult> values;
+    values.reserve(keys.size());
+    auto payload = payloads->begin();
+    for (const std::optional<Entry>& put : *puts) {
+      if (!put) {
+        values.emplace_back(std::optional<Buffer>());
+      } else if (put->payload_bytes <= max_bytes) {
+        values.emplace_back(std::optional(std::move(*payload++)));
+      } else {
+        values.emplace_back(make_error(ErrorCode::kLimitExceeded,
+                                       "the value has {} bytes; max_bytes is {}",
+                                       put->payload_bytes, max_bytes));
+      }
+    }
+    co_return values;
   }
 
   Task<Result<Page<KeyValuePair>>> read_page(ListQuery query) {
@@ -251,6 +285,13 @@ class ReplicaView final : public View {
 };
 
 }  // namespace
+
+Task<View::ValueResult> View::get_value(ObjectId object, std::string key, size_t max_bytes) {
+  const std::string_view key_view = key;
+  Result<std::vector<ValueResult>> values = co_await get_values(object, {&key_view, 1}, max_bytes);
+  CO_RETURN_IF_ERROR(values);
+  co_return std::move(values->front());
+}
 
 std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, EpochNumber epoch) {
   return std::make_shared<ReplicaView>(runtime, std::move(source), epoch);

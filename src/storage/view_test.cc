@@ -151,5 +151,50 @@ TEST(ViewTest, VerifiesCachedPiecesThatTheFirstReadDidNotUse) {
   EXPECT_EQ(chunk.store.get_metric("storage_index_memory_bytes"), 0);
 }
 
+// Keys have versions from many ranks, which span index blocks, and in several segments.
+TEST(ViewTest, BatchedGetsMatchAModel) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    simulation::Simulation simulation(seed);
+    simulation::Random random(seed);
+    TestStore store(simulation, "server", {.memory_bytes = uint64_t{64} << 10 << seed});
+    const uint64_t key_count = random.pick_value({3, 300, 30'000});
+    const auto generate_key = [&] { return std::to_string(random.generate_below(key_count)); };
+    GroupModel model;
+    for (EpochNumber epoch = 1; epoch <= 3; ++epoch) {
+      std::vector<OwnedRecord> records(random.pick_value({10, 3000}));
+      for (OwnedRecord& record : records) {
+        record = {RecordKind::kDeleteKey, kObject, generate_key()};
+        if (random.generate_bool(0.1)) continue;
+        record.kind = RecordKind::kPut;
+        record.payload = generate_bytes(random, random.generate_below(100));
+      }
+      const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
+      ASSERT_TRUE(store.commit_batches(kReplica, epoch, {batch}).is_ok());
+      for (OwnedRecord& record : records) model.add_record(std::move(record));
+    }
+    for (EpochNumber epoch = 1; epoch <= 3; ++epoch) {
+      constexpr size_t kMaxBytes = 90;
+      std::vector<std::string> keys(random.pick_value({1, 20, 2000}));
+      std::ranges::generate(keys, generate_key);
+      const std::vector<std::string_view> key_views(keys.begin(), keys.end());
+      const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
+      const auto values = simulation.run_task(view->get_values(kObject, key_views, kMaxBytes));
+      const auto expected_values = model.list_values(kObject, epoch);
+      for (size_t index = 0; index < keys.size(); ++index) {
+        const View::ValueResult& value = values->at(index);
+        if (const auto expected = expected_values.find(keys[index]);
+            expected == expected_values.end()) {
+          EXPECT_FALSE(*value) << keys[index];
+        } else if (expected->second.size() > kMaxBytes) {
+          EXPECT_EQ(value.status().code(), ErrorCode::kLimitExceeded) << keys[index];
+        } else {
+          EXPECT_TRUE(*value && (*value)->view() == expected->second) << keys[index];
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace epochstore::storage::testing
