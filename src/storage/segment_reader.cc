@@ -249,7 +249,7 @@ Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<co
       return;
     }
     payloads[index] = small_payloads.slice(small_offset, bytes.size());
-    write_bytes(payloads[index].data(), bytes);
+    std::copy_n(bytes.data(), bytes.size(), payloads[index].data());
     small_offset += bytes.size();
   };
   CO_RETURN_IF_ERROR(co_await reader.visit_payloads(ranges, pattern, keep_payload));
