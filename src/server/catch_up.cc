@@ -55,11 +55,20 @@ void CatchUp::handle_tick() {
   start_transfers();
 }
 
-uint64_t CatchUp::estimate_remaining_bytes() const {
-  const uint64_t mean_bytes = opened_bytes_ / std::max<uint64_t>(opened_count_, 1);
-  uint64_t total_bytes = (jobs_.size() - running_jobs_.size()) * mean_bytes;
-  for (const auto& [replica, bytes] : running_jobs_) total_bytes += bytes.value_or(mean_bytes);
+uint64_t CatchUp::estimate_job_bytes() const {
+  return opened_count_ == 0 ? context_.limits.part_bytes : opened_bytes_ / opened_count_;
+}
+
+uint64_t CatchUp::estimate_running_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [replica, bytes] : running_jobs_) {
+    total_bytes += bytes.value_or(estimate_job_bytes());
+  }
   return total_bytes;
+}
+
+uint64_t CatchUp::estimate_remaining_bytes() const {
+  return (jobs_.size() - running_jobs_.size()) * estimate_job_bytes() + estimate_running_bytes();
 }
 
 void CatchUp::schedule_start() {
@@ -93,8 +102,15 @@ void CatchUp::start_transfers() {
     const ReplicaId replica = ranked_jobs_.back();
     const auto job = jobs_.find(replica);
     if (job == jobs_.end() || !context_.cluster.is_assigned(replica)) continue;
-    const size_t limit = job->second.is_blocking ? kMaxTransferCount : kMaxBackgroundTransferCount;
-    if (running_jobs_.size() >= limit) return;
+    const bool is_blocking = job->second.is_blocking;
+    if (running_jobs_.size() >= (is_blocking ? kMaxTransferCount : kMaxBackgroundTransferCount)) {
+      return;
+    }
+    // Throttled transfers share one rate. Each keeps segments alive on both servers while it runs,
+    // so large ones run one after another.
+    if (!is_blocking && is_throttled() && estimate_running_bytes() >= context_.limits.part_bytes) {
+      return;
+    }
     tasks_.spawn(run_job(replica));
   }
 }
@@ -215,29 +231,27 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
   Runtime& runtime = context_.runtime;
   std::deque<Completion<Response>> calls;
   uint64_t next_part_index = 0;
+  const size_t max_part_bytes = context_.limits.part_bytes;
+  size_t expected_bytes = running_jobs_.at(replica).value_or(max_part_bytes);
   while (context_.cluster.is_assigned(replica)) {
     std::optional<Semaphore::Permit> throttle;
-    const auto should_throttle = [&] {
-      return runtime.get_time() < throttle_end_time_ && !is_blocking_commit(replica);
-    };
-    if (should_throttle()) throttle.emplace(co_await throttle_.acquire_permit());
+    const auto should_throttle = [&] { return is_throttled() && !is_blocking_commit(replica); };
+    if (should_throttle()) throttle.emplace(co_await throttle_.acquire_permit(expected_bytes));
     const Time start_time = runtime.get_time();
-    const uint64_t start_bytes = transferred_bytes_;
     while (calls.size() < (throttle ? 1 : kPipelineDepth)) {
       calls.push_back(peers_.call_peer(source, make_part_request(transfer_id, next_part_index++),
                                        PeerClient::FailurePolicy::kTolerateStall));
     }
-    const Result<bool> is_last = co_await add_part(replica, std::move(calls.front()), target);
+    const Result<size_t> part_bytes = co_await add_part(replica, std::move(calls.front()), target);
     calls.pop_front();
-    CO_RETURN_IF_ERROR(is_last);
-    if (*is_last) co_return Status();
+    CO_RETURN_IF_ERROR(part_bytes);
+    if (*part_bytes == 0) co_return Status();
+    expected_bytes = 2 * *part_bytes;
     if (throttle && should_throttle()) {
       context_.increment_metric("throttled_transfer_parts_total");
       // A small part's duration is mostly latency, which takes no bandwidth from the writers.
-      const uint64_t factor =
-          std::clamp<uint64_t>(kThrottlePauseFactor * (transferred_bytes_ - start_bytes) * 2 /
-                                   context_.limits.part_bytes,
-                               1, kThrottlePauseFactor);
+      const uint64_t factor = std::clamp<uint64_t>(
+          kThrottlePauseFactor * 2 * *part_bytes / max_part_bytes, 0, kThrottlePauseFactor);
       co_await runtime.sleep_for(std::min<Duration>(factor * (runtime.get_time() - start_time),
                                                     context_.settings.suspect_timeout));
     }
@@ -245,12 +259,12 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
   co_return make_removed_error(replica);
 }
 
-// Returns whether the transfer has ended.
-Task<Result<bool>> CatchUp::add_part(ReplicaId replica, Completion<Response> call,
-                                     storage::Import& target) {
+// Returns the size of the part, which is 0 if the transfer has ended.
+Task<Result<size_t>> CatchUp::add_part(ReplicaId replica, Completion<Response> call,
+                                       storage::Import& target) {
   Response response = co_await call;
   CO_RETURN_IF_ERROR(response);
-  if (response->message.read_transfer_response().is_last()) co_return true;
+  if (response->message.read_transfer_response().is_last()) co_return size_t{0};
   const size_t part_bytes = response->payload.size();
   if (part_bytes == 0) co_return Status(ErrorCode::kCorruption, "a transfer part is empty");
   CO_RETURN_IF_ERROR(co_await target.add_part(std::move(response->payload)));
@@ -260,7 +274,7 @@ Task<Result<bool>> CatchUp::add_part(ReplicaId replica, Completion<Response> cal
   transferred_bytes_ += part_bytes;
   ++context_.progress_counter;
   context_.increment_metric("transferred_bytes_total", part_bytes);
-  co_return false;
+  co_return part_bytes;
 }
 
 Task<Status> CatchUp::install_transfer(ReplicaId replica,

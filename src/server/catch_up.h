@@ -19,7 +19,7 @@ class CatchUp {
       : context_(context),
         peers_(peers),
         on_finish_(std::move(on_finish)),
-        throttle_(context.runtime, 1) {}
+        throttle_(context.runtime, context.limits.part_bytes) {}
 
   // Both have no effect on a running transfer.
   void request_transfer(ReplicaId replica, EpochNumber min_through_epoch);
@@ -48,6 +48,9 @@ class CatchUp {
   void schedule_start();
   void rank_jobs();
   void start_transfers();
+  bool is_throttled() const { return context_.runtime.get_time() < throttle_end_time_; }
+  uint64_t estimate_job_bytes() const;
+  uint64_t estimate_running_bytes() const;
   void observe_seals();
   bool is_blocking_commit(ReplicaId replica) const;
   size_t count_healthy_peers(GroupId group) const;
@@ -57,8 +60,8 @@ class CatchUp {
   Task<Status> copy_replica(ReplicaId replica, ServerId source);
   Task<Status> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
                              storage::Import& target);
-  Task<Result<bool>> add_part(ReplicaId replica, Completion<Response> call,
-                              storage::Import& target);
+  Task<Result<size_t>> add_part(ReplicaId replica, Completion<Response> call,
+                                storage::Import& target);
   Task<Status> install_transfer(ReplicaId replica, const wire::OpenTransferResponse& transfer,
                                 storage::Import& target);
 
@@ -76,7 +79,7 @@ class CatchUp {
   uint64_t opened_bytes_ = 0;
   uint64_t client_write_bytes_at_tick_ = 0;
   Time throttle_end_time_;
-  Semaphore throttle_;
+  Semaphore throttle_;  // Of the bytes in flight.
   std::unique_ptr<Timer> start_timer_;
   TaskScope tasks_;
 };

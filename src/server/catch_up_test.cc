@@ -1,5 +1,6 @@
 #include <rapidcheck.h>
 
+#include "server/batch_keys.h"
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {
@@ -196,6 +197,54 @@ TEST_F(CatchUpTest, RemovalDuringATransferLeavesNoData) {
   set_members(kMembers);
   simulation.run_for(5s);
   EXPECT_LT(get_node(3).get_disk().get_used_bytes(), 10'000);
+}
+
+class WaitingReplicaTest : public CatchUpTest {
+ protected:
+  // Server 2 misses epoch 1, and reaches no source.
+  WaitingReplicaTest() {
+    for (const uint32_t source : {0, 1}) {
+      simulation.get_network().block_link(get_node(2).get_host(), get_node(source).get_host());
+    }
+    commit_put(1, "key", "1", {0, 1});
+  }
+
+  void commit_with_flushed_batches(EpochNumber epoch) {
+    write_to_servers(kMembers, make_put(epoch, "key", std::to_string(epoch)));
+    seal_epoch(epoch);
+    simulation.run_for(100ms);
+    commit_epoch(epoch);
+  }
+
+  int count_pending_batches(EpochNumber epoch) {
+    wire::Message request;
+    request.mutable_list_batches()->set_container(kContainer.value);
+    request.mutable_list_batches()->set_epoch(epoch);
+    return static_cast<int>(
+        decode_batch_keys(call_server(2, request)->message.list_batches_response().batches())
+            .size());
+  }
+};
+
+TEST_F(WaitingReplicaTest, KeepsOnlyTheNewestCommitAboveItsGap) {
+  simulation.run_for(1s);
+  for (const EpochNumber epoch : {2, 3, 4}) commit_with_flushed_batches(epoch);
+  // A running attempt suspends reconciliation until it fails.
+  simulation.run_for(kTimeout);
+  EXPECT_EQ(count_pending_batches(2) + count_pending_batches(3), 0);
+  EXPECT_EQ(count_pending_batches(4), 1);
+  simulation.get_network().unblock_all_links();
+  ASSERT_TRUE(wait_for_install(2, 4));
+  EXPECT_EQ(read_value(2, 4, "key"), "4");
+}
+
+TEST_F(WaitingReplicaTest, KeepsEpochsThatAnEarlierProcessMayHaveCertified) {
+  commit_with_flushed_batches(2);
+  crash_server(2);
+  start_server(2);
+  commit_with_flushed_batches(3);
+  simulation.run_for(kTimeout);
+  EXPECT_EQ(count_pending_batches(2), 1);
 }
 
 TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {

@@ -1,5 +1,7 @@
 #include "server/reconciler.h"
 
+#include <algorithm>
+
 namespace epochstore::server {
 
 Reconciler::Reconciler(ServerContext& context, PeerClient& peers, Callback<ContainerId> on_change)
@@ -10,6 +12,7 @@ Reconciler::Reconciler(ServerContext& context, PeerClient& peers, Callback<Conta
 void Reconciler::reconcile_container(ContainerId id) {
   const ContainerState* container = context_.cluster.find_container(id);
   if (container == nullptr) return;
+  initial_epochs_.try_emplace(id, container->highest_committed_epoch);
   const PendingEpochs pending = context_.store.list_pending_epochs(id);
   discard_dead_batches(id, *container, pending);
   std::erase_if(flushes_[id], [&](const auto& flush) { return !pending.contains(flush.first); });
@@ -19,6 +22,9 @@ void Reconciler::reconcile_container(ContainerId id) {
     // Installing an epoch above the range of a running transfer would invalidate the transfer.
     if (catch_up_.is_transferring(replica)) continue;
     auto missing_epoch = install_commits(replica, container->get_history(group), pending);
+    if (missing_epoch) {
+      discard_superseded_batches(replica, container->get_history(group), *missing_epoch, pending);
+    }
     const storage::ReplicaState state = context_.store.get_replica_state(replica);
     if (!missing_epoch && state.is_damaged) missing_epoch = state.installed_through;
     if (missing_epoch) {
@@ -39,6 +45,27 @@ void Reconciler::discard_dead_batches(ContainerId id, const ContainerState& cont
       context_.increment_metric("discarded_epochs_total");
       context_.store.discard_epoch({id, group}, epoch);
     }
+  }
+}
+
+// The transfer that the replica waits for will bring these epochs too. Until then their batches
+// would keep whole segments alive, which hold the other groups' dead data. The newest commit stays,
+// since the source may not have installed it yet.
+void Reconciler::discard_superseded_batches(ReplicaId replica, const wire::GroupHistory& history,
+                                            EpochNumber missing_epoch,
+                                            const PendingEpochs& pending) {
+  // This process cannot have certified an epoch above the gap. An earlier one can, if a power loss
+  // has undone its installations, and then the batches are one of the epoch's two copies.
+  const EpochNumber kept_through = std::max(missing_epoch, initial_epochs_.at(replica.container));
+  for (int index = 0; index + 1 < history.digests_size(); ++index) {
+    const EpochNumber epoch = history.digests(index).epoch();
+    const auto groups = pending.find(epoch);
+    if (epoch <= kept_through || groups == pending.end() ||
+        std::ranges::count(groups->second, replica.group) == 0) {
+      continue;
+    }
+    context_.increment_metric("superseded_epochs_total");
+    context_.store.discard_epoch(replica, epoch);
   }
 }
 
@@ -88,8 +115,11 @@ void Reconciler::drop_unassigned_replicas() {
     context_.increment_metric("dropped_replicas_total");
     context_.store.drop_replica(replica);
   }
-  std::erase_if(flushes_,
-                [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
+  const auto is_deleted = [&](const auto& entry) {
+    return context_.cluster.is_deleted(entry.first);
+  };
+  std::erase_if(flushes_, is_deleted);
+  std::erase_if(initial_epochs_, is_deleted);
 }
 
 wire::ContainerReport Reconciler::build_report(ContainerId id) const {

@@ -27,6 +27,8 @@ class Reconciler {
 
   void discard_dead_batches(ContainerId id, const ContainerState& container,
                             const PendingEpochs& pending);
+  void discard_superseded_batches(ReplicaId replica, const wire::GroupHistory& history,
+                                  EpochNumber missing_epoch, const PendingEpochs& pending);
   // Returns the epoch through which the replica needs a transfer, if it does.
   std::optional<EpochNumber> install_commits(ReplicaId replica, const wire::GroupHistory& history,
                                              const PendingEpochs& pending);
@@ -37,6 +39,8 @@ class Reconciler {
   Callback<ContainerId> on_change_;
   // A committed epoch takes no more batches, so one flush decides whether its digest can match.
   std::map<ContainerId, std::map<EpochNumber, FlushState>> flushes_;
+  // The highest committed epoch in the first directive that this process applied.
+  std::map<ContainerId, EpochNumber> initial_epochs_;
   CatchUp catch_up_;
   TaskScope tasks_;
 };
