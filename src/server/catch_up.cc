@@ -42,13 +42,20 @@ void CatchUp::cancel_transfer(ReplicaId replica) {
   if (!is_transferring(replica)) jobs_.erase(replica);
 }
 
+bool CatchUp::have_clients_written() const {
+  return context_.client_write_bytes - client_write_bytes_at_tick_ >=
+         context_.limits.part_bytes / 32;
+}
+
+bool CatchUp::is_throttled() const {
+  return have_clients_written() || context_.runtime.get_time() < throttle_end_time_;
+}
+
 void CatchUp::handle_tick() {
-  const uint64_t written_bytes =
-      context_.client_write_bytes -
-      std::exchange(client_write_bytes_at_tick_, context_.client_write_bytes);
-  if (written_bytes >= context_.limits.part_bytes / 32) {
+  if (have_clients_written()) {
     throttle_end_time_ = context_.runtime.get_time() + 3 * context_.settings.heartbeat_interval;
   }
+  client_write_bytes_at_tick_ = context_.client_write_bytes;
   if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
   observe_seals();
   needs_ranking_ = true;

@@ -48,7 +48,8 @@ class CatchUp {
   void schedule_start();
   void rank_jobs();
   void start_transfers();
-  bool is_throttled() const { return context_.runtime.get_time() < throttle_end_time_; }
+  bool have_clients_written() const;  // Since the last tick.
+  bool is_throttled() const;
   uint64_t estimate_job_bytes() const;
   uint64_t estimate_running_bytes() const;
   void observe_seals();
