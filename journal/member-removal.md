@@ -46,4 +46,6 @@ down departs when its learners are added, so an idle rebuild takes no longer: 0.
 before, on an idle 8-core VM (the builds also differ in other changes).
 
 `--profile membership` was added to make the failure frequent. It does so only modestly: 2 of 10,000 seeds failed before
-the fix, ten times the general rate.
+the fix, ten times the general rate. It did find an older hang, in 11 of 99,000 seeds: successive drains filled a group
+with eight live members, so no learner fitted, and fewer than three were staying, so none could be removed. Leaving
+members now witness a removal from a full group.

@@ -125,7 +125,8 @@ class Planner {
 
   // The members that the group should end with: up to three, in distinct failure domains. Complete
   // ones go first, and then older ones, so a learner is undone if the members it covered return.
-  Members choose_kept_members(uint32_t group) const {
+  // With `may_keep_leaving`, live members that are leaving fill the remaining domains.
+  Members choose_kept_members(uint32_t group, bool may_keep_leaving = false) const {
     const auto& members = membership_.get_group(group).members();
     const auto is_being_replaced = [&](uint32_t server) {
       return std::ranges::any_of(members, [&](const wire::Member& member) {
@@ -133,18 +134,19 @@ class Planner {
                !servers_[member.server()].is_leaving;
       });
     };
-    std::vector<std::tuple<bool, bool, bool, uint64_t, int>> ranking;
+    std::vector<std::tuple<bool, bool, bool, bool, uint64_t, int>> ranking;
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
-      if (servers_[member.server()].is_leaving) continue;
-      ranking.emplace_back(is_departing(member) || is_being_replaced(member.server()),
-                           !monitor_.is_caught_up(group, member), !servers_[member.server()].is_up,
-                           member.assignment(), index);
+      const Server& server = servers_[member.server()];
+      if (server.is_leaving && !(may_keep_leaving && server.is_up)) continue;
+      ranking.emplace_back(
+          server.is_leaving, is_departing(member) || is_being_replaced(member.server()),
+          !monitor_.is_caught_up(group, member), !server.is_up, member.assignment(), index);
     }
     std::ranges::sort(ranking);
     Members kept;
     for (const auto& rank : ranking) {
-      const wire::Member& member = members[std::get<4>(rank)];
+      const wire::Member& member = members[std::get<int>(rank)];
       if (kept.size() < kReplicaCount && std::ranges::none_of(kept, [&](const wire::Member* other) {
             return domains_[other->server()] == domains_[member.server()];
           })) {
@@ -232,11 +234,13 @@ class Planner {
 
   // The surplus member may hold one of the two acknowledged copies of an undecided epoch's batch.
   // So it first departs, and is removed once the epochs that opened before that are decided.
-  void remove_member(uint32_t group, const Members& kept) {
+  void remove_member(uint32_t group, Members kept) {
     const auto& members = membership_.get_group(group).members();
     if (members.size() <= kReplicaCount) return;
-    // A full group sheds a dead member with two witnesses, to make room for a learner.
+    // A full group has to make room for a learner. So leaving members serve as witnesses, and two
+    // suffice for a dead member or if the group has no third domain.
     const bool is_full = members.size() >= kMaxMemberCount;
+    if (is_full) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
     const auto get_priority = [this](const wire::Member& member) {
       return std::pair(!servers_[member.server()].is_up, is_departing(member));
     };
@@ -245,8 +249,9 @@ class Planner {
       if (std::ranges::find(kept, &member) != kept.end()) continue;
       if (!surplus || get_priority(member) > get_priority(*surplus)) surplus = &member;
     }
-    const int required_count =
-        is_full && servers_[surplus->server()].is_down ? kMinCopyCount : kReplicaCount;
+    const bool needs_fewer_witnesses =
+        is_full && (servers_[surplus->server()].is_down || kept.size() < kReplicaCount);
+    const int required_count = needs_fewer_witnesses ? kMinCopyCount : kReplicaCount;
     if (oldest_open_version_ < surplus->departure_version()) return;
 
     stored::ChangeMembers::Removal removal;

@@ -205,6 +205,19 @@ TEST_F(MembershipTest, DepartureIsCancelledWhenWritesNeedTheMember) {
   EXPECT_EQ(get_map().groups(0).members(0).departure_version(), 0);
 }
 
+TEST_F(MembershipTest, GroupThatIsFullOfDrainingMembersMakesRoomForALearner) {
+  start_cluster(12, 1);
+  EXPECT_EQ(commit_epoch(1), 3);
+  const Batches batches = write_epoch(2);  // Delays every removal.
+  for (int index = 0; index < kMaxMemberCount; ++index) {
+    set_server_state(get_map().groups(0).members(index).server(), "DRAINING");
+    simulation_.run_for(1s);
+  }
+  EXPECT_EQ(get_map().groups(0).members_size(), kMaxMemberCount);
+  EXPECT_GE(finish_and_wait(2, batches).min_copy_count(), 3);
+  expect_three_domains_with_epoch(2);
+}
+
 TEST_F(MembershipTest, ServerRejoinsOnlyAfterItHasAppliedItsRemoval) {
   start_cluster(4, 8);
   servers_[0]->max_reported_map_version = 1;
