@@ -29,7 +29,7 @@ class WriterRole final : public WorkerRole {
     }
     Arrival abandoned_result;
     const auto abandoned = write_epoch(release, release.abandoned_epoch(), abandoned_result);
-    if (is_victim()) return wait_for_decision(abandoned, result);
+    if (is_fault_target()) return wait_for_decision(abandoned, result);
     const auto successor = write_epoch(release, release.epoch(), result);
     RETURN_IF_ERROR(wait_for_decision(abandoned, abandoned_result));
     if (!abandoned_result.is_aborted()) {
@@ -57,7 +57,7 @@ class WriterRole final : public WorkerRole {
     }
   }
 
-  bool is_victim() const {
+  bool is_fault_target() const {
     return options_.has_writer_fault() && context_.process_index == 0 && !context_.is_replacement;
   }
 
@@ -96,7 +96,8 @@ class WriterRole final : public WorkerRole {
       RETURN_IF_ERROR((*writer)->begin_rank(rank));
       RETURN_IF_ERROR(write_arrays(**writer, *history, rank, result));
       RETURN_IF_ERROR(write_keys(**writer, *history, rank, result));
-      if (rank == std::midpoint(ranks.begin, ranks.end)) RETURN_IF_ERROR(fail_if_victim(step));
+      if (rank == std::midpoint(ranks.begin, ranks.end))
+        RETURN_IF_ERROR(fail_if_fault_target(step));
       RETURN_IF_ERROR((*writer)->finish_rank());
     }
     return writer;
@@ -133,8 +134,9 @@ class WriterRole final : public WorkerRole {
   }
 
   // The process signals itself, so that it certainly has a joined and unfinished rank.
-  Status fail_if_victim(uint32_t step) {
-    if (!is_victim() || step != options_.get_fault_step() || std::exchange(has_failed_, true)) {
+  Status fail_if_fault_target(uint32_t step) {
+    if (!is_fault_target() || step != options_.get_fault_step() ||
+        std::exchange(has_failed_, true)) {
       return {};
     }
     Arrival notice;

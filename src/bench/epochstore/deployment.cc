@@ -70,7 +70,7 @@ class StoreDeployment final : public Deployment {
         FaultInjector::start(options_, *cluster_, {container_id_, epoch, expected_seconds});
     RETURN_IF_ERROR(injector);
     injector_ = *std::move(injector);
-    if (options_.fault == Fault::kLoseServer) monitor_->remove_node(FaultInjector::kVictimServer);
+    if (options_.fault == Fault::kLoseServer) monitor_->remove_node(FaultInjector::kTargetServer);
     return {};
   }
 
@@ -89,13 +89,13 @@ class StoreDeployment final : public Deployment {
     const double start_time = get_time();
     RETURN_IF_ERROR(cluster_->start(timeout_));
     report["server_restart_seconds"] = get_time() - start_time;
-    return cluster_->kill_node(kRestartVictim);
+    return cluster_->kill_node(kRestartTarget);
   }
 
   Status measure_rebuild(Json& report) override {
     const double initial_bytes = sample_usage(options_.timeout_seconds).servers.written_bytes;
     const double start_time = get_time();
-    RETURN_IF_ERROR(remove_server(*cluster_, kRestartVictim));
+    RETURN_IF_ERROR(remove_server(*cluster_, kRestartTarget));
     RETURN_IF_ERROR(wait_for_rebuild(*cluster_, options_.timeout_seconds));
     const double seconds = get_time() - start_time;
     const double written_bytes =
@@ -107,7 +107,7 @@ class StoreDeployment final : public Deployment {
   }
 
  private:
-  static constexpr cluster::NodeId kRestartVictim{cluster::Role::kServer, 0};
+  static constexpr cluster::NodeId kRestartTarget{cluster::Role::kServer, 0};
 
   Status start_local_cluster(const std::filesystem::path& directory) {
     auto cluster = LocalCluster::create({.directory = directory, .stop_with_parent = true},

@@ -43,14 +43,14 @@ Status wait_for_rebuild(cluster::LocalCluster& cluster, double timeout_seconds) 
 Result<std::unique_ptr<FaultInjector>> FaultInjector::start(const CheckpointOptions& options,
                                                             cluster::LocalCluster& cluster,
                                                             const Target& target) {
-  cluster::NodeId victim = kVictimServer;
+  cluster::NodeId target_node = kTargetServer;
   if (options.fault == Fault::kKillLeader) {
     const auto leader =
         cluster.get_admin_client().get_health(cluster::AdminClient::kCallTimeout).find_leader();
     if (!leader) return Status(ErrorCode::kUnavailable, "there is no leader to kill");
-    victim = *leader;
+    target_node = *leader;
   }
-  std::unique_ptr<FaultInjector> injector(new FaultInjector(options, cluster, target, victim));
+  std::unique_ptr<FaultInjector> injector(new FaultInjector(options, cluster, target, target_node));
   injector->status_ = std::async(std::launch::async, &FaultInjector::inject_fault, injector.get());
   return injector;
 }
@@ -62,16 +62,16 @@ Status FaultInjector::inject_fault() {
     const auto is_aggregating = wait_for_aggregation();
     if (!is_aggregating.is_ok() || !*is_aggregating) return is_aggregating.status();
     injection_time_ = get_time();
-    RETURN_IF_ERROR(cluster_.kill_node(victim_));
-    RETURN_IF_ERROR(cluster_.start_node(victim_));
+    RETURN_IF_ERROR(cluster_.kill_node(target_node_));
+    RETURN_IF_ERROR(cluster_.start_node(target_node_));
     RETURN_IF_ERROR(cluster_.wait_until_healthy(convert_to_duration(options_.timeout_seconds)));
     end_time_ = get_time();
     return {};
   }
   RETURN_IF_ERROR(wait_for_epoch_progress());
   injection_time_ = get_time();
-  if (options_.fault == Fault::kPauseServer) return cluster_.signal_node(victim_, SIGSTOP);
-  return cluster_.kill_node(victim_);
+  if (options_.fault == Fault::kPauseServer) return cluster_.signal_node(target_node_, SIGSTOP);
+  return cluster_.kill_node(target_node_);
 }
 
 Status FaultInjector::wait_for_epoch_progress() {
@@ -99,7 +99,7 @@ Status FaultInjector::wait_for_epoch_progress() {
 }
 
 Result<bool> FaultInjector::wait_for_aggregation() {
-  const std::string address = get_node_config(cluster_.get_config(), victim_).address;
+  const std::string address = get_node_config(cluster_.get_config(), target_node_).address;
   wire::Message request;
   request.mutable_get_node_status();
   for (; !is_finishing_; sleep_seconds(kPollSeconds)) {
@@ -113,8 +113,8 @@ Result<bool> FaultInjector::wait_for_aggregation() {
 Status FaultInjector::lose_server() {
   const double start_time = get_time();
   injection_time_ = start_time;
-  RETURN_IF_ERROR(cluster_.kill_node(victim_));
-  RETURN_IF_ERROR(remove_server(cluster_, victim_));
+  RETURN_IF_ERROR(cluster_.kill_node(target_node_));
+  RETURN_IF_ERROR(remove_server(cluster_, target_node_));
   RETURN_IF_ERROR(wait_for_rebuild(cluster_, options_.timeout_seconds));
   end_time_ = get_time();
   details_["rebuild_seconds"] = end_time_ - start_time;
@@ -124,9 +124,9 @@ Status FaultInjector::lose_server() {
 Status FaultInjector::throttle_server() {
   injection_time_ = get_time();
   while (!is_finishing_) {
-    RETURN_IF_ERROR(cluster_.signal_node(victim_, SIGSTOP));
+    RETURN_IF_ERROR(cluster_.signal_node(target_node_, SIGSTOP));
     sleep_seconds(options_.slow_stop_ms / 1000.0);
-    RETURN_IF_ERROR(cluster_.signal_node(victim_, SIGCONT));
+    RETURN_IF_ERROR(cluster_.signal_node(target_node_, SIGCONT));
     sleep_seconds(options_.slow_run_ms / 1000.0);
   }
   end_time_ = get_time();
@@ -141,8 +141,8 @@ Status FaultInjector::end_fault() {
   }
   RETURN_IF_ERROR(status_.get());
   end_time_ = get_time();
-  if (options_.fault == Fault::kPauseServer) return cluster_.signal_node(victim_, SIGCONT);
-  return cluster_.start_node(victim_);
+  if (options_.fault == Fault::kPauseServer) return cluster_.signal_node(target_node_, SIGCONT);
+  return cluster_.start_node(target_node_);
 }
 
 Status FaultInjector::finish(Json& report, double start_time) {
@@ -150,9 +150,9 @@ Status FaultInjector::finish(Json& report, double start_time) {
   if (status_.valid()) RETURN_IF_ERROR(status_.get());
   if (!injection_time_) {
     return make_error(ErrorCode::kNotFound, "{} was never seen aggregating: raise --epochs",
-                      get_node_name(victim_));
+                      get_node_name(target_node_));
   }
-  details_["node"] = get_node_name(victim_);
+  details_["node"] = get_node_name(target_node_);
   details_["time"] = *injection_time_ - start_time;
   details_["end_time"] = end_time_ - start_time;
   report["fault"] = details_;

@@ -22,22 +22,22 @@ class FaultInjector {
     EpochNumber epoch = 0;
     double expected_seconds = 0;
   };
-  static constexpr cluster::NodeId kVictimServer{cluster::Role::kServer, 1};
+  static constexpr cluster::NodeId kTargetServer{cluster::Role::kServer, 1};
 
   static Result<std::unique_ptr<FaultInjector>> start(const CheckpointOptions& options,
                                                       cluster::LocalCluster& cluster,
                                                       const Target& target);
   ~FaultInjector() { is_finishing_ = true; }
 
-  // Restarts or resumes the victim, once the epoch has committed.
+  // Restarts or resumes the target node, once the epoch has committed.
   Status end_fault();
   // Waits until the cluster has recovered, and describes the fault.
   Status finish(Json& report, double start_time);
 
  private:
   FaultInjector(const CheckpointOptions& options, cluster::LocalCluster& cluster,
-                const Target& target, cluster::NodeId victim)
-      : options_(options), cluster_(cluster), target_(target), victim_(victim) {}
+                const Target& target, cluster::NodeId target_node)
+      : options_(options), cluster_(cluster), target_(target), target_node_(target_node) {}
 
   Status inject_fault();
   Status wait_for_epoch_progress();
@@ -48,7 +48,7 @@ class FaultInjector {
   const CheckpointOptions& options_;
   cluster::LocalCluster& cluster_;
   const Target target_;
-  const cluster::NodeId victim_;
+  const cluster::NodeId target_node_;
   std::optional<double> injection_time_;
   double end_time_ = 0;
   Json details_ = Json::object();
