@@ -19,7 +19,7 @@ namespace epochstore {
 namespace {
 
 constexpr size_t kBufferPoolBytes = size_t{256} << 20;
-constexpr auto kMemoryReleaseInterval = std::chrono::seconds(3);
+constexpr auto kMemoryReleaseInterval = std::chrono::seconds(10);
 
 // A signal handler can reach the loop only through a global. The descriptor is never closed.
 int get_termination_event() {
