@@ -5,57 +5,26 @@
 #include "common/error.h"
 
 namespace epochstore::storage {
-namespace {
-
-constexpr size_t kMinStagingBytes = size_t{16} << 10;
-constexpr size_t kMaxStagingBytes = size_t{1} << 20;
-constexpr size_t kMaxWorkerCount = 4;
-constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
-constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
-// Staged bytes are written after this long, so that little is left for the flush at seal.
-constexpr auto kStagingDelay = std::chrono::milliseconds(100);
-
-std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
-                                      EpochNumber batch_epoch) {
-  disk::SegmentInfo info;
-  info.set_id(context.next_segment_id++);
-  info.set_container(container.value);
-  info.set_batch_epoch(batch_epoch);
-  return std::make_shared<Segment>(context, std::move(info));
-}
-
-}  // namespace
-
-SegmentWriter::SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
-    : context_(context),
-      segment_(make_segment(context, container, batch_epoch)),
-      write_limit_(std::min<uint64_t>(kMaxStagingBytes, context.options.segment_bytes / 4)) {
-  tasks_.spawn(create_file());
-}
-
-SegmentWriter::~SegmentWriter() {
-  context_.buffered_bytes -= buffered_bytes_;
-  if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
-}
 
 void SegmentWriter::add_batch(const NumberedBatch& batch) {
-  index_batch(batch, size_, index_, batch_table_);
+  index_batch(batch, file_.get_size(), index_, batch_table_);
   batch_table_bytes_ += sizeof(StoredBatch);
   chain_.add_batch(batch);
-  append_bytes(batch.encoding);
+  file_.append_bytes(batch.encoding);
 }
 
 void SegmentWriter::add_packed_batches(std::span<const NumberedBatch> batches) {
   for (const NumberedBatch& batch : batches) {
     batch_table_bytes_ += sizeof(StoredBatch) + batch.record_count * sizeof(uint32_t);
   }
-  const Buffer payloads = pack_batches(batches, size_ + kFramePrefixBytes, index_, batch_table_);
+  const Buffer payloads =
+      pack_batches(batches, file_.get_size() + kFramePrefixBytes, index_, batch_table_);
   if (!payloads.empty()) append_frame(FrameType::kPayloads, payloads.view());
 }
 
 void SegmentWriter::append_frame(FrameType type, std::string_view body) {
-  append_bytes(chain_.encode_prefix(type, body));
-  append_bytes(body);
+  file_.append_bytes(chain_.encode_prefix(type, body));
+  file_.append_bytes(body);
 }
 
 Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
@@ -63,139 +32,31 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
   while (encoder.encode_step()) {
     if (should_yield()) co_await context_.runtime.sleep_for({});
   }
-  disk::SegmentInfo& info = segment_->info;
+  disk::SegmentInfo& info = get_segment()->info;
   if (info.batch_epoch() == 0) {
-    append_bytes(encoder.finish(size_, info));
+    file_.append_bytes(encoder.finish(file_.get_size(), info));
   } else {
     append_frame(FrameType::kTrailer,
-                 encode_trailer(size_ + kFramePrefixBytes, encoder, batch_table_, info));
+                 encode_trailer(file_.get_size() + kFramePrefixBytes, encoder, batch_table_, info));
   }
   index_ = {};
-  append_bytes(std::string(round_up(size_, kDiskBlockBytes) - size_, '\0'));
+  file_.append_bytes(
+      std::string(round_up(file_.get_size(), kDiskBlockBytes) - file_.get_size(), '\0'));
 }
 
 void SegmentWriter::add_record(std::string_view sort_key, const Record& record) {
-  index_.add_record(sort_key, record, size_);
-  if (!is_inline_size(record.payload.size())) append_bytes(record.payload);
+  index_.add_record(sort_key, record, file_.get_size());
+  if (!is_inline_size(record.payload.size())) file_.append_bytes(record.payload);
 }
 
 bool SegmentWriter::is_full() const {
-  return size_ >= context_.options.segment_bytes ||
+  return file_.get_size() >= context_.options.segment_bytes ||
          index_.get_memory_bytes() + batch_table_bytes_ >= context_.get_max_entry_memory_bytes();
-}
-
-void SegmentWriter::append_bytes(std::string_view bytes) {
-  while (!bytes.empty()) {
-    if (staging_.empty()) {
-      // The buffer grows with the file, so that a small epoch stays cheap.
-      staging_ = context_.runtime.get_buffer_pool().allocate_aligned(std::clamp(
-          round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxStagingBytes));
-    }
-    const size_t count = std::min(bytes.size(), staging_.size() - staged_bytes_);
-    std::copy_n(bytes.data(), count, staging_.data() + staged_bytes_);
-    bytes.remove_prefix(count);
-    staged_bytes_ += count;
-    size_ += count;
-    if (staged_bytes_ == staging_.size()) submit_whole_blocks();
-  }
-  segment_->set_size(round_up(size_, kDiskBlockBytes));
-  if (staged_bytes_ >= kDiskBlockBytes && !staging_timer_) {
-    staging_timer_ = context_.runtime.start_timer(kStagingDelay, [this] { submit_whole_blocks(); });
-  }
-}
-
-void SegmentWriter::submit_whole_blocks() {
-  staging_timer_.reset();
-  const size_t count = staged_bytes_ / kDiskBlockBytes * kDiskBlockBytes;
-  if (count == 0) return;
-  waiting_writes_.push_back({size_ - staged_bytes_, staging_.slice(0, count)});
-  staging_ = count == staging_.size() ? Buffer() : staging_.slice(count, staging_.size() - count);
-  staged_bytes_ -= count;
-  buffered_bytes_ += count;
-  context_.buffered_bytes += count;
-  if (is_created_ && worker_count_ < kMaxWorkerCount) tasks_.spawn(run_writes());
-}
-
-// Waiters resume from a timer, since they may destroy this writer and with it the calling task.
-void SegmentWriter::record_result(const Status& status) {
-  if (status_.is_ok()) status_ = status;
-  if (progress_timer_) return;
-  progress_timer_ = context_.runtime.start_timer({}, [this] {
-    progress_timer_.reset();
-    progress_.notify_all();
-  });
-}
-
-Task<> SegmentWriter::create_file() {
-  if (context_.spare_files.empty()) {
-    record_result(co_await context_.disk.create_file(segment_->get_name()));
-  } else {
-    const FileInfo spare = std::move(context_.spare_files.back());
-    context_.spare_files.pop_back();
-    write_limit_ = spare.size;
-    has_preallocated_ = true;
-    record_result(co_await context_.disk.rename_file(spare.name, segment_->get_name()));
-  }
-  is_created_ = true;
-  while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
-  record_result(co_await context_.disk.sync_directory());
-  is_name_durable_ = true;
-}
-
-// ext4 serializes direct writes that extend a file, so all but small files are allocated ahead of
-// their writes (journal/storage-layout.md).
-Task<> SegmentWriter::allocate_through(uint64_t end_offset) {
-  while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
-  if (end_offset <= write_limit_) co_return;
-  const uint64_t extra_bytes =
-      std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
-                context_.get_available_bytes() / 16});
-  const uint64_t limit = round_up(size_ + extra_bytes, kDiskBlockBytes);
-  is_allocating_ = has_preallocated_ = true;
-  // After a failure, the writes extend the file or report the error.
-  std::ignore = co_await context_.disk.resize_file(segment_->get_name(), limit);
-  is_allocating_ = false;
-  write_limit_ = limit;
-  record_result({});
-}
-
-Task<> SegmentWriter::run_writes() {
-  ++worker_count_;
-  while (!waiting_writes_.empty()) {
-    const Write write = std::move(waiting_writes_.front());
-    waiting_writes_.pop_front();
-    Status status;
-    if (!has_failed()) {
-      co_await allocate_through(write.offset + write.data.size());
-      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, {write.data});
-      context_.written_bytes += static_cast<double>(write.data.size());
-    }
-    buffered_bytes_ -= write.data.size();
-    context_.buffered_bytes -= write.data.size();
-    context_.on_drain();
-    record_result(status);
-  }
-  --worker_count_;
-}
-
-Task<Status> SegmentWriter::wait_for_capacity() {
-  while (buffered_bytes_ > kMaxBackgroundBufferedBytes) co_await progress_.wait();
-  co_return status_;
 }
 
 Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
   co_await append_index(std::move(should_yield));
-  submit_whole_blocks();
-  staging_ = {};
-  while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
-  if (has_preallocated_ && !has_failed()) {
-    record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
-  }
-  if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
-  while (!is_name_durable_) co_await progress_.wait();
-  segment_->is_durable = !has_failed();
-  if (has_failed()) context_.count_event("storage_failed_segments_total");
-  co_return status_;
+  co_return co_await file_.finish();
 }
 
 void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record) {

@@ -1,20 +1,17 @@
 #pragma once
 
-#include <deque>
-
 #include "storage/batch_indexing.h"
-#include "storage/segment.h"
+#include "storage/segment_file.h"
 #include "storage/segment_frame.h"
 
 namespace epochstore::storage {
 
-// Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
-// that was never reported as durable.
+// Lays out one new segment, and builds its index.
 class SegmentWriter {
  public:
   // `batch_epoch` is 0 for a segment that takes add_record() instead of add_batch().
-  SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch);
-  ~SegmentWriter();
+  SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
+      : context_(context), file_(context, container, batch_epoch) {}
 
   // Stores `batch` verbatim.
   void add_batch(const NumberedBatch& batch);
@@ -22,57 +19,28 @@ class SegmentWriter {
   void add_packed_batches(std::span<const NumberedBatch> batches);
   void add_record(std::string_view sort_key, const Record& record);
   bool is_full() const;
-  bool has_failed() const { return !status_.is_ok(); }
-  const std::shared_ptr<Segment>& get_segment() const { return segment_; }
+  bool has_failed() const { return file_.has_failed(); }
+  const std::shared_ptr<Segment>& get_segment() const { return file_.get_segment(); }
 
   // Complete once finish() has returned, with any result.
   BatchTable& get_batch_table() { return batch_table_; }
 
   // Waits until few enough bytes are in flight to add more.
-  Task<Status> wait_for_capacity();
+  Task<Status> wait_for_capacity() { return file_.wait_for_capacity(); }
   // Appends the index and any batch table, and makes the file durable.
   // While it encodes the index, it yields to the event loop whenever `should_yield` returns true.
   Task<Status> finish(std::function<bool()> should_yield);
 
  private:
-  struct Write {
-    uint64_t offset = 0;
-    Buffer data;
-  };
-
   void append_frame(FrameType type, std::string_view body);
   Task<> append_index(std::function<bool()> should_yield);
-  void append_bytes(std::string_view bytes);
-  void submit_whole_blocks();
-  Task<> create_file();
-  Task<> allocate_through(uint64_t end_offset);
-  Task<> run_writes();
-  void record_result(const Status& status);
 
   StoreContext& context_;
-  std::shared_ptr<Segment> segment_;
+  SegmentFile file_;
   IndexBuilder index_;
   BatchTable batch_table_;
   size_t batch_table_bytes_ = 0;  // In memory.
-  FrameChain chain_{segment_->info.id()};
-  uint64_t size_ = 0;
-  Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
-  size_t staged_bytes_ = 0;
-  std::unique_ptr<Timer> staging_timer_;
-
-  std::deque<Write> waiting_writes_;
-  size_t buffered_bytes_ = 0;
-  size_t worker_count_ = 0;
-  // Writes stay below this, so that no resize of the file can cut one off.
-  uint64_t write_limit_ = 0;
-  bool is_allocating_ = false;
-  bool has_preallocated_ = false;
-  bool is_created_ = false;
-  bool is_name_durable_ = false;
-  Status status_;
-  Notifier progress_;
-  std::unique_ptr<Timer> progress_timer_;
-  TaskScope tasks_;
+  FrameChain chain_{get_segment()->info.id()};
 };
 
 // Writes sorted or unsorted records into as many segments as they need.

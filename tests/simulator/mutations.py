@@ -22,14 +22,14 @@ _SKIP_REMOVAL_WITNESSES = Edit(
 MUTATIONS: dict[str, list[Edit]] = {
     "flush_at_seal": [
         Edit(
-            "src/storage/segment_writer.cc",
+            "src/storage/segment_file.cc",
             "record_result(co_await context_.disk.sync_file(segment_->get_name()));",
             "record_result(Status());",
         )
     ],
     "segment_directory_sync": [
         Edit(
-            "src/storage/segment_writer.cc",
+            "src/storage/segment_file.cc",
             "record_result(co_await context_.disk.sync_directory());",
             "",
         )

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/segment.h"
+
+namespace epochstore::storage {
+
+// Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
+// that was never reported as durable.
+class SegmentFile {
+ public:
+  SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch);
+  ~SegmentFile();
+
+  void append_bytes(std::string_view bytes);
+  uint64_t get_size() const { return size_; }
+  bool has_failed() const { return !status_.is_ok(); }
+  const std::shared_ptr<Segment>& get_segment() const { return segment_; }
+
+  // Waits until few enough bytes are in flight to append more.
+  Task<Status> wait_for_capacity();
+  // Makes the file durable. Its size must be a multiple of kDiskBlockBytes.
+  Task<Status> finish();
+
+ private:
+  struct Write {
+    uint64_t offset = 0;
+    Buffer data;
+  };
+
+  void submit_whole_blocks();
+  Task<> create_file();
+  Task<> allocate_through(uint64_t end_offset);
+  Task<> run_writes();
+  void record_result(const Status& status);
+
+  StoreContext& context_;
+  std::shared_ptr<Segment> segment_;
+  uint64_t size_ = 0;
+  Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
+  size_t staged_bytes_ = 0;
+  std::unique_ptr<Timer> staging_timer_;
+
+  std::deque<Write> waiting_writes_;
+  size_t buffered_bytes_ = 0;
+  size_t worker_count_ = 0;
+  // Writes stay below this, so that no resize of the file can cut one off.
+  uint64_t write_limit_ = 0;
+  bool is_allocating_ = false;
+  bool has_preallocated_ = false;
+  bool is_created_ = false;
+  bool is_name_durable_ = false;
+  Status status_;
+  Notifier progress_;
+  std::unique_ptr<Timer> progress_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage
