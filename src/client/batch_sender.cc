@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "common/prefetch.h"
+#include "protocol/batch.h"
 
 namespace epochstore::client {
 namespace {
@@ -214,6 +215,7 @@ void BatchSender::request_credit(ServerId server, size_t byte_count) {
 size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credited) {
   ServerQueue& queue = queues_[server.value];
   std::vector<PendingPointer> batches;
+  std::vector<PendingPointer> large_batches;
   BufferList payload;
   size_t byte_count = 0;
   for (; !queue.batches.empty(); queue.batches.pop_front()) {
@@ -224,10 +226,19 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
     if (byte_count != 0 && byte_count + pending->batch.bytes.size() > max_bytes) break;
     target->delivery = Delivery::kSent;
     byte_count += pending->batch.bytes.size();
+    if (pending->batch.bytes.size() > kSmallBatchBytes) {
+      large_batches.push_back(std::move(pending));
+      continue;
+    }
     payload.push_back(pending->batch.bytes);
     batches.push_back(std::move(pending));
   }
   if (byte_count == 0) return 0;
+  // A server writes a long run of large batches to disk without copying it.
+  for (PendingPointer& pending : large_batches) {
+    payload.push_back(pending->batch.bytes);
+    batches.push_back(std::move(pending));
+  }
 
   const size_t uncredited_bytes = is_credited ? 0 : byte_count;
   queue.sent_bytes += byte_count;

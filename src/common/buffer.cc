@@ -30,6 +30,15 @@ Buffer Buffer::slice(size_t offset, size_t size) const {
   return {std::shared_ptr<char>(data_, data() + offset), size};
 }
 
+bool Buffer::try_extend(const Buffer& next) {
+  if (data() + size_ != next.data() || data_.owner_before(next.data_) ||
+      next.data_.owner_before(data_)) {
+    return false;
+  }
+  size_ += next.size_;
+  return true;
+}
+
 size_t get_total_size(const BufferList& buffers) {
   size_t size = 0;
   for (const Buffer& buffer : buffers) size += buffer.size();

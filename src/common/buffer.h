@@ -29,6 +29,8 @@ class Buffer {
   // The address modulo kDiskBlockBytes.
   size_t get_block_offset() const { return reinterpret_cast<uintptr_t>(data()) % kDiskBlockBytes; }
   Buffer slice(size_t offset, size_t size) const;
+  // Extends this buffer over `next` if that follows it in the same allocation.
+  bool try_extend(const Buffer& next);
 
  private:
   friend class BufferPool;
@@ -45,6 +47,8 @@ size_t get_total_size(const BufferList& buffers);
 // Returns up to `max_bytes` of the concatenation of `buffers`, starting at `offset`.
 BufferList slice_buffers(const BufferList& buffers, size_t offset, size_t max_bytes);
 Buffer concatenate_buffers(const BufferList& buffers);
+
+constexpr size_t round_down(size_t value, size_t multiple) { return value / multiple * multiple; }
 
 constexpr size_t round_up(size_t value, size_t multiple) {
   return (value + multiple - 1) / multiple * multiple;

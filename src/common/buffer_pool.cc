@@ -80,7 +80,7 @@ class BufferPool::Arena {
     const size_t resident_end = round_up(touched_end_, kHugePageBytes);
     for (const auto& [offset, size] : extents_by_offset_) {
       const size_t start = round_up(std::max(offset, retained_end), kHugePageBytes);
-      const size_t end = std::min((offset + size) / kHugePageBytes * kHugePageBytes, resident_end);
+      const size_t end = std::min(round_down(offset + size, kHugePageBytes), resident_end);
       if (start < end) madvise(base_ + start, end - start, MADV_DONTNEED);
     }
   }

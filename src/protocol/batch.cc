@@ -115,6 +115,7 @@ Result<std::vector<Batch>> decode_batches(const Buffer& bytes) {
   std::vector<Batch> batches;
   for (size_t offset = 0; offset < bytes.size(); offset += batches.back().bytes.size()) {
     RETURN_IF_ERROR(decode_batch_into(bytes, offset, batches.emplace_back()));
+    batches.back().payload = bytes.view();
   }
   return batches;
 }

@@ -17,6 +17,9 @@ namespace epochstore {
 
 inline constexpr size_t kMaxBatchBytes = size_t{140} << 20;
 
+// A server collects batches up to this size by group before it writes them.
+inline constexpr size_t kSmallBatchBytes = size_t{8} << 10;
+
 // Identifies a batch within its container, epoch and group. A rank numbers its batches for each
 // group from 0, which lets a server store their keys as one range.
 struct BatchKey {
@@ -45,6 +48,8 @@ struct BatchView {
 
 struct Batch : BatchView {
   Buffer bytes;  // Owns `encoding`.
+  // From decode_batches(): its whole input, which `bytes` keeps allocated.
+  std::string_view payload;
 };
 
 // Returns the encoded size of the batch that starts `bytes`, from its first kBatchPrefixBytes.

@@ -58,7 +58,9 @@ TEST_P(SystemDiskTest, MatchesAModelUnderRandomOperations) {
       const Buffer data = generate_blocks(1 + generator() % 4, generator());
       model.resize(std::max(model.size(), block_offset + data.size()));
       model.replace(block_offset, data.size(), data.view());
-      expect_success(disk_->write_file("file", block_offset, {data}));
+      const size_t split = round_down(generator() % data.size(), kDiskBlockBytes);
+      expect_success(disk_->write_file(
+          "file", block_offset, {data.slice(0, split), data.slice(split, data.size() - split)}));
     }
     const size_t offset = generator() % 100'000;
     const size_t size = generator() % 30'000;

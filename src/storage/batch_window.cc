@@ -5,7 +5,6 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr size_t kSmallBatchBytes = size_t{8} << 10;
 constexpr size_t kSmallRecordBytes = size_t{2} << 10;
 constexpr size_t kMaxSmallBatchBytes = size_t{128} << 10;
 constexpr size_t kMaxBufferBytes = size_t{64} << 10;

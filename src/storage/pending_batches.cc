@@ -78,7 +78,9 @@ Status PendingBatches::append_batch(const Batch& batch) {
   const NumberedBatch numbered_batch{batch, group->keys.insert_key(header.key)};
   if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
-    write_verbatim(key, epochs_.at(key), *group, numbered_batch);
+    Epoch& epoch = epochs_.at(key);
+    prepare_writer(key, epoch, *group).add_received_batch(numbered_batch, batch);
+    if (epoch.writer->is_full()) close_segment(key, epoch);
     return {};
   }
   add_to_window(*group, numbered_batch);

@@ -8,7 +8,7 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kMinStagingBytes = size_t{16} << 10;
-constexpr size_t kMaxStagingBytes = size_t{1} << 20;
+constexpr size_t kMaxWriteBytes = size_t{1} << 20;
 constexpr size_t kMaxWorkerCount = 4;
 constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
 constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
@@ -29,7 +29,7 @@ std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId contain
 SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
     : context_(context),
       segment_(make_segment(context, container, batch_epoch)),
-      write_limit_(std::min<uint64_t>(kMaxStagingBytes, context.options.segment_bytes / 4)) {
+      write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
   tasks_.spawn(create_file());
 }
 
@@ -43,7 +43,7 @@ void SegmentFile::append_bytes(std::string_view bytes) {
     if (staging_.empty()) {
       // The buffer grows with the file, so that a small epoch stays cheap.
       staging_ = context_.runtime.get_buffer_pool().allocate_aligned(std::clamp(
-          round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxStagingBytes));
+          round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxWriteBytes));
     }
     const size_t count = std::min(bytes.size(), staging_.size() - staged_bytes_);
     std::copy_n(bytes.data(), count, staging_.data() + staged_bytes_);
@@ -53,21 +53,55 @@ void SegmentFile::append_bytes(std::string_view bytes) {
     if (staged_bytes_ == staging_.size()) submit_whole_blocks();
   }
   segment_->set_size(round_up(size_, kDiskBlockBytes));
-  if (staged_bytes_ >= kDiskBlockBytes && !staging_timer_) {
+  if (next_write_.size + staged_bytes_ >= kDiskBlockBytes && !staging_timer_) {
     staging_timer_ = context_.runtime.start_timer(kStagingDelay, [this] { submit_whole_blocks(); });
   }
 }
 
-void SegmentFile::submit_whole_blocks() {
-  staging_timer_.reset();
-  const size_t count = staged_bytes_ / kDiskBlockBytes * kDiskBlockBytes;
-  if (count == 0) return;
-  waiting_writes_.push_back({size_ - staged_bytes_, staging_.slice(0, count)});
+void SegmentFile::append_without_copy(const Buffer& bytes) {
+  EPOCHSTORE_CHECK(bytes.get_block_offset() == size_ % kDiskBlockBytes);
+  const size_t head_bytes = std::min(bytes.size(), round_up(size_, kDiskBlockBytes) - size_);
+  const size_t block_bytes = round_down(bytes.size() - head_bytes, kDiskBlockBytes);
+  append_bytes(bytes.view().substr(0, head_bytes));
+  add_staged_blocks();
+  add_blocks(bytes.slice(head_bytes, block_bytes));
+  size_ += block_bytes;
+  append_bytes(bytes.view().substr(head_bytes + block_bytes));
+  context_.runtime.get_metrics().increment("storage_zero_copy_bytes_total",
+                                           static_cast<double>(block_bytes));
+}
+
+void SegmentFile::add_blocks(Buffer blocks) {
+  while (!blocks.empty()) {
+    const size_t count = std::min(blocks.size(), kMaxWriteBytes - next_write_.size);
+    next_write_.data.push_back(blocks.slice(0, count));
+    next_write_.size += count;
+    blocks = blocks.slice(count, blocks.size() - count);
+    if (next_write_.size == kMaxWriteBytes) submit_write();
+  }
+}
+
+void SegmentFile::add_staged_blocks() {
+  const size_t count = round_down(staged_bytes_, kDiskBlockBytes);
+  const Buffer blocks = staging_.slice(0, count);
   staging_ = count == staging_.size() ? Buffer() : staging_.slice(count, staging_.size() - count);
   staged_bytes_ -= count;
-  buffered_bytes_ += count;
-  context_.buffered_bytes += count;
+  add_blocks(blocks);
+}
+
+void SegmentFile::submit_write() {
+  staging_timer_.reset();
+  const size_t size = next_write_.size;
+  if (size == 0) return;
+  waiting_writes_.push_back(std::exchange(next_write_, {.offset = next_write_.offset + size}));
+  buffered_bytes_ += size;
+  context_.buffered_bytes += size;
   if (is_created_ && worker_count_ < kMaxWorkerCount) tasks_.spawn(run_writes());
+}
+
+void SegmentFile::submit_whole_blocks() {
+  add_staged_blocks();
+  submit_write();
 }
 
 // Waiters resume from a timer, since they may destroy this file and with it the calling task.
@@ -120,12 +154,12 @@ Task<> SegmentFile::run_writes() {
     waiting_writes_.pop_front();
     Status status;
     if (!has_failed()) {
-      co_await allocate_through(write.offset + write.data.size());
-      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, {write.data});
-      context_.written_bytes += static_cast<double>(write.data.size());
+      co_await allocate_through(write.offset + write.size);
+      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, write.data);
+      context_.written_bytes += static_cast<double>(write.size);
     }
-    buffered_bytes_ -= write.data.size();
-    context_.buffered_bytes -= write.data.size();
+    buffered_bytes_ -= write.size;
+    context_.buffered_bytes -= write.size;
     context_.on_drain();
     record_result(status);
   }

@@ -14,6 +14,9 @@ class SegmentFile {
   ~SegmentFile();
 
   void append_bytes(std::string_view bytes);
+  // Writes the whole blocks of `bytes` from its own memory. The block offset of `bytes` must equal
+  // that of the end of the file.
+  void append_without_copy(const Buffer& bytes);
   uint64_t get_size() const { return size_; }
   bool has_failed() const { return !status_.is_ok(); }
   const std::shared_ptr<Segment>& get_segment() const { return segment_; }
@@ -26,9 +29,13 @@ class SegmentFile {
  private:
   struct Write {
     uint64_t offset = 0;
-    Buffer data;
+    size_t size = 0;
+    BufferList data;
   };
 
+  void add_blocks(Buffer blocks);
+  void add_staged_blocks();
+  void submit_write();
   void submit_whole_blocks();
   Task<> create_file();
   Task<> allocate_through(uint64_t end_offset);
@@ -40,6 +47,7 @@ class SegmentFile {
   uint64_t size_ = 0;
   Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
   size_t staged_bytes_ = 0;
+  Write next_write_;  // The blocks before `staging_` that are not yet submitted.
   std::unique_ptr<Timer> staging_timer_;
 
   std::deque<Write> waiting_writes_;

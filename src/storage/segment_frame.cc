@@ -8,7 +8,7 @@ namespace {
 
 std::optional<FrameType> get_frame_type(std::string_view bytes) {
   if (bytes.size() < kFramePrefixBytes) return std::nullopt;
-  for (const FrameType type : {FrameType::kPayloads, FrameType::kTrailer}) {
+  for (const FrameType type : {FrameType::kPayloads, FrameType::kTrailer, FrameType::kPadding}) {
     if (bytes[kFramePrefixBytes - 1] == static_cast<char>(type)) return type;
   }
   return std::nullopt;

@@ -14,6 +14,7 @@ inline constexpr size_t kFramePrefixBytes = kBatchPrefixBytes;
 enum class FrameType : uint8_t {
   kPayloads = 0x80,  // Of packed batches.
   kTrailer = 0x81,   // See encode_trailer().
+  kPadding = 0x82,   // Zeros.
 };
 
 struct Frame {

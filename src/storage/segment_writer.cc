@@ -1,16 +1,71 @@
 #include "storage/segment_writer.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/error.h"
 
 namespace epochstore::storage {
+namespace {
 
-void SegmentWriter::add_batch(const NumberedBatch& batch) {
-  index_batch(batch, file_.get_size(), index_, batch_table_);
+// A run without a copy needs half a block of padding on average, which is 0.8% of this size. The
+// limit is lower for small segments, so that tests reach it.
+size_t get_min_run_bytes(const StoreOptions& options) {
+  return std::clamp<size_t>(options.segment_bytes / 16, size_t{16} << 10, size_t{256} << 10);
+}
+
+}  // namespace
+
+void SegmentWriter::index_verbatim_batch(const NumberedBatch& batch, uint64_t offset) {
+  index_batch(batch, offset, index_, batch_table_);
   batch_table_bytes_ += sizeof(StoredBatch);
   chain_.add_batch(batch);
+}
+
+void SegmentWriter::add_batch(const NumberedBatch& batch) {
+  index_verbatim_batch(batch, file_.get_size());
   file_.append_bytes(batch.encoding);
+}
+
+void SegmentWriter::add_received_batch(const NumberedBatch& batch, const Batch& owner) {
+  if (owner.payload.size() < get_min_run_bytes(context_.options)) return add_batch(batch);
+  if (!run_bytes_.try_extend(owner.bytes)) {
+    append_run();
+    run_bytes_ = owner.bytes;
+    run_payload_bytes_ = owner.payload.size();
+  }
+  run_batches_.push_back(batch);
+  if (&batch.encoding.back() == &owner.payload.back()) {
+    append_run();
+  } else if (!run_timer_) {
+    run_timer_ = context_.runtime.start_timer({}, [this] { append_run(); });
+  }
+}
+
+void SegmentWriter::append_run() {
+  run_timer_.reset();
+  const Buffer bytes = std::exchange(run_bytes_, {});
+  // The write keeps the whole payload allocated, but only the run counts against write credit.
+  if (bytes.size() < std::max(get_min_run_bytes(context_.options), run_payload_bytes_ / 2)) {
+    for (const NumberedBatch& batch : run_batches_) add_batch(batch);
+  } else {
+    append_padding(bytes.get_block_offset());
+    for (const NumberedBatch& batch : run_batches_) {
+      index_verbatim_batch(
+          batch, file_.get_size() + static_cast<uint64_t>(batch.encoding.data() - bytes.data()));
+    }
+    file_.append_without_copy(bytes);
+  }
+  run_batches_.clear();
+}
+
+// Makes the file end at `block_offset` within a block. A frame's body has at least one byte.
+void SegmentWriter::append_padding(size_t block_offset) {
+  static constexpr std::array<char, kDiskBlockBytes> kZeros{};
+  if (file_.get_size() % kDiskBlockBytes == block_offset) return;
+  const uint64_t min_end_offset = file_.get_size() + kFramePrefixBytes + 1;
+  append_frame(FrameType::kPadding,
+               {kZeros.data(), 1 + (block_offset - min_end_offset) % kDiskBlockBytes});
 }
 
 void SegmentWriter::add_packed_batches(std::span<const NumberedBatch> batches) {
@@ -50,11 +105,12 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record) 
 }
 
 bool SegmentWriter::is_full() const {
-  return file_.get_size() >= context_.options.segment_bytes ||
+  return file_.get_size() + run_bytes_.size() >= context_.options.segment_bytes ||
          index_.get_memory_bytes() + batch_table_bytes_ >= context_.get_max_entry_memory_bytes();
 }
 
 Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
+  append_run();
   co_await append_index(std::move(should_yield));
   co_return co_await file_.finish();
 }

@@ -15,6 +15,9 @@ class SegmentWriter {
 
   // Stores `batch` verbatim.
   void add_batch(const NumberedBatch& batch);
+  // The same, but consecutive batches that fill most of a large `owner.payload` are written from it
+  // without a copy. `owner` holds the encoding of `batch`.
+  void add_received_batch(const NumberedBatch& batch, const Batch& owner);
   // Stores only the payloads of `batches`, which belong to one group.
   void add_packed_batches(std::span<const NumberedBatch> batches);
   void add_record(std::string_view sort_key, const Record& record);
@@ -32,6 +35,9 @@ class SegmentWriter {
   Task<Status> finish(std::function<bool()> should_yield);
 
  private:
+  void index_verbatim_batch(const NumberedBatch& batch, uint64_t offset);
+  void append_run();
+  void append_padding(size_t block_offset);
   void append_frame(FrameType type, std::string_view body);
   Task<> append_index(std::function<bool()> should_yield);
 
@@ -41,6 +47,11 @@ class SegmentWriter {
   BatchTable batch_table_;
   size_t batch_table_bytes_ = 0;  // In memory.
   FrameChain chain_{get_segment()->info.id()};
+  // Received batches that are adjacent in memory, until it is known how many follow.
+  std::vector<NumberedBatch> run_batches_;
+  Buffer run_bytes_;
+  size_t run_payload_bytes_ = 0;
+  std::unique_ptr<Timer> run_timer_;
 };
 
 // Writes sorted or unsorted records into as many segments as they need.

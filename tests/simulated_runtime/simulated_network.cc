@@ -11,6 +11,16 @@ namespace {
 
 constexpr Duration kHandshakeRetryInterval = std::chrono::milliseconds(200);
 
+// A large payload is aligned like a real one, because its address determines a segment's layout.
+Buffer copy_payload(const BufferList& parts) {
+  const size_t size = get_total_size(parts);
+  if (size == 0) return {};
+  Buffer payload = size < kDiskBlockBytes ? Buffer::allocate(size) : Buffer::allocate_aligned(size);
+  char* output = payload.data();
+  for (const Buffer& part : parts) output = std::copy_n(part.data(), part.size(), output);
+  return payload;
+}
+
 }  // namespace
 
 struct SimulatedNetwork::Frame {
@@ -184,10 +194,9 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
   if (!sender->is_open || sender->is_broken) return;
   ++frame_count_;
   queue_.add_to_trace(compute_hash64(header));
-  Frame frame{std::move(header), payload.empty() ? Buffer() : concatenate_buffers(payload)};
+  Frame frame{std::move(header), copy_payload(payload)};
   Random& random = queue_.get_random();
   if (!frame.payload.empty() && random.generate_bool(options_.corruption_probability)) {
-    frame.payload = Buffer::copy_from(frame.payload.view());
     char& byte = frame.payload.data()[random.generate_below(frame.payload.size())];
     byte = static_cast<char>(byte ^ (1 << random.generate_below(8)));
   }
