@@ -105,6 +105,11 @@ MUTATIONS: dict[str, list[Edit]] = {
             "if (removal.witnesses_size() < required_count) {",
             "if (false) {",
         ),
+        Edit(
+            "src/coordinator/membership_planner.cc",
+            "if (caught_up_count >= required_count &&",
+            "if (",
+        ),
     ],
     "departure_wait": [
         Edit(

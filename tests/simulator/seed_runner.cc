@@ -1,5 +1,6 @@
 #include "simulator/seed_runner.h"
 
+#include "simulator/certificate_checker.h"
 #include "simulator/final_checks.h"
 #include "simulator/reader_workload.h"
 #include "simulator/writer_workload.h"
@@ -16,9 +17,17 @@ constexpr uint64_t kMaxMetadataBytes = uint64_t{128} << 10;  // Of a server that
 
 class SeedRun {
  public:
-  SeedRun(Simulation& simulation, Profile profile)
-      : environment_(simulation, profile), faults_(environment_), readers_(environment_) {}
+  SeedRun(Simulation& simulation, Profile profile, bool should_log_messages)
+      : environment_(simulation, profile), faults_(environment_), readers_(environment_) {
+    simulation.get_network().set_frame_observer(
+        [this, should_log_messages](const Host& source, const Host& target,
+                                    std::string_view header) {
+          const auto& nodes = environment_.simulation.get_nodes();
+          observe_frame(*nodes[source.index], *nodes[target.index], header, should_log_messages);
+        });
+  }
   ~SeedRun() {
+    environment_.simulation.get_network().set_frame_observer({});
     // The clients' tasks refer to the workloads, and the phases to the clients' handles.
     phase_tasks_.reset();
     writing_tasks_.reset();
@@ -49,10 +58,25 @@ class SeedRun {
       environment_.history.report_violation("{} reads are at epochs without an outcome",
                                             read_count);
     }
+    certificates_.check_commits(environment_.history);
     return environment_.history.get_violation();
   }
 
  private:
+  void observe_frame(const SimulatedNode& source, SimulatedNode& target, std::string_view header,
+                     bool should_log) {
+    wire::Message message;
+    message.ParseFromArray(header.data(), static_cast<int>(header.size()));
+    if (should_log) {
+      target.log(LogLevel::kDebug, "from {}: {}", source.get_name(), message.ShortDebugString());
+    }
+    if (message.has_server_report()) {
+      certificates_.record_report(source.get_name(), message.server_report());
+    } else if (message.has_directive()) {
+      certificates_.record_directive(target.get_name(), message.directive());
+    }
+  }
+
   void run_phase(std::string_view name, Task<Status> task) {
     History& history = environment_.history;
     if (history.get_violation()) return;
@@ -227,6 +251,7 @@ class SeedRun {
   }
 
   TestEnvironment environment_;
+  CertificateChecker certificates_;
   FaultInjector faults_;
   ReaderWorkload readers_;
   std::deque<WriterWorkload> jobs_;  // One per container.
@@ -237,24 +262,12 @@ class SeedRun {
   std::unique_ptr<TaskScope> phase_tasks_ = std::make_unique<TaskScope>();
 };
 
-void log_messages(Simulation& simulation) {
-  simulation.get_network().set_frame_observer(
-      [&nodes = simulation.get_nodes()](const Host& source, const Host& target,
-                                        std::string_view header) {
-        wire::Message message;
-        message.ParseFromString(std::string(header));
-        nodes[target.index]->log(LogLevel::kDebug, "from {}: {}", nodes[source.index]->get_name(),
-                                 message.ShortDebugString());
-      });
-}
-
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, Profile profile, std::optional<LogOptions> log_options) {
   Simulation simulation(seed);
   if (log_options) simulation.enable_logging(log_options->level);
-  if (log_options && log_options->should_log_messages) log_messages(simulation);
-  SeedRun run(simulation, profile);
+  SeedRun run(simulation, profile, log_options && log_options->should_log_messages);
   SeedResult result{.violation = run.run()};
   result.trace_hash = simulation.get_trace_hash();
   result.counters = simulation.sum_metrics();
