@@ -87,21 +87,6 @@ uint64_t count_bytes(const RunList& runs) {
   return byte_count;
 }
 
-RunList unite_runs(const RunList& left, const RunList& right) {
-  RunList result;
-  result.reserve(left.size() + right.size());
-  auto left_run = left.begin();
-  auto right_run = right.begin();
-  while (left_run != left.end() || right_run != right.end()) {
-    const bool is_left_first = right_run == right.end() ||
-                               (left_run != left.end() && left_run->offset < right_run->offset);
-    const Run run = is_left_first ? *left_run++ : *right_run++;
-    const uint32_t begin = std::max(run.offset, result.empty() ? 0 : result.back().get_end());
-    if (begin < run.get_end()) append_run(result, begin, run.get_end() - begin);
-  }
-  return result;
-}
-
 RunList intersect_runs(const RunList& left, const RunList& right) {
   RunList result;
   intersect_runs(left, right, result);

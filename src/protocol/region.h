@@ -33,10 +33,9 @@ inline void append_run(RunList& runs, uint32_t offset, uint32_t length) {
 }
 
 uint64_t count_bytes(const RunList& runs);
-RunList unite_runs(const RunList& left, const RunList& right);
 RunList intersect_runs(const RunList& left, const RunList& right);
 RunList subtract_runs(const RunList& left, const RunList& right);
-// These replace `result`, which is neither operand, and reuse its memory.
+// For loops: these reuse the capacity of `result`, which they replace and which is neither operand.
 void intersect_runs(const RunList& left, const RunList& right, RunList& result);
 void subtract_runs(const RunList& left, const RunList& right, RunList& result);
 

@@ -29,13 +29,10 @@ RC_GTEST_PROP(Region, SetOperationsMatchStdSet, ()) {
   const ByteSet left = *generate_dense_set();
   const ByteSet right = *generate_dense_set();
   ByteSet both;
-  ByteSet either;
   ByteSet left_only;
   std::ranges::set_intersection(left, right, std::inserter(both, both.end()));
-  std::ranges::set_union(left, right, std::inserter(either, either.end()));
   std::ranges::set_difference(left, right, std::inserter(left_only, left_only.end()));
   RC_ASSERT(intersect_runs(make_runs(left), make_runs(right)) == make_runs(both));
-  RC_ASSERT(unite_runs(make_runs(left), make_runs(right)) == make_runs(either));
   RC_ASSERT(subtract_runs(make_runs(left), make_runs(right)) == make_runs(left_only));
 }
 

@@ -161,7 +161,7 @@ TEST_F(AggregationTest, MeetsBothAmplificationTargetsBetweenPausedEpochs) {
   pins_ = {1};
   std::vector<OwnedRecord> expected = generate_checkpoint(kChunkCount, kChunkBytes);
   commit_epoch(expected);
-  std::vector<RunList> overwritten_runs(kChunkCount);
+  std::vector<RunList> untouched_runs(kChunkCount, {{0, kChunkBytes}});
   while (epoch_ < 96) {
     std::vector<OwnedRecord> records;
     uint64_t visible_bytes = kChunkCount * kChunkBytes;
@@ -169,8 +169,8 @@ TEST_F(AggregationTest, MeetsBothAmplificationTargetsBetweenPausedEpochs) {
       const auto offset = static_cast<uint32_t>(random_.generate_below(kChunkBytes - kWindowBytes));
       records.push_back(make_write(index, offset, generate_bytes(random_, kWindowBytes)));
       expected[index].payload.replace(offset, kWindowBytes, records.back().payload);
-      overwritten_runs[index] = unite_runs(overwritten_runs[index], {{offset, kWindowBytes}});
-      visible_bytes += count_bytes(overwritten_runs[index]);
+      untouched_runs[index] = subtract_runs(untouched_runs[index], {{offset, kWindowBytes}});
+      visible_bytes += kChunkBytes - count_bytes(untouched_runs[index]);
     }
     commit_epoch(records);
     ASSERT_LE(get_space_amplification(visible_bytes), 1.2) << "epoch " << epoch_;

@@ -20,7 +20,7 @@ void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t me
   positions_[key] = queue.items.insert(queue.items.end(), {key, std::move(value), memory_bytes});
   queue.memory_bytes += memory_bytes;
   while (extents_.memory_bytes > capacity_bytes_ / 3) erase_item(extents_.items.begin());
-  while (get_memory_bytes() > capacity_bytes_) erase_item(choose_victim().items.begin());
+  while (get_memory_bytes() > capacity_bytes_) erase_item(choose_eviction_queue().items.begin());
   memory_gauge_ = static_cast<double>(get_memory_bytes());
 }
 
@@ -45,7 +45,7 @@ SegmentCache::Queue& SegmentCache::get_queue(CacheKind kind) {
   return kind == CacheKind::kPayloadPage ? pages_ : extents_;
 }
 
-SegmentCache::Queue& SegmentCache::choose_victim() {
+SegmentCache::Queue& SegmentCache::choose_eviction_queue() {
   if (directories_.memory_bytes > capacity_bytes_ / 8 * 7) return directories_;
   return *std::ranges::max({&extents_, &pages_, &index_blocks_}, {}, &Queue::memory_bytes);
 }

@@ -5,17 +5,24 @@
 #include <unordered_map>
 
 #include "common/buffer.h"
+#include "storage/chunk_image.h"
 #include "storage/storage.pb.h"
 
 namespace epochstore::storage {
 
-enum class CacheKind : uint8_t { kDirectory, kIndexBlock, kPayloadPage, kPayloadExtent };
+enum class CacheKind : uint8_t {
+  kDirectory,
+  kIndexBlock,
+  kPayloadPage,
+  kPayloadExtent,
+  kChunkImage
+};
 
 inline bool is_payload(CacheKind kind) {
   return kind == CacheKind::kPayloadPage || kind == CacheKind::kPayloadExtent;
 }
 
-// A range of a segment's file.
+// A range of a segment's file. For an image, `offset` is the hash of its identity and `size` is 0.
 struct CacheKey {
   uint64_t segment_id = 0;
   CacheKind kind = CacheKind::kDirectory;
@@ -27,12 +34,13 @@ struct CacheKey {
 
 struct CacheValue {
   std::shared_ptr<const disk::Directory> directory;
+  std::shared_ptr<const ChunkImage> image;
   Buffer bytes;  // Of the other kinds.
 };
 
 // Evicts the least recently used values. Every lookup consults every segment's directory, so
-// directories may keep seven eighths of the capacity. Extents take at most a third, because they
-// pin memory of the buffer pool. Otherwise the kind with the most bytes gives way.
+// directories may keep seven eighths of the capacity. Extents and images take at most a third,
+// because they pin memory of the buffer pool. Otherwise the kind with the most bytes gives way.
 class SegmentCache {
  public:
   SegmentCache(uint64_t capacity_bytes, double& memory_gauge)
@@ -64,7 +72,7 @@ class SegmentCache {
   };
 
   Queue& get_queue(CacheKind kind);
-  Queue& choose_victim();
+  Queue& choose_eviction_queue();
   uint64_t get_memory_bytes() const;
   void erase_item(std::list<Item>::iterator item);
 
@@ -73,7 +81,7 @@ class SegmentCache {
   Queue directories_;
   Queue index_blocks_;
   Queue pages_;
-  Queue extents_;
+  Queue extents_;  // And images.
   std::unordered_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
 };
 

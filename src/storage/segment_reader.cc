@@ -70,12 +70,13 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
   co_return data;
 }
 
-Task<Result<CacheValue>> SegmentReader::read_value(const Segment& segment, CacheRequest request) {
+Task<Result<CacheValue>> SegmentReader::read_value(std::shared_ptr<const Segment> segment,
+                                                   CacheRequest request) {
   const CacheKey& key = request.key;
-  const Result<Buffer> data = co_await read_exactly(segment, key.offset, key.size);
+  const Result<Buffer> data = co_await read_exactly(*segment, key.offset, key.size);
   CO_RETURN_IF_ERROR(data);
   if (!is_payload(key.kind) && compute_hash64(data->view()) != request.checksum) {
-    co_return report_corruption(segment, key.offset, "index checksum mismatch");
+    co_return report_corruption(*segment, key.offset, "index checksum mismatch");
   }
   // Long-lived aligned buffers would fragment the heap. Most extents are soon used up.
   if (key.kind == CacheKind::kPayloadExtent) co_return CacheValue{.bytes = *data};
@@ -84,33 +85,41 @@ Task<Result<CacheValue>> SegmentReader::read_value(const Segment& segment, Cache
   }
   auto directory = std::make_shared<disk::Directory>();
   if (!directory->ParseFromArray(data->data(), static_cast<int>(data->size()))) {
-    co_return report_corruption(segment, key.offset, "malformed directory");
+    co_return report_corruption(*segment, key.offset, "malformed directory");
   }
   co_return CacheValue{.directory = std::move(directory)};
 }
 
-Task<> SegmentReader::fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request) {
+Task<> SegmentReader::fill_cache(CacheKey key, size_t memory_bytes,
+                                 Task<Result<CacheValue>> loader) {
   constexpr size_t kDirectoryBytesPerBlock = 192;
-  const Result<CacheValue> value = co_await read_value(*segment, request);
-  const CacheKey& key = request.key;
+  loading_bytes_ += memory_bytes;
+  const Result<CacheValue> value = co_await loader;
+  loading_bytes_ -= memory_bytes;
   if (value.is_ok()) {
     const size_t block_count = value->directory ? value->directory->blocks_size() : 0;
-    const size_t padding_bytes = key.kind == CacheKind::kPayloadExtent ? 2 * kDiskBlockBytes : 0;
-    cache_.insert_value(key, *value,
-                        key.size + padding_bytes + block_count * kDirectoryBytesPerBlock);
+    cache_.insert_value(key, *value, memory_bytes + block_count * kDirectoryBytesPerBlock);
   }
   auto waiters = waiters_.extract(key);
   for (Callback<Result<CacheValue>>& waiter : waiters.mapped()) waiter(value);
 }
 
-Task<Result<CacheValue>> SegmentReader::load_value(const Segment& segment, CacheRequest request) {
-  const CacheKey& key = request.key;
+Task<Result<CacheValue>> SegmentReader::load_value(CacheKey key, size_t memory_bytes,
+                                                   std::optional<Task<Result<CacheValue>>> loader) {
   if (const CacheValue* const value = cache_.find_value(key)) co_return *value;
   Completion<Result<CacheValue>> completion;
   const auto [waiters, is_first] = waiters_.try_emplace(key);
   waiters->second.emplace_back(completion.make_callback());
-  if (is_first) tasks_.spawn(fill_cache(segment.shared_from_this(), request));
+  if (is_first) tasks_.spawn(fill_cache(key, memory_bytes, std::move(loader).value()));
   co_return co_await completion;
+}
+
+Task<Result<CacheValue>> SegmentReader::load_range(const Segment& segment, CacheRequest request) {
+  // An extent keeps the whole blocks of its disk read.
+  const size_t padding_bytes =
+      request.key.kind == CacheKind::kPayloadExtent ? 2 * kDiskBlockBytes : 0;
+  return load_value(request.key, request.key.size + padding_bytes,
+                    read_value(segment.shared_from_this(), request));
 }
 
 std::shared_ptr<const disk::Directory> SegmentReader::find_cached_directory(
@@ -122,13 +131,13 @@ std::shared_ptr<const disk::Directory> SegmentReader::find_cached_directory(
 Task<Result<std::shared_ptr<const disk::Directory>>> SegmentReader::load_directory(
     const Segment& segment) {
   const Result<CacheValue> value =
-      co_await load_value(segment, {get_directory_key(segment), segment.info.directory_checksum()});
+      co_await load_range(segment, {get_directory_key(segment), segment.info.directory_checksum()});
   CO_RETURN_IF_ERROR(value);
   co_return value->directory;
 }
 
 Task<Result<Buffer>> SegmentReader::load_bytes(const Segment& segment, CacheRequest request) {
-  const Result<CacheValue> value = co_await load_value(segment, request);
+  const Result<CacheValue> value = co_await load_range(segment, request);
   CO_RETURN_IF_ERROR(value);
   co_return value->bytes;
 }
@@ -249,7 +258,7 @@ Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<co
       return;
     }
     payloads[index] = small_payloads.slice(small_offset, bytes.size());
-    std::copy_n(bytes.data(), bytes.size(), payloads[index].data());
+    write_bytes(payloads[index].data(), bytes);
     small_offset += bytes.size();
   };
   CO_RETURN_IF_ERROR(co_await reader.visit_payloads(ranges, pattern, keep_payload));

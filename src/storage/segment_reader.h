@@ -32,6 +32,16 @@ class SegmentReader {
   Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,
                               PayloadVisitor visit);
 
+  // Whether the value is cached or is being loaded.
+  bool has_value(const CacheKey& key) { return cache_.find_value(key) || waiters_.contains(key); }
+  // Unless has_value() holds, starts `loader`, which owns all that it uses, and caches its result.
+  Task<Result<CacheValue>> load_value(CacheKey key, size_t memory_bytes,
+                                      std::optional<Task<Result<CacheValue>>> loader);
+  // Whether the loads in progress leave room for an optional one.
+  bool can_load(size_t memory_bytes) const {
+    return loading_bytes_ + memory_bytes <= context_.options.memory_bytes / 8;
+  }
+
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
 
  private:
@@ -40,10 +50,10 @@ class SegmentReader {
     uint64_t checksum = 0;  // Payloads have none: their pieces are verified at each use.
   };
 
-  Task<Result<CacheValue>> load_value(const Segment& segment, CacheRequest request);
+  Task<Result<CacheValue>> load_range(const Segment& segment, CacheRequest request);
   Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
-  Task<> fill_cache(std::shared_ptr<const Segment> segment, CacheRequest request);
-  Task<Result<CacheValue>> read_value(const Segment& segment, CacheRequest request);
+  Task<> fill_cache(CacheKey key, size_t memory_bytes, Task<Result<CacheValue>> loader);
+  Task<Result<CacheValue>> read_value(std::shared_ptr<const Segment> segment, CacheRequest request);
   Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
                     PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
@@ -56,6 +66,7 @@ class SegmentReader {
   double& shared_read_count_;
   // Concurrent misses on one value share one read.
   std::map<CacheKey, std::vector<Callback<Result<CacheValue>>>> waiters_;
+  size_t loading_bytes_ = 0;
   TaskScope tasks_;
 };
 

@@ -11,6 +11,12 @@ namespace {
 
 constexpr size_t kKeysPerYield = 4096;
 
+// A chunk gets an image if its newest epoch has this many records, and if a read covers at least
+// 1/kMaxImageAmplification of it.
+constexpr size_t kMinImageRecordCount = 64;
+constexpr uint64_t kMaxImageAmplification = 16;
+constexpr uint64_t kMaxImageBytes = uint64_t{4} << 20;
+
 void fill_with_pattern(const Buffer& output, std::string_view pattern) {
   if (pattern.find_first_not_of('\0') == std::string_view::npos) {
     std::fill_n(output.data(), output.size(), 0);
@@ -23,7 +29,7 @@ void fill_with_pattern(const Buffer& output, std::string_view pattern) {
   }
 }
 
-class ReplicaView final : public View {
+class ReplicaView final : public View, public std::enable_shared_from_this<ReplicaView> {
  public:
   ReplicaView(Runtime& runtime, ReplicaReader source, EpochNumber epoch)
       : runtime_(runtime), source_(std::move(source)), epoch_(epoch) {
@@ -31,6 +37,8 @@ class ReplicaView final : public View {
     for (const auto& segment : source_.replica.segments) {
       if (segment->info.min_epoch() > epoch) continue;
       newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), epoch));
+      append_fixed(segment_ids_, segment->info.id());
+      last_segment_id_ = std::max(last_segment_id_, segment->info.id());
       has_object_erasers_ |= segment->info.has_object_erasers();
     }
     epoch_ranges_[0] = {std::max<EpochNumber>(newest_epoch, 1), epoch};
@@ -76,25 +84,85 @@ class ReplicaView final : public View {
     co_return versions;
   }
 
+  // `newest_versions` are those of `epoch_ranges_[0]`.
+  Task<Status> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
+                             const RunList& runs, std::string_view fill_value, const Buffer& output,
+                             AccessPattern pattern) {
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
+    CO_RETURN_IF_ERROR(object_versions);
+    ChunkOverlay overlay(*object_versions, epoch_, runs);
+    ChunkAssembler assembler(runs);
+    const auto add_part = [&](const VisiblePart& part) { assembler.add_part(part); };
+    overlay.add_versions(newest_versions, add_part);
+    KeyVersions older_versions;
+    if (!overlay.is_complete()) {
+      older_versions.sort_key = newest_versions.sort_key;
+      CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[1], older_versions));
+      overlay.add_versions(older_versions, add_part);
+    }
+    if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
+    co_return co_await assembler.read_data(source_.reader, output.data(), pattern);
+  }
+
+  // Segments are immutable, so these inputs determine the image.
+  std::string make_image_identity(std::string_view sort_key, std::string_view fill_value) const {
+    std::string identity;
+    append_fixed(identity, epoch_);
+    append_length_prefixed(identity, sort_key);
+    append_length_prefixed(identity, fill_value);
+    return identity += segment_ids_;
+  }
+
+  // Returns 0 if the read does not justify an image.
+  uint32_t choose_image_bytes(const KeyVersions& newest_versions, const RunList& runs) const {
+    if (newest_versions.entries.size() < kMinImageRecordCount) return 0;
+    const uint64_t max_size = std::min(kMaxImageBytes, kMaxImageAmplification * count_bytes(runs));
+    uint32_t size = runs.back().get_end();
+    if (size > max_size) return 0;
+    for (const Run& run : get_enclosing_runs(newest_versions)) size = std::max(size, run.get_end());
+    return size <= max_size && source_.reader.can_load(size) ? size : 0;
+  }
+
+  static Task<Result<CacheValue>> build_image(std::shared_ptr<ReplicaView> view, ObjectId object,
+                                              KeyVersions newest_versions, std::string fill_value,
+                                              uint32_t size) {
+    const RunList runs{{0, size}};
+    const Buffer data = view->runtime_.get_buffer_pool().allocate(size);
+    CO_RETURN_IF_ERROR(co_await view->assemble_runs(object, newest_versions, runs, fill_value, data,
+                                                    AccessPattern::kScan));
+    view->runtime_.get_metrics().increment("storage_chunk_images_total");
+    co_return CacheValue{
+        .image = std::make_shared<ChunkImage>(
+            view->make_image_identity(newest_versions.sort_key, fill_value), data)};
+  }
+
   Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
                                  std::string fill_value) {
     if (runs.empty()) co_return Buffer();
-    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
-    CO_RETURN_IF_ERROR(object_versions);
-    std::array<KeyVersions, 2> versions;
-    ChunkOverlay overlay(*object_versions, epoch_, runs);
-    ChunkAssembler assembler(runs);
-    for (size_t index = 0; index < versions.size() && !overlay.is_complete(); ++index) {
-      versions[index] = make_versions(object, key);
-      CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[index], versions[index]));
-      overlay.add_versions(versions[index],
-                           [&](const VisiblePart& part) { assembler.add_part(part); });
-    }
-
     const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
-    if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
-    CO_RETURN_IF_ERROR(
-        co_await assembler.read_data(source_.reader, output.data(), AccessPattern::kSharedRead));
+    KeyVersions versions = make_versions(object, key);
+    const std::string identity = make_image_identity(versions.sort_key, fill_value);
+    const CacheKey image_key{last_segment_id_, CacheKind::kChunkImage, compute_hash64(identity)};
+    // After a failure the read goes on without the image, since it may not need the damaged part.
+    const auto copy_from_image = [&](const Result<CacheValue>& value) {
+      return value.is_ok() && value->image->get_identity() == identity &&
+             value->image->copy_runs(runs, output.data());
+    };
+    SegmentReader& reader = source_.reader;
+    if (reader.has_value(image_key) &&
+        copy_from_image(co_await reader.load_value(image_key, 0, std::nullopt))) {
+      co_return output;
+    }
+    CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[0], versions));
+    if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
+      auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
+      if (copy_from_image(
+              co_await reader.load_value(image_key, size + identity.size(), std::move(builder)))) {
+        co_return output;
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await assemble_runs(object, versions, runs, fill_value, output,
+                                              AccessPattern::kSharedRead));
     co_return output;
   }
 
@@ -282,6 +350,8 @@ class ReplicaView final : public View {
   // The newest epoch, and then the older ones, which a lookup in a full checkpoint never needs.
   std::array<EpochRange, 2> epoch_ranges_;
   bool has_object_erasers_ = false;
+  std::string segment_ids_;  // Of the segments that can contribute to the view.
+  uint64_t last_segment_id_ = 0;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage/chunk_image.h"
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {
@@ -108,7 +109,7 @@ TEST(ViewTest, OverlappingBoxesMatchAByteModelWithAnyCacheSize) {
     SCOPED_TRACE(seed);
     ChunkFixture chunk(seed, {.memory_bytes = uint64_t{64} << 10 << seed % 10});
     for (EpochNumber epoch = 1; epoch <= 4; ++epoch) {
-      std::vector<RunList> regions(chunk.random.pick_value({1, 4, 40}));
+      std::vector<RunList> regions(chunk.random.pick_value({1, 4, 40, 100}));
       for (RunList& runs : regions) runs = chunk.generate_box();
       chunk.commit_regions(regions, 0.1);
       for (int count = 0; count < 8; ++count) {
@@ -131,6 +132,34 @@ TEST(ViewTest, NeighbouringBoxesShareOneDiskReadAndThenReleaseIt) {
       kChunkBytes);
   EXPECT_EQ(chunk.check_reads(1, {make_box(0, kRowCount, 300, kRowBytes - 300)}), 0U);
   EXPECT_EQ(chunk.store.get_metric("storage_index_memory_bytes"), index_bytes);
+}
+
+TEST(ViewTest, ReadersOfManySmallRecordsShareOneImagePerEpoch) {
+  ChunkFixture chunk(1);
+  std::vector<RunList> columns;
+  for (uint32_t column = 0; column < kRowBytes; column += 8) {
+    columns.push_back(make_box(0, kRowCount, column, 8));
+  }
+  chunk.commit_regions(columns);
+  chunk.check_reads(1, {{{0, 8}}});
+  EXPECT_EQ(chunk.store.get_metric("storage_chunk_images_total"), 0);
+  chunk.check_reads(1, {make_box(0, 50, 0, kRowBytes), make_box(50, 50, 0, kRowBytes)});
+  chunk.commit_regions(columns);
+  EXPECT_EQ(chunk.check_reads(1, {make_box(100, 1, 0, kRowBytes)}), 0U);
+  EXPECT_EQ(chunk.store.get_metric("storage_chunk_images_total"), 1);
+  chunk.check_reads(2, {{{0, kChunkBytes}}, {{0, kChunkBytes / 2}}});
+  EXPECT_EQ(chunk.store.get_metric("storage_chunk_images_total"), 2);
+}
+
+TEST(ChunkImageTest, RefusesChangedAndMissingBytes) {
+  const Buffer data = Buffer::copy_from(std::string(kChunkBytes, 'x'));
+  const ChunkImage image("identity", data);
+  data.data()[kChunkBytes / 2] = 'y';
+  std::string output(4, '.');
+  EXPECT_TRUE(image.copy_runs({{0, 2}, {kChunkBytes - 2, 2}}, output.data()));
+  EXPECT_EQ(output, "xxxx");
+  EXPECT_FALSE(image.copy_runs({{0, 2}, {kChunkBytes / 2, 2}}, output.data()));
+  EXPECT_FALSE(image.copy_runs({{kChunkBytes - 2, 4}}, output.data()));
 }
 
 TEST(ViewTest, ReadsNoIndexOfAnEpochThatTheNewestHides) {
