@@ -21,6 +21,15 @@ constexpr uint64_t kMaxScanRatio = 16;
 constexpr uint64_t kScanCostPerYield = uint64_t{4} << 20;
 constexpr uint64_t kScanCostPerKey = uint64_t{8} << 10;
 
+// A scan leaves the core to a stream of reads, such as a restart, unless dead space is growing or
+// the disk is nearly full.
+Duration get_scan_delay(const StoreContext& context) {
+  constexpr Duration kReadInterval = std::chrono::milliseconds(50);
+  constexpr Duration kDelay = std::chrono::milliseconds(5);
+  const bool is_reading = context.runtime.get_time() < context.last_read_time + kReadInterval;
+  return is_reading && !context.is_busy() && !is_nearly_full(context) ? kDelay : Duration::zero();
+}
+
 uint64_t scale_bytes(uint64_t byte_count, uint64_t numerator, uint64_t denominator) {
   return static_cast<uint64_t>(static_cast<double>(byte_count) * static_cast<double>(numerator) /
                                static_cast<double>(std::max<uint64_t>(denominator, 1)));
@@ -287,7 +296,7 @@ Task<Status> Aggregator::scan_replica(GroupId group, LivenessScan& scan, LiveCou
     }
     if (scan_cost_ < kScanCostPerYield) continue;
     scan_cost_ = 0;
-    co_await context_.runtime.sleep_for({});
+    co_await context_.runtime.sleep_for(get_scan_delay(context_));
   }
   context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
                                            static_cast<double>(scan.get_entry_count()));

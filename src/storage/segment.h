@@ -30,6 +30,7 @@ struct StoreContext {
   size_t buffered_bytes = 0;
   std::vector<FileInfo> spare_files;  // Freed segments that new ones may overwrite.
   Time last_append_time = Time::min();
+  Time last_read_time = Time::min();
   Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
   Callback<> on_drain;
   double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");

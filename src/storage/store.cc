@@ -98,6 +98,7 @@ class SegmentStore final : public Store {
   }
 
   std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) override {
+    context_.last_read_time = context_.runtime.get_time();
     return make_view(context_.runtime, {table_, reader_, replica}, epoch);
   }
   std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) override {
