@@ -50,6 +50,8 @@ struct Batch : BatchView {
   Buffer bytes;  // Owns `encoding`.
   // From decode_batches(): its whole input, which `bytes` keeps allocated.
   std::string_view payload;
+
+  const BatchView& get_view() const { return *this; }
 };
 
 // Returns the encoded size of the batch that starts `bytes`, from its first kBatchPrefixBytes.

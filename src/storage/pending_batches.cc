@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "protocol/placement.h"
 #include "storage/batch_reader.h"
 
 namespace epochstore::storage {
@@ -75,7 +74,7 @@ Status PendingBatches::append_batch(const Batch& batch) {
 
   context_.last_append_time = context_.runtime.get_time();
   if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
-  const NumberedBatch numbered_batch{batch, group->keys.insert_key(header.key)};
+  const NumberedBatch numbered_batch{batch.get_view(), group->keys.insert_key(header.key)};
   if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
     Epoch& epoch = epochs_.at(key);
@@ -118,8 +117,9 @@ void PendingBatches::write_oldest_window() {
   const bool is_large = window_bytes_ >= std::min(kMinPackedWindowBytes, get_max_window_bytes());
   if (!is_large && !epoch.close_timer) {
     const BatchWindow window = take_window(group);
-    for (const NumberedBatch& batch : window.get_batches())
+    for (const NumberedBatch& batch : window.get_batches()) {
       write_verbatim(key, epoch, group, batch);
+    }
     return;
   }
   write_window_packed(key, epoch, group);
@@ -146,8 +146,9 @@ void PendingBatches::write_expired_windows() {
 
 SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch, Group& group) {
   if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
-  if (!epoch.writer)
+  if (!epoch.writer) {
     epoch.writer = std::make_unique<SegmentWriter>(context_, key.first, key.second);
+  }
   const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
   if (const auto [part, is_new] = group.parts.try_emplace(segment->info.id()); is_new) {
     part->second.segment = segment;
@@ -180,66 +181,21 @@ void PendingBatches::write_window_packed(const EpochKey& key, Epoch& epoch, Grou
   }
 }
 
-Task<Status> PendingBatches::subtract_duplicates(const Segment& segment, GroupId id,
-                                                 BatchSection& section) {
-  const Group* const group =
-      find_group({ContainerId(segment.info.container()), id}, segment.info.batch_epoch());
-  std::vector<size_t> indexes;
-  size_t byte_count = 0;
-  for (size_t index = 0; group != nullptr && index < section.batches.size(); ++index) {
-    if (group->keys.contains_key(section.batches[index].key)) {
-      indexes.push_back(index);
-      byte_count += section.batches[index].size;
-    }
-    if (byte_count < kScanReadBytes && index + 1 < section.batches.size()) continue;
-    const Result<std::vector<Batch>> batches =
-        co_await read_stored_batches(context_, reader_, segment, id, section, indexes);
-    CO_RETURN_IF_ERROR(batches);
-    for (const Batch& batch : *batches) {
-      section.digest.remove_hash(batch.hash);
-      for (RecordReader reader(batch); reader.read_next();) {
-        const auto update = std::ranges::find_if(section.catalog_updates, [&](const auto& other) {
-          const Record& record = reader.get_record();
-          return record.object == kCatalogObject && other.second.order == record.order &&
-                 other.first == record.key;
-        });
-        if (update != section.catalog_updates.end()) section.catalog_updates.erase(update);
-      }
-    }
-    indexes.clear();
-    byte_count = 0;
+void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segment, GroupId id,
+                                           BatchSection section) {
+  Group& group =
+      get_or_add_group({ContainerId(segment->info.container()), id}, segment->info.batch_epoch());
+  group.has_duplicates |= section.digest.batch_count != section.batches.size();
+  for (const StoredBatch& batch : section.batches) {
+    if (!group.keys.contains_key(batch.key)) group.keys.insert_key(batch.key);
   }
-  co_return Status();
-}
-
-Task<Status> PendingBatches::add_recovered_batches(std::shared_ptr<Segment> segment,
-                                                   BatchTable table) {
-  const EpochNumber epoch = segment->info.batch_epoch();
-  for (auto& [id, section] : table) {
-    const ReplicaId replica{ContainerId(segment->info.container()), id};
-    if (epoch <= table_.get_replica(replica).state.installed_through) continue;
-    const Status status = co_await subtract_duplicates(*segment, id, section);
-    if (status.code() == ErrorCode::kCorruption) continue;
-    CO_RETURN_IF_ERROR(status);
-    if (section.digest.batch_count == 0) continue;
-
-    Group& group = get_or_add_group(replica, epoch);
-    group.has_duplicates |= section.digest.batch_count != section.batches.size();
-    for (const StoredBatch& batch : section.batches) {
-      if (!group.keys.contains_key(batch.key)) group.keys.insert_key(batch.key);
-    }
-    Part& part = group.parts[segment->info.id()];
-    part.segment = segment;
-    ++segment->pending_group_count;
-    part.set_summary(section);
-    if (segment->info.batch_table_size() == 0) {
-      part.section = std::make_shared<BatchSection>(std::move(section));
-    }
-    context_.runtime.get_metrics().increment("storage_recovered_batches_total",
-                                             static_cast<double>(part.digest.batch_count));
+  Part& part = group.parts[segment->info.id()];
+  part.segment = segment;
+  ++segment->pending_group_count;
+  part.set_summary(section);
+  if (segment->info.batch_table_size() == 0) {
+    part.section = std::make_shared<BatchSection>(std::move(section));
   }
-  if (segment->pending_group_count != 0) table_.list_pending_segment(segment);
-  co_return Status();
 }
 
 void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSection* section) {
@@ -354,85 +310,27 @@ std::vector<BatchKey> PendingBatches::list_batches(ReplicaId replica, EpochNumbe
   return group != nullptr ? group->keys.list_keys() : std::vector<BatchKey>();
 }
 
-Task<Result<std::vector<PendingBatches::Source>>> PendingBatches::locate_batches(
-    ReplicaId replica, EpochNumber epoch, std::span<const BatchKey> keys, size_t max_bytes) {
-  std::vector<Source> sources;
-  const Group* const group = find_group(replica, epoch);
-  if (group == nullptr || keys.empty()) co_return sources;
-  const auto [min_key, max_key] = std::ranges::minmax(keys, {}, &BatchKey::sequence);
-  for (const auto& [id, part] : group->parts) {
-    if (part.min_sequence <= max_key.sequence && part.max_sequence >= min_key.sequence &&
-        part.segment->is_durable) {
-      sources.push_back({part.segment, part.section});
-    }
-  }
-
-  struct Location {
-    Source* source = nullptr;
-    size_t batch_index = 0;
-  };
-  std::map<BatchKey, Location> locations;
-  for (const BatchKey& key : keys) locations[key];
-  for (Source& source : sources) {
-    if (!source.section) {
-      Result<BatchTable> table =
-          co_await load_batch_table(context_, *source.segment, replica.group);
-      if (table.status().code() == ErrorCode::kCorruption) {
-        forget_part(replica.group, *source.segment, nullptr);
-      }
-      CO_RETURN_IF_ERROR(table);
-      source.section = std::make_shared<BatchSection>(std::move((*table)[replica.group]));
-    }
-    bool is_needed = false;
-    for (size_t index = 0; index < source.section->batches.size(); ++index) {
-      const auto location = locations.find(source.section->batches[index].key);
-      if (location == locations.end() || location->second.source != nullptr) continue;
-      location->second = {&source, index};
-      is_needed = true;
-    }
-    if (!is_needed) source.section.reset();
-  }
-
-  size_t total_bytes = 0;
-  for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
-    const auto [source, batch_index] = locations.at(keys[key_index]);
-    if (source == nullptr) break;
-    const StoredBatch& batch = source->section->batches[batch_index];
-    // The memory of the read: a disk block for a verbatim batch, or the entries of a packed one.
-    total_bytes += batch.packed_entry_count == 0
-                       ? std::max<size_t>(batch.size, kDiskBlockBytes)
-                       : batch.size + batch.packed_entry_count * sizeof(Entry);
-    if (key_index != 0 && total_bytes > max_bytes) break;
-    source->batch_indexes.push_back(batch_index);
-    source->key_indexes.push_back(key_index);
-  }
-  std::erase_if(sources, [](const Source& source) { return source.key_indexes.empty(); });
-  co_return sources;
-}
-
 Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNumber epoch,
                                                       std::vector<BatchKey> keys,
                                                       size_t max_bytes) {
   CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
-  const Result<std::vector<Source>> sources =
-      co_await locate_batches(replica, epoch, keys, max_bytes);
-  CO_RETURN_IF_ERROR(sources);
-  if (sources->empty()) {
+  std::vector<BatchSource> sources;
+  if (const Group* const group = find_group(replica, epoch); group != nullptr && !keys.empty()) {
+    const auto [min_key, max_key] = std::ranges::minmax(keys, {}, &BatchKey::sequence);
+    for (const auto& [id, part] : group->parts) {
+      if (part.min_sequence <= max_key.sequence && part.max_sequence >= min_key.sequence) {
+        sources.push_back({part.segment, part.section});
+      }
+    }
+  }
+  Result<BufferList> encodings = co_await read_batches_by_key(
+      context_, reader_, replica.group, std::move(sources), keys, max_bytes,
+      [this, replica](const BatchSource& source) {
+        forget_part(replica.group, *source.segment, source.section.get());
+      });
+  if (encodings.is_ok() && encodings->empty()) {
     co_return make_error(ErrorCode::kUnavailable, "group {} has no such batch of epoch {}",
                          replica.group, epoch);
-  }
-  BufferList encodings;
-  for (const Source& source : *sources) {
-    const Result<std::vector<Batch>> batches = co_await read_stored_batches(
-        context_, reader_, *source.segment, replica.group, *source.section, source.batch_indexes);
-    if (batches.status().code() == ErrorCode::kCorruption) {
-      forget_part(replica.group, *source.segment, source.section.get());
-    }
-    CO_RETURN_IF_ERROR(batches);
-    encodings.resize(std::max(encodings.size(), source.key_indexes.back() + 1));
-    for (size_t index = 0; index < batches->size(); ++index) {
-      encodings[source.key_indexes[index]] = (*batches)[index].bytes;
-    }
   }
   co_return encodings;
 }

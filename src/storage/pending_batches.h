@@ -18,8 +18,10 @@ class PendingBatches {
       : context_(context), table_(table), reader_(reader) {}
 
   Status append_batch(const Batch& batch);
-  // Registers the batches of a durable segment that are neither installed nor already pending.
-  Task<Status> add_recovered_batches(std::shared_ptr<Segment> segment, BatchTable table);
+  // Registers one group's batches in a durable segment, whose epoch the replica has not installed.
+  // The digest and catalog updates of `section` leave out the batches that are already pending.
+  void add_recovered_batches(const std::shared_ptr<Segment>& segment, GroupId id,
+                             BatchSection section);
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch);
   Task<Status> flush_all();
 
@@ -71,13 +73,6 @@ class PendingBatches {
     GroupId group;
     Time time;
   };
-  // Where a repair reads batches from.
-  struct Source {
-    std::shared_ptr<Segment> segment;
-    std::shared_ptr<const BatchSection> section;
-    std::vector<size_t> batch_indexes;
-    std::vector<size_t> key_indexes;
-  };
 
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
   Group* find_group(ReplicaId replica, EpochNumber epoch);
@@ -97,13 +92,6 @@ class PendingBatches {
   // Forgets the group's batches in a segment that could not be made durable, or is damaged.
   // Without their `section`, it forgets all of the group's batches of that epoch.
   void forget_part(GroupId id, Segment& segment, const BatchSection* section);
-
-  // Removes the batches that are already pending from the digest and the catalog updates.
-  Task<Status> subtract_duplicates(const Segment& segment, GroupId id, BatchSection& section);
-  // Returns the sources of a prefix of `keys` that has about `max_bytes`.
-  Task<Result<std::vector<Source>>> locate_batches(ReplicaId replica, EpochNumber epoch,
-                                                   std::span<const BatchKey> keys,
-                                                   size_t max_bytes);
 
   StoreContext& context_;
   ReplicaTable& table_;

@@ -60,14 +60,18 @@ class PendingBatchesTest : public ::testing::Test {
     }
   }
 
+  void flip_bit_in(std::string_view bytes) {
+    for (const auto& [name, contents] : store_.get_disk().capture_image()) {
+      const size_t offset = contents.find(bytes);
+      if (offset != std::string::npos) return store_.get_disk().flip_bit(name, offset);
+    }
+    FAIL() << "no file contains the bytes";
+  }
+
   void flip_bit_in_payload(const Batch& batch) {
     RecordReader reader(batch);
     ASSERT_TRUE(reader.read_next());
-    for (const auto& [name, contents] : store_.get_disk().capture_image()) {
-      const size_t offset = contents.find(reader.get_record().payload);
-      if (offset != std::string::npos) return store_.get_disk().flip_bit(name, offset);
-    }
-    FAIL() << "no file contains the payload";
+    flip_bit_in(reader.get_record().payload);
   }
 
   ErrorCode try_read_batch(const Batch& batch) {
@@ -123,7 +127,7 @@ TEST_F(PendingBatchesTest, RecoversUnlistedSegmentOfVersion3OnFullDisk) {
   IndexBuilder index;
   BatchTable table;
   for (const Batch& batch : batches) {
-    index_batch({batch}, contents.size(), index, table);
+    index_batch({batch.get_view()}, contents.size(), index, table);
     contents += batch.encoding;
   }
   disk::SegmentInfo info;
@@ -154,6 +158,17 @@ TEST_F(PendingBatchesTest, DamagedPayloadLosesOnlyBatchesOfItsSegment) {
   EXPECT_EQ(try_read_batch(first_batches[3]), ErrorCode::kCorruption);
   EXPECT_FALSE(store_->has_batch(first_batches[0].header));
   expect_durable_batches(second_batches);
+}
+
+TEST_F(PendingBatchesTest, DamagedBatchTableLosesAllBatchesOfTheGroup) {
+  const std::vector<Batch> batches = append_batches(10, 0, 2, 300);
+  ASSERT_TRUE(flush_epoch().is_ok());
+  std::string encoded_sum;
+  append_fixed(encoded_sum, compute_digest(batches).sum.high);
+  flip_bit_in(encoded_sum);
+  EXPECT_EQ(try_read_batch(batches[3]), ErrorCode::kCorruption);
+  EXPECT_TRUE(store_->list_batches(kReplica, kEpoch).empty());
+  EXPECT_TRUE(store_.commit_batches(kReplica, kEpoch, batches).is_ok());
 }
 
 TEST_F(PendingBatchesTest, RestartCountsBatchInTwoSegmentsOnce) {

@@ -3,12 +3,20 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/placement.h"
 #include "storage/batch_reader.h"
 
 namespace epochstore::storage {
 namespace {
 
 constexpr size_t kScanWindowBytes = size_t{4} << 20;
+
+struct Recovery {
+  StoreContext& context;
+  ReplicaTable& table;
+  SegmentReader& reader;
+  PendingBatches& pending;
+};
 
 struct ScanResult {
   // Both cover only the verbatim batches.
@@ -32,7 +40,7 @@ bool scan_element(const Buffer& bytes, const disk::SegmentInfo& info, FrameChain
     return false;
   }
   chain.add_batch(*batch);
-  index_batch({*batch}, scan.end_offset, scan.index, scan.table);
+  index_batch({batch->get_view()}, scan.end_offset, scan.index, scan.table);
   return true;
 }
 
@@ -74,14 +82,69 @@ Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder&
   co_return co_await context.disk.sync_file(segment.get_name());
 }
 
+void subtract_batch(const Batch& batch, BatchSection& section) {
+  section.digest.remove_hash(batch.hash);
+  for (RecordReader reader(batch); reader.read_next();) {
+    const Record& record = reader.get_record();
+    if (record.object != kCatalogObject) continue;
+    const auto update = std::ranges::find_if(section.catalog_updates, [&](const auto& other) {
+      return other.second.order == record.order && other.first == record.key;
+    });
+    if (update != section.catalog_updates.end()) section.catalog_updates.erase(update);
+  }
+}
+
+// A batch that was forgotten and appended again can be in two segments. The table has no hash per
+// batch, so this reads the duplicates.
+Task<Status> subtract_duplicates(Recovery& recovery, const Segment& segment, GroupId group,
+                                 BatchSection& section) {
+  const ContainerId container(segment.info.container());
+  std::vector<size_t> indexes;
+  size_t byte_count = 0;
+  for (size_t index = 0; index < section.batches.size(); ++index) {
+    const StoredBatch& stored = section.batches[index];
+    if (recovery.pending.has_batch({container, segment.info.batch_epoch(), group, stored.key})) {
+      indexes.push_back(index);
+      byte_count += stored.size;
+    }
+    if (byte_count < kScanWindowBytes && index + 1 < section.batches.size()) continue;
+    const Result<std::vector<Batch>> batches = co_await read_stored_batches(
+        recovery.context, recovery.reader, segment, group, section, indexes);
+    CO_RETURN_IF_ERROR(batches);
+    for (const Batch& batch : *batches) subtract_batch(batch, section);
+    indexes.clear();
+    byte_count = 0;
+  }
+  co_return Status();
+}
+
+// Registers the batches of a durable segment that are neither installed nor already pending.
+Task<Status> register_batches(Recovery& recovery, std::shared_ptr<Segment> segment,
+                              BatchTable batches) {
+  for (auto& [group, section] : batches) {
+    const Replica& replica =
+        recovery.table.get_replica({ContainerId(segment->info.container()), group});
+    if (segment->info.batch_epoch() <= replica.state.installed_through) continue;
+    const Status status = co_await subtract_duplicates(recovery, *segment, group, section);
+    if (status.code() == ErrorCode::kCorruption) continue;
+    CO_RETURN_IF_ERROR(status);
+    if (section.digest.batch_count == 0) continue;
+    recovery.context.runtime.get_metrics().increment(
+        "storage_recovered_batches_total", static_cast<double>(section.digest.batch_count));
+    recovery.pending.add_recovered_batches(segment, group, std::move(section));
+  }
+  if (segment->pending_group_count != 0) recovery.table.list_pending_segment(segment);
+  co_return Status();
+}
+
 // Recovers the pending batches of a segment that the manifest lists, which is therefore durable.
-Task<Status> recover_listed_segment(StoreContext& context, PendingBatches& pending,
-                                    std::shared_ptr<Segment> segment) {
+Task<Status> recover_listed_segment(Recovery& recovery, std::shared_ptr<Segment> segment) {
+  StoreContext& context = recovery.context;
   const disk::SegmentInfo& info = segment->info;
   if (segment->get_size() < info.directory_offset() + info.directory_size()) co_return Status();
   if (info.batch_table_size() != 0) {
     Result<BatchTable> table = co_await load_batch_table(context, *segment);
-    if (table.is_ok()) co_return co_await pending.add_recovered_batches(segment, *std::move(table));
+    if (table.is_ok()) co_return co_await register_batches(recovery, segment, *std::move(table));
     if (table.status().code() != ErrorCode::kCorruption) co_return table.status();
     segment->info.clear_batch_table_size();
   }
@@ -89,7 +152,7 @@ Task<Status> recover_listed_segment(StoreContext& context, PendingBatches& pendi
   CO_RETURN_IF_ERROR(scan);
   // With a damaged or packed batch, the index would show records that no digest covers.
   if (scan->index.get_entry_count() != info.entry_count()) co_return Status();
-  co_return co_await pending.add_recovered_batches(segment, std::move(scan->table));
+  co_return co_await register_batches(recovery, segment, std::move(scan->table));
 }
 
 // Makes an index of the scanned batches durable. In format version 3 it directly follows them.
@@ -103,8 +166,8 @@ Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& 
 }
 
 // Recovers a segment of batches that the manifest does not list.
-Task<Status> recover_segment(StoreContext& context, PendingBatches& pending,
-                             std::shared_ptr<Segment> segment) {
+Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segment) {
+  StoreContext& context = recovery.context;
   Result<ScanResult> scan = co_await scan_segment(context, segment);
   CO_RETURN_IF_ERROR(scan);
   if (std::optional<Trailer>& trailer = scan->trailer) {
@@ -119,7 +182,7 @@ Task<Status> recover_segment(StoreContext& context, PendingBatches& pending,
     CO_RETURN_IF_ERROR(status);
   }
   segment->is_durable = true;
-  co_return co_await pending.add_recovered_batches(segment, std::move(scan->table));
+  co_return co_await register_batches(recovery, segment, std::move(scan->table));
 }
 
 // Returns the manifest's segments by id. A missing or short file damages the replicas that use it.
@@ -159,7 +222,8 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
 
 }  // namespace
 
-Task<Status> recover_store(StoreContext& context, ReplicaTable& table, PendingBatches& pending) {
+Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
+                           PendingBatches& pending) {
   const Result<std::vector<FileInfo>> files = co_await context.disk.list_files();
   CO_RETURN_IF_ERROR(files);
   const Result<disk::Manifest> manifest = co_await table.load_manifest(*files);
@@ -179,16 +243,16 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, PendingBa
     unnamed_segments.back()->set_size(file.size);
   }
 
+  Recovery recovery{context, table, reader, pending};
   for (const disk::Manifest::Segment& stored : manifest->segments()) {
     if (!stored.has_pending_batches()) continue;
-    CO_RETURN_IF_ERROR(
-        co_await recover_listed_segment(context, pending, segments->at(stored.info().id())));
+    CO_RETURN_IF_ERROR(co_await recover_listed_segment(recovery, segments->at(stored.info().id())));
   }
   const std::set<uint64_t> released_ids(manifest->released_segments().begin(),
                                         manifest->released_segments().end());
   for (const std::shared_ptr<Segment>& segment : unnamed_segments) {
     if (segment->info.batch_epoch() == 0 || released_ids.contains(segment->info.id())) continue;
-    CO_RETURN_IF_ERROR(co_await recover_segment(context, pending, segment));
+    CO_RETURN_IF_ERROR(co_await recover_segment(recovery, segment));
   }
   CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());
   co_await context.measure_space();

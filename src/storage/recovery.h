@@ -8,6 +8,7 @@ namespace epochstore::storage {
 // Fills `table` from the manifest and `pending` from the segments that may hold batches which are
 // not installed. Only those segments are read. Any other file that the manifest does not name is
 // released.
-Task<Status> recover_store(StoreContext& context, ReplicaTable& table, PendingBatches& pending);
+Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
+                           PendingBatches& pending);
 
 }  // namespace epochstore::storage

@@ -31,7 +31,7 @@ class SegmentStore final : public Store {
   }
 
   Task<Status> start() {
-    CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, pending_));
+    CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, reader_, pending_));
     tasks_.spawn(track_space());
     tasks_.spawn(recheck_damaged_replicas());
     if (context_.options.scrub_interval > Duration::zero()) tasks_.spawn(scrub_replicas());
