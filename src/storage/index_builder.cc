@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/radix_sort.h"
+#include "storage/entry_codec.h"
 
 namespace epochstore::storage {
 namespace {
@@ -30,7 +31,9 @@ size_t count_common_bytes(std::string_view left, std::string_view right) {
 // Encodes ascending entries into blocks, followed by their directory.
 class IndexEncoder::BlockEncoder {
  public:
-  explicit BlockEncoder(size_t expected_bytes) { index_.reserve(expected_bytes); }
+  BlockEncoder(size_t expected_bytes, IndexVersion version) : version_(version) {
+    index_.reserve(expected_bytes);
+  }
 
   // The following entries have this group and object.
   void set_prefix(GroupId group, const ObjectId& object) {
@@ -40,7 +43,7 @@ class IndexEncoder::BlockEncoder {
     key_ = {};
   }
 
-  // `key` stays valid until finish().
+  // `body` is an entry that omits no field. Both views stay valid until finish().
   void add_entry(std::string_view key, std::string_view body) {
     size_t common_bytes = std::exchange(prefix_common_bytes_, kObjectPrefixBytes);
     const bool has_same_prefix = common_bytes == kObjectPrefixBytes;
@@ -54,16 +57,24 @@ class IndexEncoder::BlockEncoder {
     }
     const std::string_view sort_key = get_sort_key();
     if (!is_same_key || key_hashes_.empty()) key_hashes_.push_back(compute_hash64(sort_key));
-    if (entry_count_++ % kRestartInterval == 0) {
+    const bool is_restart = entry_count_++ % kRestartInterval == 0;
+    if (is_restart) {
       restart_offsets_.push_back(static_cast<uint32_t>(block_bytes_));
       common_bytes = 0;
+      context_ = {};
     }
 
     const size_t max_bytes = block_bytes_ + 2 * kMaxVarintBytes + sort_key.size() + body.size();
     if (block_.size() < max_bytes) block_.resize(2 * max_bytes);
     char* output = write_varint(block_.data() + block_bytes_, common_bytes);
     output = write_length_prefixed(output, sort_key.substr(common_bytes));
-    block_bytes_ = static_cast<size_t>(write_bytes(output, body) - block_.data());
+    Entry entry;
+    ByteReader reader(body);
+    read_entry(reader, {}, entry);
+    const bool may_omit_fields = !is_restart && version_ != IndexVersion::k3;
+    output = write_entry(output, entry, may_omit_fields ? &context_ : nullptr);
+    context_.add_entry(entry);
+    block_bytes_ = static_cast<size_t>(output - block_.data());
     if (block_bytes_ >= kBlockBytes) finish_block();
   }
 
@@ -98,6 +109,7 @@ class IndexEncoder::BlockEncoder {
     entry_count_ = block_bytes_ = 0;
   }
 
+  const IndexVersion version_;
   std::string index_;
   disk::Directory directory_;
   std::string block_;  // Its first `block_bytes_` are used.
@@ -108,6 +120,7 @@ class IndexEncoder::BlockEncoder {
   std::string sort_key_;  // The prefix and `key_`, followed by unused bytes.
   std::string_view key_;
   size_t prefix_common_bytes_ = 0;
+  EntryContext context_;
 };
 
 uint64_t get_key_word(std::string_view key, size_t offset) {
@@ -144,18 +157,18 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   const std::string_view payload = record.payload;
   const bool is_inline = is_inline_size(payload.size());
   char* const data =
-      reserve_bytes(record.key.size() + 1 + 6 * kMaxVarintBytes + record.region.size() +
-                    (is_inline ? payload.size() : (payload.size() / kPieceBytes + 1) * 4));
+      reserve_bytes(record.key.size() + kMaxEntryOverheadBytes + record.region.size() +
+                    (is_inline ? payload.size() : get_checksum_bytes(payload.size())));
   char* const body = write_bytes(data, record.key);
-  const auto tag =
-      static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | (is_inline ? kInlineFlag : 0));
-  char* end = write_varint(write_fixed(body, tag), record.order.epoch);
-  end = write_varint(write_varint(end, record.order.rank), record.order.sequence);
-  end = write_length_prefixed(end, record.region);
-  if (is_inline) {
-    end = write_length_prefixed(end, payload);
-  } else {
-    end = write_varint(write_varint(end, payload_offset), payload.size());
+  char* end = write_entry(body,
+                          {.kind = record.kind,
+                           .order = record.order,
+                           .region = record.region,
+                           .payload_offset = payload_offset,
+                           .payload_bytes = static_cast<uint32_t>(payload.size()),
+                           .inline_payload = is_inline ? payload : std::string_view()},
+                          nullptr);
+  if (!is_inline) {
     for (size_t offset = 0; offset < payload.size(); offset += kPieceBytes) {
       end = write_fixed(end, compute_piece_checksum(payload.substr(offset, kPieceBytes)));
     }
@@ -225,10 +238,10 @@ std::string IndexBuilder::encode_index(uint64_t index_offset, disk::SegmentInfo&
 }
 
 // A counting sort by prefix leaves parts that fit the CPU's cache.
-IndexEncoder::IndexEncoder(const IndexBuilder& builder)
+IndexEncoder::IndexEncoder(const IndexBuilder& builder, IndexVersion version)
     : builder_(builder),
-      blocks_(std::make_unique<BlockEncoder>(builder.entry_bytes_ +
-                                             kReservedBytesPerEntry * builder.slots_.size())),
+      blocks_(std::make_unique<BlockEncoder>(
+          builder.entry_bytes_ + kReservedBytesPerEntry * builder.slots_.size(), version)),
       remaining_prefixes_(builder.prefixes_.get_values().size()),
       slot_indexes_(builder.slots_.size()),
       prefix_offsets_(remaining_prefixes_.size() + 1),

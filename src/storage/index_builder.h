@@ -73,10 +73,13 @@ class IndexBuilder {
   EpochNumber max_epoch_ = 0;
 };
 
+// The storage format version. A restart recognizes an index of version 3 by encoding it again.
+enum class IndexVersion : uint8_t { k3, k4 };
+
 // Sorts and encodes the entries of `builder`, which outlives it and does not change meanwhile.
 class IndexEncoder {
  public:
-  explicit IndexEncoder(const IndexBuilder& builder);
+  explicit IndexEncoder(const IndexBuilder& builder, IndexVersion version = IndexVersion::k4);
   ~IndexEncoder();
 
   // Works for about a millisecond, or sorts one object's entries in one group if that is longer.

@@ -4,11 +4,10 @@
 #include <ranges>
 
 #include "common/hash.h"
+#include "storage/entry_codec.h"
 
 // block: entries, the offset of each restart entry (4 bytes each), their count (4)
-// entry: varint bytes shared with the previous key, the rest of the key, kind (1 byte), varints
-//        epoch, rank, sequence, the region, varints payload offset and size, piece checksums
-//        (with kInlineFlag in the kind, the payload with a varint length follows the region)
+// entry: varint bytes shared with the previous key, the rest of the key; then see entry_codec.h
 namespace epochstore::storage {
 namespace {
 
@@ -102,21 +101,11 @@ bool BlockDecoder::read_next() {
   if (shared_bytes > key_.size()) reader_.set_failed();
   key_.resize(std::min<uint64_t>(shared_bytes, key_.size()));
   key_.append(reader_.read_length_prefixed());
-  const auto tag = reader_.read_fixed<uint8_t>();
-  entry_ = {.kind = static_cast<RecordKind>(tag & ~kInlineFlag)};
-  entry_.order.epoch = reader_.read_varint();
-  entry_.order.rank = reader_.read_varint<uint32_t>();
-  entry_.order.sequence = reader_.read_varint();
-  entry_.region = reader_.read_length_prefixed();
-  if ((tag & kInlineFlag) != 0) {
-    entry_.inline_payload = reader_.read_length_prefixed();
-    entry_.payload_bytes = static_cast<uint32_t>(entry_.inline_payload.size());
-  } else {
-    entry_.payload_offset = reader_.read_varint();
-    entry_.payload_bytes = reader_.read_varint<uint32_t>();
-    entry_.checksums =
-        reader_.read_bytes((entry_.payload_bytes + kPieceBytes - 1) / kPieceBytes * 4);
-  }
+  // A local copy stays in registers.
+  ByteReader reader = reader_;
+  read_entry(reader, context_, entry_);
+  reader_ = reader;
+  context_.add_entry(entry_);
   if (key_.size() < kObjectPrefixBytes || entry_.payload_offset > INT64_MAX) reader_.set_failed();
   return !reader_.has_failed();
 }

@@ -42,6 +42,25 @@ struct Entry {
   const Segment* segment = nullptr;
 };
 
+// What an entry's encoding may take from the entries before it, back to the last restart entry.
+struct EntryContext {
+  EpochNumber epoch = 0;
+  uint32_t rank = 0;
+  std::string_view region;
+  // Of the last payload that is not inline; 0 if there is none.
+  uint32_t payload_bytes = 0;
+  uint64_t payload_end = 0;
+
+  void add_entry(const Entry& entry) {
+    epoch = entry.order.epoch;
+    rank = entry.order.rank;
+    region = entry.region;
+    if (is_inline_size(entry.payload_bytes)) return;
+    payload_bytes = entry.payload_bytes;
+    payload_end = entry.payload_offset + entry.payload_bytes;
+  }
+};
+
 inline bool erases_object(RecordKind kind) {
   return kind == RecordKind::kEraseObject || kind == RecordKind::kTruncate;
 }
@@ -54,9 +73,9 @@ inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes
   return get_entry_cost(sort_key.size() - kObjectPrefixBytes, payload_bytes);
 }
 
-// The encoding of a block is described in index_format.cc.
-inline constexpr uint8_t kInlineFlag = 0x80;
-
+inline uint64_t get_checksum_bytes(uint64_t payload_bytes) {
+  return (payload_bytes + kPieceBytes - 1) / kPieceBytes * sizeof(uint32_t);
+}
 uint32_t compute_piece_checksum(std::string_view piece);
 std::string make_filter(std::span<const uint64_t> key_hashes);
 bool may_contain_key(const disk::Directory::Block& block, uint64_t key_hash);
@@ -77,6 +96,7 @@ class BlockDecoder {
   ByteReader reader_{{}};
   std::string key_;
   Entry entry_;
+  EntryContext context_;
 };
 
 }  // namespace epochstore::storage

@@ -80,5 +80,40 @@ RC_GTEST_PROP(IndexFormatTest, PositionsIdentifyEntriesWithinTheirGroup, ()) {
   RC_ASSERT(info.group_count() == group_entry_counts.size());
 }
 
+// Few distinct values make every combination of omitted fields likely.
+RC_GTEST_PROP(IndexFormatTest, EntriesRoundTripFromAnyRestartEntry, ()) {
+  const std::string bytes(2 * kPieceBytes, 'x');
+  std::vector<std::pair<Record, uint64_t>> records(*rc::gen::inRange<size_t>(1, 150));
+  const auto make_key = [](size_t index) {
+    return make_sort_key(GroupId(1), {2, 3}, std::string(1, static_cast<char>(index)));
+  };
+  IndexBuilder builder;
+  uint64_t end_offset = 0;
+  for (size_t index = 0; auto& [record, offset] : records) {
+    record.order = {*rc::gen::element<EpochNumber>(1, 300), *rc::gen::element(0U, 500U), index};
+    record.region = std::string_view(bytes).substr(0, *rc::gen::element<size_t>(0, 3));
+    record.payload =
+        std::string_view(bytes).substr(0, *rc::gen::element<size_t>(0, 8, 40, 40, kPieceBytes + 1));
+    offset = end_offset + *rc::gen::element(0, 0, 7);
+    if (!is_inline_size(record.payload.size())) end_offset = offset + record.payload.size();
+    builder.add_record(make_key(index++), record, offset);
+  }
+  disk::SegmentInfo info;
+  const std::string index = builder.encode_index(0, info);
+
+  BlockDecoder decoder(std::string_view(index).substr(0, info.directory_offset()),
+                       make_key(*rc::gen::inRange<size_t>(0, records.size())));
+  while (decoder.read_next()) {
+    const Entry& entry = decoder.get_entry();
+    const auto& [record, offset] = records.at(entry.order.sequence);
+    RC_ASSERT(entry.order == record.order);
+    RC_ASSERT(std::string(entry.region) == std::string(record.region));
+    RC_ASSERT(entry.payload_bytes == record.payload.size());
+    RC_ASSERT(is_inline_size(entry.payload_bytes) || entry.payload_offset == offset);
+  }
+  RC_ASSERT(!decoder.has_failed());
+  RC_ASSERT(decoder.get_key() == make_key(records.size() - 1));
+}
+
 }  // namespace
 }  // namespace epochstore::storage

@@ -89,7 +89,7 @@ TEST_F(PendingBatchesTest, WritesSmallValuesWithLittleOverhead) {
   const std::vector<Batch> batches = append_batches(2000, 0, 8, 256);
   ASSERT_TRUE(flush_epoch().is_ok());
   const double user_bytes = 2000 * 8 * (14 + 256);
-  EXPECT_LT(store_.get_metric("storage_written_bytes_total") / user_bytes, 1.05);
+  EXPECT_LT(store_.get_metric("storage_written_bytes_total") / user_bytes, 1.03);
   expect_durable_batches(batches);
 }
 
@@ -131,7 +131,7 @@ TEST_F(PendingBatchesTest, RecoversUnlistedSegmentOfVersion3OnFullDisk) {
     contents += batch.encoding;
   }
   disk::SegmentInfo info;
-  contents += index.encode_index(contents.size(), info);
+  contents += IndexEncoder(index, IndexVersion::k3).finish(contents.size(), info);
   contents.resize(round_up(contents.size(), kDiskBlockBytes));
   store_.crash_node();
   store_.get_disk().restore_image({{fmt::format("1-{}-{}.segment", kContainer, kEpoch), contents}});

@@ -157,7 +157,8 @@ Task<Status> recover_listed_segment(Recovery& recovery, std::shared_ptr<Segment>
 
 // Makes an index of the scanned batches durable. In format version 3 it directly follows them.
 Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& scan) {
-  const std::string index = scan.index.encode_index(scan.end_offset, segment.info);
+  const std::string index =
+      IndexEncoder(scan.index, IndexVersion::k3).finish(scan.end_offset, segment.info);
   const Result<Buffer> stored_index =
       co_await context.disk.read_file(segment.get_name(), scan.end_offset, index.size());
   CO_RETURN_IF_ERROR(stored_index);
