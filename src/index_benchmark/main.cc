@@ -11,7 +11,7 @@
 #include "common/temporary_directory.h"
 #include "protocol/placement.h"
 #include "protocol/settings.h"
-#include "runtime/system_runtime.h"
+#include "runtime/run_task.h"
 #include "storage/store.h"
 
 namespace epochstore::storage {
@@ -232,16 +232,8 @@ Status run_benchmark(const Options& options) {
   auto disk = (*runtime)->open_disk(directory.get_path() / "data", "index-benchmark");
   RETURN_IF_ERROR(disk);
   Benchmark benchmark(**runtime, **disk, options);
-  Status status = make_error(ErrorCode::kInterrupted, "the benchmark was interrupted");
-  TaskScope tasks;
   (*runtime)->set_termination_handler([&] { (*runtime)->stop(); });
-  (*runtime)->post([&] {
-    tasks.spawn(benchmark.run_phases(), [&](Status result) {
-      status = std::move(result);
-      (*runtime)->stop();
-    });
-  });
-  RETURN_IF_ERROR((*runtime)->run());
+  const Status status = run_task(**runtime, benchmark.run_phases());
   if (status.is_ok()) fmt::print("{}\n", benchmark.get_report().dump(2));
   return status;
 }

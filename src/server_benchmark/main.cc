@@ -8,10 +8,10 @@
 #include "cluster/local_cluster.h"
 #include "common/temporary_directory.h"
 #include "runtime/process_limits.h"
+#include "runtime/run_task.h"
 #include "runtime/system_runtime.h"
 #include "server/server.h"
 #include "server_benchmark/null_disk.h"
-#include "server_benchmark/run_task.h"
 #include "server_benchmark/sender.h"
 
 namespace epochstore::server_benchmark {

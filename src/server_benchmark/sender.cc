@@ -6,7 +6,7 @@
 #include "common/error.h"
 #include "protocol/batch.h"
 #include "protocol/channel.h"
-#include "server_benchmark/run_task.h"
+#include "runtime/run_task.h"
 
 namespace epochstore::server_benchmark {
 namespace {
@@ -34,7 +34,7 @@ class ConnectionWriter {
         batch_bytes_(BatchBuilder::get_max_bytes(1, kMaxVarintBytes + record_bytes)),
         frame_batch_count_(std::max<size_t>(kWriteFrameBytes / batch_bytes_, 1)),
         storage_(Buffer::allocate(kFramesPerCredit * frame_batch_count_ * batch_bytes_)),
-        key_{.rank = rank} {
+        rank_(rank) {
     std::generate_n(storage_.data(), storage_.size(),
                     [&] { return static_cast<char>(runtime.generate_random()); });
   }
@@ -60,7 +60,7 @@ class ConnectionWriter {
   }
 
  private:
-  uint64_t get_record_bytes() const { return uint64_t{key_.sequence} * record_bytes_; }
+  uint64_t get_record_bytes() const { return uint64_t{batch_count_} * record_bytes_; }
 
   static Status check_write(const Response& response) {
     RETURN_IF_ERROR(response);
@@ -71,15 +71,19 @@ class ConnectionWriter {
   // The payloads are whatever `storage_` holds, so that a sender costs less than the server.
   BufferList encode_frame(size_t frame_index) {
     BufferList batches;
-    for (size_t index = 0; index < frame_batch_count_; ++index, ++key_.sequence) {
+    for (size_t index = 0; index < frame_batch_count_; ++index, ++batch_count_) {
       BatchBuilder builder(
           storage_.slice((frame_index * frame_batch_count_ + index) * batch_bytes_, batch_bytes_));
       std::string key;
-      append_varint(key, key_.sequence);
+      append_varint(key, batch_count_);
       builder.add_record_with_space({.kind = RecordKind::kPut, .object = {1, 1}, .key = key},
                                     record_bytes_);
-      batches.push_back(
-          builder.finish({ContainerId(1), 1, GroupId(key_.sequence % group_count_), key_}).bytes);
+      // Like a client, it numbers each group's batches consecutively.
+      const BatchHeader header{ContainerId(1),
+                               1,
+                               GroupId(batch_count_ % group_count_),
+                               {.rank = rank_, .sequence = batch_count_ / group_count_}};
+      batches.push_back(builder.finish(header).bytes);
     }
     return batches;
   }
@@ -90,7 +94,8 @@ class ConnectionWriter {
   const size_t batch_bytes_;
   const size_t frame_batch_count_;
   const Buffer storage_;
-  BatchKey key_;
+  const uint32_t rank_;
+  uint32_t batch_count_ = 0;
 };
 
 Task<Result<uint64_t>> write_on_all_connections(Runtime& runtime, const Config& config,

@@ -5,9 +5,10 @@
 #include "common/error.h"
 #include "runtime/system_runtime.h"
 
-namespace epochstore::server_benchmark {
+namespace epochstore {
 
-// Runs the loop on the calling thread until `task` has ended. T is Status or a Result.
+// Runs the loop on the calling thread until `task` has ended. T is Status or a Result, and is
+// kInterrupted if something else stops the loop.
 template <typename T>
 T run_task(SystemRuntime& runtime, Task<T> task) {
   std::optional<T> result;
@@ -17,7 +18,8 @@ T run_task(SystemRuntime& runtime, Task<T> task) {
     runtime.stop();
   });
   RETURN_IF_ERROR(runtime.run());
-  return std::move(result).value();
+  if (!result) return Status(ErrorCode::kInterrupted, "the event loop was stopped");
+  return *std::move(result);
 }
 
-}  // namespace epochstore::server_benchmark
+}  // namespace epochstore
