@@ -36,6 +36,7 @@ constexpr auto kFields = std::to_array<SettingField>({
     {"segment_bytes", &Settings::segment_bytes, 4096},
     {"relay_writes", &Settings::should_relay_writes, 0},
     {"recycle_segments", &Settings::should_recycle_segments, 0},
+    {"spare_segment_retention_ms", &Settings::spare_segment_retention, 0},
 });
 
 int64_t get_number(Milliseconds value) { return value.count(); }

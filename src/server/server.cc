@@ -190,7 +190,9 @@ class StorageServer final : public Server {
     store_options.memory_bytes = Limits(settings).store_bytes;
     store_options.capacity_bytes = settings.server_capacity_bytes;
     store_options.segment_bytes = settings.segment_bytes;
-    store_options.should_recycle_segments = settings.should_recycle_segments;
+    if (settings.should_recycle_segments) {
+      store_options.spare_file_retention = settings.spare_segment_retention;
+    }
     store_options.scrub_interval = settings.scrub_interval;
     store_options.on_change = [this](ContainerId id) {
       if (core_) core_->schedule_update(id);

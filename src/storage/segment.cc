@@ -37,8 +37,14 @@ Task<> StoreContext::measure_space() {
 }
 
 bool StoreContext::should_keep_spare_files() const {
-  return options.should_recycle_segments && is_busy() &&
+  return runtime.get_time() < last_append_time + options.spare_file_retention &&
          get_available_bytes() > get_capacity_bytes() / 4 + get_spare_bytes();
+}
+
+bool StoreContext::has_expiring_spare_files() const {
+  constexpr auto kMaxExpiryDelay = std::chrono::seconds(10);
+  return !spare_files.empty() &&
+         last_append_time + options.spare_file_retention < runtime.get_time() + kMaxExpiryDelay;
 }
 
 uint64_t StoreContext::get_spare_bytes() const {
@@ -56,10 +62,11 @@ void StoreContext::delete_unneeded_spare_files() {
 }
 
 Task<bool> StoreContext::recycle_file(const ReleasedFile& file) {
-  constexpr size_t kMaxSpareFileCount = 16;
+  // The next checkpoint is unlikely to need more than all retained ones take.
+  constexpr size_t kMinSpareFileCount = 16;
+  if (spare_files.size() >= kMinSpareFileCount && get_spare_bytes() >= used_bytes) co_return false;
   // An unfinished segment may still have writes in flight, which would damage its successor.
-  if (!should_keep_spare_files() || !file.may_be_needed || file.size < options.segment_bytes / 16 ||
-      spare_files.size() >= kMaxSpareFileCount) {
+  if (!should_keep_spare_files() || !file.may_be_needed || file.size < options.segment_bytes / 16) {
     co_return false;
   }
   // A restart deletes a file of this name, since no manifest lists it.

@@ -49,6 +49,8 @@ struct StoreContext {
   Task<> measure_space();
   // Spare files save allocating and discarding blocks, which only matters between writes.
   bool should_keep_spare_files() const;
+  // Whether spare files will be deleted within seconds, which counts as background work.
+  bool has_expiring_spare_files() const;
   uint64_t get_spare_bytes() const;  // Not part of `used_bytes`.
   void delete_unneeded_spare_files();
   // Moves `file` to `spare_files` if that is worthwhile, and returns whether it did.

@@ -118,7 +118,7 @@ class SegmentStore final : public Store {
   }
   StoreUsage get_usage() const override {
     return {context_.used_bytes + context_.get_spare_bytes(), context_.get_available_bytes(),
-            !aggregator_.is_idle() || !table_.is_idle() || !context_.spare_files.empty()};
+            !aggregator_.is_idle() || !table_.is_idle() || context_.has_expiring_spare_files()};
   }
 
   Task<Status> flush_all() override {

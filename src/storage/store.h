@@ -39,7 +39,7 @@ struct StoreOptions {
   uint64_t capacity_bytes = 0;  // 0: the whole file system.
   uint64_t segment_bytes = 0;
   Duration scrub_interval{};
-  bool should_recycle_segments = false;
+  Duration spare_file_retention{};  // After the last append. 0: segments are not recycled.
   // Runs from the event loop after `durable_through` or `is_damaged` changed, a pending batch was
   // lost, or get_retained_bytes() changed.
   Callback<ContainerId> on_change;

@@ -52,6 +52,23 @@ class StoreTest : public ::testing::Test {
   TestStore store_{simulation_, "server", {.scrub_interval = 1h}};
 };
 
+TEST_F(StoreTest, SpareFilesOutlastAPauseBelowTheirRetention) {
+  constexpr size_t kValueBytes = 1 << 20;
+  TestStore store(simulation_, "retaining", {.spare_file_retention = 15min});
+  for (EpochNumber epoch = 1; epoch <= 6; ++epoch) {
+    const Batch batch = make_put_batch(kReplica, epoch, 0, "key",
+                                       generate_bytes(simulation_.get_random(), kValueBytes));
+    ASSERT_TRUE(store.commit_batches(kReplica, epoch, {batch}).is_ok());
+    store->set_retained_epochs(kContainer, epoch, {epoch});
+    store.wait_until_idle();
+    simulation_.run_for(10min);
+  }
+  EXPECT_EQ(store.get_metric("storage_recycled_segments_total"), 5);
+  EXPECT_EQ(store.get_disk().get_used_bytes() / kValueBytes, 2);
+  simulation_.run_for(6min);
+  EXPECT_EQ(store.get_disk().get_used_bytes() / kValueBytes, 1);
+}
+
 TEST_F(StoreTest, InstallsOnlyDurableBatchesWithExpectedDigest) {
   const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
   ASSERT_TRUE(store_->append_batch(batch).is_ok());

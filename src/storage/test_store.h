@@ -43,6 +43,7 @@ struct TestOptions {
   uint64_t segment_bytes = uint64_t{4} << 20;
   uint64_t capacity_bytes = 0;
   Duration scrub_interval{};
+  Duration spare_file_retention = std::chrono::seconds(3);
 };
 
 // A store on a simulated node.
@@ -98,14 +99,15 @@ class TestStore {
 
  private:
   Status try_open() {
-    auto store = simulation_.run_task(Store::open(node_, node_.get_disk(),
-                                                  {.memory_bytes = options_.memory_bytes,
-                                                   .capacity_bytes = options_.capacity_bytes,
-                                                   .segment_bytes = options_.segment_bytes,
-                                                   .scrub_interval = options_.scrub_interval,
-                                                   .should_recycle_segments = true,
-                                                   .on_change = [](ContainerId) {},
-                                                   .on_drain = [] {}}));
+    auto store =
+        simulation_.run_task(Store::open(node_, node_.get_disk(),
+                                         {.memory_bytes = options_.memory_bytes,
+                                          .capacity_bytes = options_.capacity_bytes,
+                                          .segment_bytes = options_.segment_bytes,
+                                          .scrub_interval = options_.scrub_interval,
+                                          .spare_file_retention = options_.spare_file_retention,
+                                          .on_change = [](ContainerId) {},
+                                          .on_drain = [] {}}));
     RETURN_IF_ERROR(store);
     store_ = *std::move(store);
     return {};
