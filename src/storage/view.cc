@@ -11,9 +11,10 @@ namespace {
 
 constexpr size_t kKeysPerYield = 4096;
 
-// A chunk gets an image if its newest epoch has this many records, and if a read covers at least
-// 1/kMaxImageAmplification of it.
-constexpr size_t kMinImageRecordCount = 64;
+// A chunk gets an image if its newest epoch has several records, on average one per
+// kMaxImageBytesPerRecord, and if a read covers at least 1/kMaxImageAmplification of it.
+constexpr size_t kMinImageRecordCount = 8;
+constexpr uint64_t kMaxImageBytesPerRecord = 4096;
 constexpr uint64_t kMaxImageAmplification = 16;
 constexpr uint64_t kMaxImageBytes = uint64_t{4} << 20;
 
@@ -115,8 +116,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   // Returns 0 if the read does not justify an image.
   uint32_t choose_image_bytes(const KeyVersions& newest_versions, const RunList& runs) const {
-    if (newest_versions.entries.size() < kMinImageRecordCount) return 0;
-    const uint64_t max_size = std::min(kMaxImageBytes, kMaxImageAmplification * count_bytes(runs));
+    const size_t record_count = newest_versions.entries.size();
+    if (record_count < kMinImageRecordCount) return 0;
+    const uint64_t max_size = std::min({kMaxImageBytes, kMaxImageBytesPerRecord * record_count,
+                                        kMaxImageAmplification * count_bytes(runs)});
     uint32_t size = runs.back().get_end();
     if (size > max_size) return 0;
     for (const Run& run : get_enclosing_runs(newest_versions)) size = std::max(size, run.get_end());
