@@ -24,6 +24,7 @@ constexpr size_t kItemOverheadBytes = 1024;
 // servers are limited to a fraction of all requests, so that they cannot add to an overload.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr double kHedgeFraction = 0.05;
+constexpr double kMaxHedgeBudget = 10;
 
 template <typename Servers>
 void erase_server(Servers& servers, ServerId server) {

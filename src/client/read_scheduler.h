@@ -51,8 +51,6 @@ class ReadScheduler {
                                                      std::string key);
 
  private:
-  static constexpr double kMaxHedgeBudget = 10;
-
   struct Operation;
   struct Item;
   struct Request;
@@ -91,7 +89,7 @@ class ReadScheduler {
   std::deque<ItemPointer> waiting_items_;
   size_t admitted_bytes_ = 0;
   Duration average_latency_{};
-  double hedge_budget_ = kMaxHedgeBudget;
+  double hedge_budget_ = 1;
   Items retry_items_;
   std::unique_ptr<Timer> retry_timer_;
 };
