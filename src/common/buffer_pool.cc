@@ -1,12 +1,13 @@
 #include "common/buffer_pool.h"
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
+#include <memory_resource>
 #include <mutex>
+#include <set>
 #include <utility>
 
 #if __has_include(<sanitizer/asan_interface.h>)
@@ -114,9 +115,10 @@ class BufferPool::Arena {
   std::mutex mutex_;
   void* mapping_ = nullptr;
   char* base_ = nullptr;  // The first huge page boundary in `mapping_`.
+  std::pmr::unsynchronized_pool_resource node_memory_;
   // The free extents: from offset to size, and as pairs of size and offset.
-  absl::btree_map<size_t, size_t> extents_by_offset_;
-  absl::btree_set<std::pair<size_t, size_t>> extents_by_size_;
+  std::pmr::map<size_t, size_t> extents_by_offset_{&node_memory_};
+  std::pmr::set<std::pair<size_t, size_t>> extents_by_size_{&node_memory_};
   size_t touched_end_ = 0;  // Of all allocations.
   size_t recent_end_ = 0;   // Of the allocations since release_idle_memory().
 };
