@@ -15,6 +15,11 @@ struct FileInfo {
   uint64_t size = 0;
 };
 
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 struct DiskSpace {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
@@ -45,6 +50,9 @@ class Disk {
   virtual Completion<Status> sync_file(const std::string& name) = 0;
   // Shrinks the file, or extends it with allocated zero blocks.
   virtual Completion<Status> resize_file(const std::string& name, uint64_t size) = 0;
+  // Deallocates `holes`, which are aligned to kDiskBlockBytes and then read as zeros. The file
+  // keeps its size. It counts as a write for crashes, and fails where the file system has no holes.
+  virtual Completion<Status> punch_holes(const std::string& name, std::vector<FileRange> holes) = 0;
   // Atomically replaces `target`.
   virtual Completion<Status> rename_file(const std::string& source, const std::string& target) = 0;
   virtual Completion<Status> remove_file(const std::string& name) = 0;

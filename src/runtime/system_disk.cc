@@ -103,6 +103,19 @@ class SystemDisk final : public Disk {
     });
   }
 
+  Completion<Status> punch_holes(const std::string& name, std::vector<FileRange> holes) override {
+    return run_on_thread([this, name, holes = std::move(holes)] {
+      const ScopedDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+      RETURN_IF_ERROR(check_result(file.get(), "open", name));
+      for (const auto [offset, size] : holes) {
+        const int result = fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                     static_cast<off_t>(offset), static_cast<off_t>(size));
+        RETURN_IF_ERROR(check_result(result, "punch a hole in", name));
+      }
+      return Status();
+    });
+  }
+
   Completion<Status> rename_file(const std::string& source, const std::string& target) override {
     return change_directory({source, target}, [this, source, target] {
       return check_result(

@@ -54,6 +54,13 @@ TEST_P(SystemDiskTest, MatchesAModelUnderRandomOperations) {
     if (generator() % 4 == 0) {
       model.resize(block_offset + generator() % 2 * 123);
       expect_success(disk_->resize_file("file", model.size()));
+    } else if (generator() % 4 == 0) {
+      const size_t size = (1 + generator() % 4) * kDiskBlockBytes;
+      for (size_t index = block_offset; index < std::min(block_offset + size, model.size());
+           ++index) {
+        model[index] = '\0';
+      }
+      expect_success(disk_->punch_holes("file", {{block_offset, size}}));
     } else {
       const Buffer data = generate_blocks(1 + generator() % 4, generator());
       model.resize(std::max(model.size(), block_offset + data.size()));

@@ -26,6 +26,9 @@ class NullDisk final : public Disk {
   Completion<Status> resize_file(const std::string& name, uint64_t size) override {
     return is_segment(name) ? complete_later(Status()) : disk_.resize_file(name, size);
   }
+  Completion<Status> punch_holes(const std::string& name, std::vector<FileRange> holes) override {
+    return is_segment(name) ? complete_later(Status()) : disk_.punch_holes(name, std::move(holes));
+  }
   Completion<Status> rename_file(const std::string& source, const std::string& target) override {
     return disk_.rename_file(source, target);
   }

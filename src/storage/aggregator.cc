@@ -1,6 +1,7 @@
 #include "storage/aggregator.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "common/error.h"
 
@@ -14,6 +15,8 @@ constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
 // changed container are this far apart for each entry that it has.
 constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
 constexpr auto kUrgentAnalysisDelayPerEntry = std::chrono::microseconds(2);
+constexpr auto kStartDelayPerEntry = std::chrono::microseconds(10);
+constexpr auto kMaxStartDelay = std::chrono::milliseconds(800);
 constexpr auto kMaxPendingAnalysisDelay = std::chrono::seconds(3);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
@@ -30,11 +33,6 @@ Duration get_scan_delay(const StoreContext& context) {
   return is_reading && !context.is_busy() && !is_nearly_full(context) ? kDelay : Duration::zero();
 }
 
-uint64_t scale_bytes(uint64_t byte_count, uint64_t numerator, uint64_t denominator) {
-  return static_cast<uint64_t>(static_cast<double>(byte_count) * static_cast<double>(numerator) /
-                               static_cast<double>(std::max<uint64_t>(denominator, 1)));
-}
-
 uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint64_t>* ids) {
   uint64_t count = 0;
   for (const SegmentUsage& usage : usages) {
@@ -42,35 +40,6 @@ uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint
     if (ids == nullptr || ids->contains(info.id())) count += info.entry_count();
   }
   return count;
-}
-
-// Spares an analysis after a compaction, whose outputs hold what was live in its inputs.
-void transfer_live_sizes(std::map<uint64_t, LiveSize>& live_sizes,
-                         const std::set<uint64_t>& input_ids,
-                         const std::map<GroupId, SegmentList>& outputs, bool is_all_live) {
-  LiveSize total;
-  for (const uint64_t id : input_ids) {
-    const auto input = live_sizes.find(id);
-    if (input == live_sizes.end()) return;
-    total.user_bytes += input->second.user_bytes;
-    total.rewritten_bytes += input->second.rewritten_bytes;
-  }
-  std::map<uint64_t, uint64_t> output_bytes;  // By segment id.
-  uint64_t total_output_bytes = 0;
-  for (const auto& [group, segments] : outputs) {
-    for (const auto& segment : segments) {
-      const uint64_t byte_count = get_stored_bytes(segment->info);
-      if (output_bytes.emplace(segment->info.id(), byte_count).second) {
-        total_output_bytes += byte_count;
-      }
-    }
-  }
-  for (const auto& [id, byte_count] : output_bytes) {
-    live_sizes[id] = {scale_bytes(total.user_bytes, byte_count, total_output_bytes),
-                      is_all_live
-                          ? byte_count
-                          : scale_bytes(total.rewritten_bytes, byte_count, total_output_bytes)};
-  }
 }
 
 }  // namespace
@@ -83,6 +52,7 @@ void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_
       state.retained_epochs == retained_epochs) {
     return;
   }
+  state.has_released_epoch |= !std::ranges::includes(retained_epochs, state.retained_epochs);
   state.highest_committed_epoch = highest_committed_epoch;
   state.retained_epochs = std::move(retained_epochs);
   schedule_container(container);
@@ -151,9 +121,8 @@ std::vector<SegmentUsage> Aggregator::list_usages(ContainerId container,
   std::vector<SegmentUsage> usages;
   for (const auto& [segment, should_skip] : is_damaged) {
     if (should_skip) continue;
-    const auto live = state.live_sizes.find(segment->info.id());
-    usages.push_back({segment});
-    if (live != state.live_sizes.end()) usages.back().live = live->second;
+    const auto live = state.live_spaces.find(segment->info.id());
+    usages.push_back({segment, live != state.live_spaces.end() ? &live->second : nullptr});
   }
   std::ranges::sort(usages, {}, [](const SegmentUsage& usage) { return usage.segment->info.id(); });
   return usages;
@@ -186,8 +155,8 @@ uint64_t Aggregator::estimate_hidden_bytes(const ContainerState& state,
   for (const SegmentUsage& usage : usages) {
     const disk::SegmentInfo& info = usage.segment->info;
     if (info.min_epoch() > state.highest_committed_epoch) continue;
-    if (!usage.live || info.min_epoch() > state.analyzed_epoch) {
-      byte_count += get_stored_bytes(info);
+    if (usage.live == nullptr || info.min_epoch() > state.analyzed_epoch) {
+      byte_count += usage.segment->get_stored_bytes();
     }
   }
   for (const auto& [epoch, held_bytes] : state.retained_bytes) {
@@ -205,7 +174,7 @@ bool Aggregator::is_analysis_urgent(const ContainerState& state,
   uint64_t new_entry_count = 0;
   for (const SegmentUsage& usage : usages) {
     const disk::SegmentInfo& info = usage.segment->info;
-    if (usage.live && info.min_epoch() <= state.analyzed_epoch) continue;
+    if (usage.live != nullptr && info.min_epoch() <= state.analyzed_epoch) continue;
     if (info.has_object_erasers()) return true;
     new_entry_count += info.entry_count();
   }
@@ -218,6 +187,25 @@ Time Aggregator::get_analysis_deadline(const ContainerState& state,
   const Duration delay =
       is_analysis_urgent(state, usages) ? kUrgentAnalysisDelayPerEntry : kAnalysisDelayPerEntry;
   return state.analysis_time + static_cast<int64_t>(count_entries(usages, nullptr)) * delay;
+}
+
+bool Aggregator::is_analysis_due(const ContainerState& state,
+                                 std::span<const SegmentUsage> usages) const {
+  if (!state.needs_analysis) return false;
+  if (context_.runtime.get_time() >= get_analysis_deadline(state, usages)) return true;
+  // Until an epoch leaves the retained ones, only overlaps within an epoch can be dead.
+  return (state.has_released_epoch || !context_.is_busy()) &&
+         should_analyze_now(context_, usages, estimate_hidden_bytes(state, usages),
+                            state.unproductive_analysis_count);
+}
+
+// All servers learn of a commit together. Long analyses that started then would delay its
+// announcement on shared cores, and slow all replicas of a group at the same time.
+Duration Aggregator::choose_analysis_delay(std::span<const SegmentUsage> usages) const {
+  if (!context_.is_busy() || is_nearly_full(context_)) return {};
+  const Duration delay = std::min<Duration>(
+      kMaxStartDelay, static_cast<int64_t>(count_entries(usages, nullptr)) * kStartDelayPerEntry);
+  return delay - delay * static_cast<int64_t>(context_.runtime.generate_random() % 64) / 100;
 }
 
 void Aggregator::schedule_next_step(ContainerState& state,
@@ -234,21 +222,35 @@ void Aggregator::schedule_next_step(ContainerState& state,
 
 Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   state.is_next_step_optional = false;
-  const std::vector<SegmentUsage> usages = list_usages(container, state);
-  const bool should_analyze =
-      state.needs_analysis &&
-      (context_.runtime.get_time() >= get_analysis_deadline(state, usages) ||
-       should_analyze_now(context_, usages, estimate_hidden_bytes(state, usages),
-                          state.unproductive_analysis_count));
-  if (should_analyze) co_await analyze_container(container, state);
-  const bool has_compacted = co_await run_compaction(container, state);
+  std::vector<SegmentUsage> usages = list_usages(container, state);
+  const Time now = context_.runtime.get_time();
+  if (!state.analysis_start_time && is_analysis_due(state, usages)) {
+    state.analysis_start_time = now + choose_analysis_delay(usages);
+  }
+  const bool should_analyze = state.analysis_start_time.has_value();
+  if (now < state.analysis_start_time) {
+    state.next_step_time = state.analysis_start_time;
+    co_return false;
+  }
+  if (should_analyze) {
+    co_await analyze_container(container, state);
+    usages = list_usages(container, state);
+  }
+  const bool has_compacted = co_await run_compaction(container, state, usages);
   if (!should_analyze && !has_compacted) schedule_next_step(state, usages);
   co_return should_analyze || has_compacted;
 }
 
-Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& state) {
+Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& state,
+                                      std::span<const SegmentUsage> usages) {
+  const std::vector<SegmentUsage> punched = choose_segments_to_punch(context_, usages);
+  for (const SegmentUsage& usage : punched) table_.add_holes(*usage.segment, usage.live->hole_map);
+  if (!punched.empty()) {
+    state.needs_analysis |= state.has_tombstones;  // They may have lost what they hid.
+    co_return true;
+  }
   if (context_.runtime.get_time() < state.earliest_compaction_time) co_return false;
-  const std::vector<SegmentUsage> usages = list_usages(container, state);
+
   std::set<uint64_t> input_ids =
       choose_small_segments(context_, usages, list_replicas(container).size());
   const bool should_scan_all =
@@ -268,7 +270,7 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
   co_return true;
 }
 
-Task<Status> Aggregator::scan_replica(GroupId group, LivenessScan& scan, LiveCountMap* live_counts,
+Task<Status> Aggregator::scan_replica(GroupId group, LivenessScan& scan, LiveSpaceCounter* counter,
                                       Compactor* compactor) {
   LiveKey key;
   while (true) {
@@ -277,19 +279,9 @@ Task<Status> Aggregator::scan_replica(GroupId group, LivenessScan& scan, LiveCou
     if (!*has_key) break;
     scan_cost_ += kScanCostPerKey;
     for (const LiveVersion& version : key.versions) {
-      if (live_counts != nullptr) {
-        LiveCounts& counts = (*live_counts)[version.entry.segment];
-        ++counts.entry_count;
-        counts.user_bytes += version.payload_bytes;
-        if (version.entry.kind == RecordKind::kPut) {
-          counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
-        }
-        if (version.entry.inline_payload.empty()) {
-          counts.external_payload_bytes += version.payload_bytes;
-        }
-      }
       scan_cost_ += version.payload_bytes + kScanCostPerKey;
     }
+    if (counter != nullptr) counter->add_key(group, key);
     if (compactor != nullptr) {
       compactor->add_key(group, key);
       if (compactor->should_copy()) CO_RETURN_IF_ERROR(co_await compactor->copy_queued_versions());
@@ -322,9 +314,10 @@ bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements)
 }
 
 Task<> Aggregator::analyze_container(ContainerId container, ContainerState& state) {
-  state.needs_analysis = state.has_dropped_replica = false;
+  state.needs_analysis = state.has_dropped_replica = state.has_released_epoch = false;
+  state.analysis_start_time.reset();
   state.analyzed_epoch = state.highest_committed_epoch;
-  std::map<uint64_t, LiveSize> live_sizes;
+  LiveSpaceCounter counter;
   bool has_tombstones = false;
   std::map<EpochNumber, uint64_t> retained_bytes;
   std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
@@ -334,23 +327,15 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     if (replica.state.is_damaged) continue;
     const std::vector<EpochNumber> views = list_views(state, replica);
     LivenessScan scan(reader_, replica.segments, id.group, views, &region_cache_);
-    LiveCountMap live_counts;
-    const Status status = co_await scan_replica(id.group, scan, &live_counts, nullptr);
+    const Status status = co_await scan_replica(id.group, scan, &counter, nullptr);
     table_.check_for_damage(id, replica.generation, status);
     if (!status.is_ok()) continue;
 
     Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
     for (const auto& segment : replica.segments) {
-      const disk::SegmentInfo& info = segment->info;
-      const LiveCounts& counts = live_counts[segment.get()];
-      const uint64_t index_bytes =
-          info.directory_offset() + info.directory_size() - info.index_offset();
-      scanned_ids[id].insert(info.id());
-      LiveSize& size = live_sizes[info.id()];
-      size.user_bytes += counts.user_bytes;
-      size.rewritten_bytes += counts.external_payload_bytes +
-                              scale_bytes(index_bytes, counts.entry_count, info.entry_count());
-      if (counts.entry_count == 0) removal.segment_ids.insert(info.id());
+      scanned_ids[id].insert(segment->info.id());
+      if (!counter.has_live_versions(*segment, id.group))
+        removal.segment_ids.insert(segment->info.id());
     }
     if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
     has_tombstones |= scan.has_live_tombstones();
@@ -367,15 +352,26 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     context_.count_event("storage_dead_segment_removals_total");
     state.needs_analysis |= has_tombstones;  // They may have lost what they hid.
   }
+  // The counts miss the groups that were not scanned, and those that may still install the segment.
+  std::set<uint64_t> incomplete_ids;
   for (const ReplicaId id : list_replicas(container)) {
+    const std::set<uint64_t>& ids = scanned_ids[id];
     for (const auto& segment : table_.get_replica(id).segments) {
-      if (!scanned_ids[id].contains(segment->info.id())) live_sizes.erase(segment->info.id());
+      if (segment->pending_group_count != 0 || !ids.contains(segment->info.id())) {
+        incomplete_ids.insert(segment->info.id());
+      }
     }
   }
-  const bool has_freed_segment = list_usages(container, state).size() < segment_count;
+  const std::vector<SegmentUsage> usages = list_usages(container, state);
+  state.live_spaces.clear();
+  for (const SegmentUsage& usage : usages) {
+    const uint64_t segment_id = usage.segment->info.id();
+    if (incomplete_ids.contains(segment_id)) continue;
+    state.live_spaces[segment_id] = counter.get_live_space(*usage.segment);
+  }
+  const bool has_freed_segment = usages.size() < segment_count;
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;
-  state.live_sizes = std::move(live_sizes);
   state.analysis_time = context_.runtime.get_time();
   if (std::exchange(state.retained_bytes, retained_bytes) != retained_bytes) {
     table_.report_change(container);
@@ -406,7 +402,7 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
     removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});
   }
   CO_RETURN_IF_ERROR(co_await compactor.get_sink().finish());
-  transfer_live_sizes(state.live_sizes, input_ids, compactor.get_sink().get_segments(),
+  transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
                       should_scan_all);
   for (const Removal& removal : removals) {
     apply_removal(removal, std::move(compactor.get_sink().get_segments()[removal.id.group]));

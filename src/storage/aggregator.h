@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "storage/compaction.h"
 #include "storage/compaction_policy.h"
 #include "storage/replica_table.h"
@@ -32,16 +30,18 @@ class Aggregator {
     std::vector<EpochNumber> retained_epochs;
     bool needs_analysis = false;
     bool has_dropped_replica = false;  // Since the last analysis.
+    bool has_released_epoch = false;   // The same.
     bool has_tombstones = false;
     bool was_released = false;
     std::optional<Time> next_step_time;
     bool is_next_step_optional = false;
     Time earliest_compaction_time;
+    std::optional<Time> analysis_start_time;  // Set once an analysis is due.
     // From the last analysis.
     Time analysis_time = Time::min();
     EpochNumber analyzed_epoch = 0;
     uint64_t unproductive_analysis_count = 0;  // Since the last one that freed a segment.
-    std::map<uint64_t, LiveSize> live_sizes;   // By segment id.
+    LiveSpaceMap live_spaces;
     std::map<EpochNumber, uint64_t> retained_bytes;
   };
 
@@ -53,20 +53,15 @@ class Aggregator {
     std::map<uint64_t, EpochNumber> tombstone_epochs;
   };
 
-  // The live versions in one segment.
-  struct LiveCounts {
-    uint64_t entry_count = 0;
-    uint64_t user_bytes = 0;
-    uint64_t external_payload_bytes = 0;  // Not inline.
-  };
-  using LiveCountMap = std::unordered_map<const Segment*, LiveCounts>;
-
   Task<> run_steps();
   // Both return whether they did any work.
   Task<bool> run_step(ContainerId container, ContainerState& state);
-  Task<bool> run_compaction(ContainerId container, ContainerState& state);
+  Task<bool> run_compaction(ContainerId container, ContainerState& state,
+                            std::span<const SegmentUsage> usages);
   // Sets `next_step_time` and `is_next_step_optional` for a step that found no work.
   void schedule_next_step(ContainerState& state, std::span<const SegmentUsage> usages) const;
+  bool is_analysis_due(const ContainerState& state, std::span<const SegmentUsage> usages) const;
+  Duration choose_analysis_delay(std::span<const SegmentUsage> usages) const;
   bool is_analysis_urgent(const ContainerState& state, std::span<const SegmentUsage> usages) const;
   Time get_analysis_deadline(const ContainerState& state,
                              std::span<const SegmentUsage> usages) const;
@@ -75,7 +70,7 @@ class Aggregator {
   Task<> analyze_container(ContainerId container, ContainerState& state);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);
-  Task<Status> scan_replica(GroupId group, LivenessScan& scan, LiveCountMap* live_counts,
+  Task<Status> scan_replica(GroupId group, LivenessScan& scan, LiveSpaceCounter* counter,
                             Compactor* compactor);
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);

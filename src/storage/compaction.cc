@@ -7,8 +7,6 @@
 namespace epochstore::storage {
 namespace {
 
-// Larger records gain little from a merge, in index size or in disk reads.
-constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
 constexpr size_t kOutputsPerYield = 2048;
 constexpr auto kBusyDelay = std::chrono::milliseconds(20);
 
@@ -28,8 +26,7 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
     if (!input_ids_.contains(version.entry.segment->info.id())) continue;
     queued_bytes_ += get_read_cost(version.entry);
     size_t index = queued_count_;
-    if (key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
-        version.payload_bytes <= kMaxMergedRecordBytes) {
+    if (is_mergeable(key, version)) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
     }
     if (index == queued_count_) queue_output(group, key.sort_key);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "storage/hole_map.h"
+
 namespace epochstore::storage {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr double kFullDiskSpaceRatio = 1.1;
 constexpr double kBusyHysteresisFraction = 0.5;
 constexpr double kIdleHysteresisFraction = 0.01;
 constexpr double kMinDeadFraction = 0.02;
+constexpr uint64_t kMinHoleRatio = 64;  // New holes free at least this part of a segment.
 
 // An analysis is due when this fraction of a container may have died, if analyses free its
 // segments. The lower fraction applies if the container could exceed its space limit, or the disk
@@ -45,8 +48,8 @@ struct SpaceTotals {
 SpaceTotals sum_analyzed_space(std::span<const SegmentUsage> usages) {
   SpaceTotals totals;
   for (const SegmentUsage& usage : usages) {
-    if (!usage.live) continue;
-    totals.stored_bytes += static_cast<double>(get_stored_bytes(usage.segment->info));
+    if (usage.live == nullptr) continue;
+    totals.stored_bytes += static_cast<double>(usage.segment->get_stored_bytes());
     totals.user_bytes += static_cast<double>(usage.live->user_bytes);
     totals.rewritten_bytes += static_cast<double>(usage.live->rewritten_bytes);
   }
@@ -66,16 +69,16 @@ double get_space_limit(const StoreContext& context, const SpaceTotals& totals) {
 }
 
 uint64_t get_output_bytes(const SegmentUsage& usage) {
-  const uint64_t stored_bytes = get_stored_bytes(usage.segment->info);
-  return usage.live ? std::min(usage.live->rewritten_bytes, stored_bytes) : stored_bytes;
+  const uint64_t stored_bytes = usage.segment->get_stored_bytes();
+  return usage.live != nullptr ? std::min(usage.live->rewritten_bytes, stored_bytes) : stored_bytes;
 }
 
 double get_dead_bytes(const SegmentUsage& usage) {
-  return static_cast<double>(get_stored_bytes(usage.segment->info) - get_output_bytes(usage));
+  return static_cast<double>(usage.segment->get_stored_bytes() - get_output_bytes(usage));
 }
 
 double get_dead_fraction(const SegmentUsage& usage) {
-  return get_dead_bytes(usage) / static_cast<double>(get_stored_bytes(usage.segment->info));
+  return get_dead_bytes(usage) / static_cast<double>(usage.segment->get_stored_bytes());
 }
 
 // Takes `candidates` in order while the output fits the free space and one step's size. A step
@@ -106,14 +109,10 @@ std::set<uint64_t> take_affordable(const StoreContext& context,
 // chosen again.
 bool is_shared_index_segment(const disk::SegmentInfo& info, size_t replica_count) {
   return info.group_count() >= std::max(kTierWidth, replica_count / 4) &&
-         2 * info.index_offset() < get_stored_bytes(info);
+         2 * info.index_offset() < info.directory_offset();
 }
 
 }  // namespace
-
-uint64_t get_stored_bytes(const disk::SegmentInfo& info) {
-  return info.directory_offset() + info.directory_size() + info.batch_table_size();
-}
 
 bool is_nearly_full(const StoreContext& context) {
   return context.get_available_bytes() < context.get_capacity_bytes() / 16;
@@ -129,6 +128,24 @@ bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsag
   }
   return unproductive_analysis_count < kMaxUnproductiveAnalysisCount &&
          hidden > kAnalysisFraction * totals.stored_bytes;
+}
+
+std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
+                                                   std::span<const SegmentUsage> usages) {
+  // Below the limit, a segment may still die as a whole, and its file be recycled.
+  const SpaceTotals totals = sum_analyzed_space(usages);
+  if (!context.can_punch_holes || totals.stored_bytes <= get_space_limit(context, totals))
+    return {};
+  std::vector<SegmentUsage> chosen;
+  for (const SegmentUsage& usage : usages) {
+    if (usage.live == nullptr) continue;
+    const disk::SegmentInfo& info = usage.segment->info;
+    if (count_hole_bytes(usage.live->hole_map, info) >
+        count_hole_bytes(info.holes(), info) + usage.segment->get_stored_bytes() / kMinHoleRatio) {
+      chosen.push_back(usage);
+    }
+  }
+  return chosen;
 }
 
 std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
@@ -163,11 +180,11 @@ std::set<uint64_t> choose_small_segments(const StoreContext& context,
     const disk::SegmentInfo& info = usage.segment->info;
     if (usage.segment->pending_group_count != 0) continue;
     // A merge of a whole tier must yield fewer segments than it consumes.
-    if (get_stored_bytes(info) * kTierWidth <= context.options.segment_bytes &&
+    if (usage.segment->get_stored_bytes() * kTierWidth <= context.options.segment_bytes &&
         info.entry_memory_bytes() * kTierWidth <= context.get_max_entry_memory_bytes()) {
       const uint64_t block_count = usage.segment->get_size() / (2 * kDiskBlockBytes);
       tiers[static_cast<int>(std::bit_width(block_count)) / kTierBits].push_back(usage);
-    } else if (usage.live && is_shared_index_segment(info, replica_count)) {
+    } else if (usage.live != nullptr && is_shared_index_segment(info, replica_count)) {
       index_segments.push_back(usage);
     }
   }

@@ -1,26 +1,18 @@
 #pragma once
 
-#include <optional>
 #include <set>
 #include <span>
 
-#include "storage/segment.h"
+#include "storage/live_space.h"
 
 // When aggregation works, and on which segments. journal/aggregation.md has the measurements.
 namespace epochstore::storage {
 
-struct LiveSize {
-  uint64_t user_bytes = 0;       // The live keys, values and array elements.
-  uint64_t rewritten_bytes = 0;  // The estimated size of the segment after a compaction.
-};
-
 struct SegmentUsage {
   const Segment* segment = nullptr;
-  std::optional<LiveSize> live;  // Empty until an analysis has covered the segment.
+  const LiveSpace* live = nullptr;  // Null until an analysis has covered the segment.
 };
 
-// The size of the file without the padding of its last block.
-uint64_t get_stored_bytes(const disk::SegmentInfo& info);
 bool is_nearly_full(const StoreContext& context);
 
 // Whether an analysis is worth its cost, which is proportional to all entries of the container.
@@ -28,6 +20,10 @@ bool is_nearly_full(const StoreContext& context);
 // The last `unproductive_analysis_count` analyses freed no segment.
 bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
                         uint64_t hidden_bytes, uint64_t unproductive_analysis_count);
+
+// Chooses the segments in which holes free much, while the container has too much dead space.
+std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
+                                                   std::span<const SegmentUsage> usages);
 
 // Both return the ids of segments to rewrite together, or none.
 

@@ -104,7 +104,7 @@ class Lookup {
         skip_entries(key->sort_key, INT_MAX);
       }
       for (; has_entry && decoder.get_key() == key->sort_key; has_entry = decoder.read_next()) {
-        if (!epochs_.contains(decoder.get_entry().order.epoch)) continue;
+        if (!is_selected(decoder.get_entry(), *visit.segment, epochs_)) continue;
         key->entries.emplace_back(decoder.get_entry()).segment = visit.segment;
       }
     }

@@ -43,6 +43,7 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
     has_unevaluated_key_ = *has_key;
   }
   key.versions.clear();
+  key.dead_tombstones.clear();
   if (!object_versions_.entries.empty() &&
       (!has_unevaluated_key_ || versions_.get_object_prefix() != object_versions_.sort_key)) {
     finish_object(key);
@@ -77,6 +78,7 @@ void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, L
     key.versions.push_back(std::move(version));
     return;
   }
+  key.dead_tombstones.push_back(version.entry);
   EpochNumber& epoch = tombstone_epochs_[version.entry.segment->info.id()];
   epoch = std::max(epoch, version.entry.order.epoch);
 }

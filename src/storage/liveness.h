@@ -18,10 +18,19 @@ struct LiveVersion {
 struct LiveKey {
   std::string sort_key;
   std::vector<LiveVersion> versions;
+  std::vector<Entry> dead_tombstones;  // Those that hide nothing.
   BufferList blocks;
   // The live chunk updates may be merged: no erasing record could treat them differently.
   bool can_merge = false;
 };
+
+// Whether a compaction merges `version` with the other such versions of its key and view. Larger
+// records gain little from a merge, in index size or in disk reads.
+inline bool is_mergeable(const LiveKey& key, const LiveVersion& version) {
+  constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
+  return key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
+         version.payload_bytes <= kMaxMergedRecordBytes;
+}
 
 // Remembers, by hash, lists of regions that do not overlap. Each checkpoint repeats a chunk's list,
 // so an analysis rarely has to expand it.

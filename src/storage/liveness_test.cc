@@ -1,13 +1,11 @@
 // Compares the analysis of repeated checkpoints with a byte-by-byte model.
 #include <gtest/gtest.h>
 
-#include "storage/test_store.h"
+#include "storage/test_aggregation.h"
 
 namespace epochstore::storage::testing {
 namespace {
 
-constexpr ObjectId kObject{5, 5};
-constexpr ReplicaId kReplica{kContainer, GroupId(0)};
 constexpr uint32_t kChunkBytes = 6000;
 
 // Tiles that cover the chunk or leave gaps, and may overlap.

@@ -258,6 +258,9 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
   CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());
   co_await context.measure_space();
 
+  // A crash may have undone or preceded the punching.
+  for (const auto& [id, segment] : *segments) segment->release_holes();
+
   // Only now may segments be released and the manifest rewritten: a failure above changes nothing.
   table.start();
   co_return Status();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "storage/hole_map.h"
 
 namespace epochstore::storage {
 namespace {
@@ -59,6 +60,19 @@ void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment)
   pending_segments_.push_back(segment);
   is_dirty_ = true;
   start_persisting();
+}
+
+void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
+  std::shared_ptr<Segment> predecessor;
+  std::shared_ptr<Segment> successor;
+  for (auto& [id, replica] : replicas_) {
+    const auto position =
+        std::ranges::find(replica.segments, &segment, &std::shared_ptr<Segment>::get);
+    if (position == replica.segments.end()) continue;
+    if (!successor) successor = (*position)->make_successor(std::exchange(hole_map, {}));
+    predecessor = std::exchange(*position, successor);
+    change_replica(id);
+  }
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {
@@ -171,20 +185,38 @@ void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
   if (!is_running && !files.empty()) tasks_.spawn(run_deletions());
 }
 
+Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
+  Status status;
+  if (!co_await context_.recycle_file(file)) status = co_await context_.disk.remove_file(file.name);
+  if (status.code() == ErrorCode::kNotFound) {
+    // An abandoned writer's creation of the file may still be in flight.
+    co_await context_.runtime.sleep_for(kRetryDelay);
+    status = co_await context_.disk.remove_file(file.name);
+  }
+  context_.used_bytes -= file.size;
+  if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+}
+
+Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
+  const Status status =
+      co_await context_.disk.punch_holes(file.name, list_holes(file.punched_segment->info));
+  if (status.is_ok()) {
+    context_.used_bytes -= file.size;
+    context_.count_event("storage_punched_segments_total");
+    co_return;
+  }
+  file.punched_segment->restore_hole_bytes(file.size);
+  context_.on_failed_punch(ContainerId(file.punched_segment->info.container()));
+  if (!std::exchange(context_.can_punch_holes, false)) co_return;
+  context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes until the next start",
+                       status.to_string());
+}
+
 Task<> ReplicaTable::run_deletions() {
   uint64_t deleted_bytes = 0;
   for (; !deletable_files_.empty(); deletable_files_.pop_front()) {
     const ReleasedFile& file = deletable_files_.front();
-    Status status;
-    if (!co_await context_.recycle_file(file))
-      status = co_await context_.disk.remove_file(file.name);
-    if (status.code() == ErrorCode::kNotFound) {
-      // An abandoned writer's creation of the file may still be in flight.
-      co_await context_.runtime.sleep_for(kRetryDelay);
-      status = co_await context_.disk.remove_file(file.name);
-    }
-    context_.used_bytes -= file.size;
-    if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+    co_await (file.punched_segment ? punch_holes(file) : delete_file(file));
     deleted_bytes += file.size;
     if (deletable_files_.size() > 1) continue;
     if (std::exchange(deleted_bytes, 0) >= kMinSyncedDeletionBytes) {

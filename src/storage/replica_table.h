@@ -44,6 +44,8 @@ class ReplicaTable {
   // Records in the manifest that a segment is durable, for as long as it has pending batches.
   void list_pending_segment(const std::shared_ptr<Segment>& segment);
 
+  // Replaces `segment` in all replicas by one with the holes of `hole_map`.
+  void add_holes(const Segment& segment, std::string hole_map);
   void release_file(ReleasedFile file);
   // Schedules StoreOptions::on_change.
   void report_change(ContainerId container);
@@ -58,6 +60,8 @@ class ReplicaTable {
   disk::Manifest make_manifest() const;
   void start_deleting(const std::vector<ReleasedFile>& files);
   Task<> run_deletions();
+  Task<> delete_file(const ReleasedFile& file);
+  Task<> punch_holes(const ReleasedFile& file);
 
   StoreContext& context_;
   ManifestFile manifest_file_{context_};

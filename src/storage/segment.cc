@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "storage/hole_map.h"
+
 namespace epochstore::storage {
 namespace {
 
@@ -66,7 +68,8 @@ Task<bool> StoreContext::recycle_file(const ReleasedFile& file) {
   constexpr size_t kMinSpareFileCount = 16;
   if (spare_files.size() >= kMinSpareFileCount && get_spare_bytes() >= used_bytes) co_return false;
   // An unfinished segment may still have writes in flight, which would damage its successor.
-  if (!should_keep_spare_files() || !file.may_be_needed || file.size < options.segment_bytes / 16) {
+  if (!should_keep_spare_files() || !file.may_be_needed || file.has_holes ||
+      file.size < options.segment_bytes / 16) {
     co_return false;
   }
   // A restart deletes a file of this name, since no manifest lists it.
@@ -87,8 +90,44 @@ Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
 Segment::~Segment() {
   context_.runtime.get_metrics().increment("storage_segment_count", -1);
   if (!context_.on_release) return;
-  context_.on_release(
-      {info.id(), name_, size_, was_installed || (is_durable && info.batch_epoch() != 0)});
+  if (successor_) {
+    context_.on_release({.name = name_,
+                         .size = new_hole_bytes_,
+                         .may_be_needed = true,
+                         .punched_segment = std::move(successor_)});
+    return;
+  }
+  context_.on_release({info.id(), name_, size_ - hole_bytes_,
+                       was_installed || (is_durable && info.batch_epoch() != 0),
+                       !info.holes().empty()});
+}
+
+uint64_t Segment::get_stored_bytes() const {
+  return info.directory_offset() + info.directory_size() + info.batch_table_size() - hole_bytes_;
+}
+
+std::shared_ptr<Segment> Segment::make_successor(std::string hole_map) {
+  new_hole_bytes_ = count_hole_bytes(hole_map, info) - count_hole_bytes(info.holes(), info);
+  successor_ = std::make_shared<Segment>(context_, info);
+  successor_->info.set_holes(std::move(hole_map));
+  successor_->is_durable = successor_->was_installed = true;
+  successor_->size_ = size_;
+  successor_->hole_bytes_ = hole_bytes_ + new_hole_bytes_;
+  return successor_;
+}
+
+void Segment::release_holes() {
+  if (info.holes().empty() || size_ < info.index_offset()) return;
+  hole_bytes_ = count_hole_bytes(info.holes(), info);
+  context_.on_release({.name = name_,
+                       .size = hole_bytes_,
+                       .may_be_needed = true,
+                       .punched_segment = shared_from_this()});
+}
+
+void Segment::restore_hole_bytes(uint64_t byte_count) {
+  hole_bytes_ -= byte_count;
+  if (successor_) successor_->restore_hole_bytes(byte_count);
 }
 
 void Segment::set_size(uint64_t size) { context_.used_bytes += size - std::exchange(size_, size); }

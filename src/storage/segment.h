@@ -11,11 +11,16 @@
 
 namespace epochstore::storage {
 
+class Segment;
+
 struct ReleasedFile {
   uint64_t segment_id = 0;
   std::string name;
   uint64_t size = 0;
   bool may_be_needed = false;  // By a restart from the manifest that is durable now.
+  bool has_holes = false;
+  // If set, the file stays, and only the `size` bytes of this segment's new holes are released.
+  std::shared_ptr<Segment> punched_segment;
 };
 
 // What all parts of one store share.
@@ -28,11 +33,13 @@ struct StoreContext {
   // The file system's free space plus `used_bytes`, when it was last measured.
   uint64_t file_system_bytes = 0;
   size_t buffered_bytes = 0;
+  bool can_punch_holes = true;        // Until an attempt fails.
   std::vector<FileInfo> spare_files;  // Freed segments that new ones may overwrite.
   Time last_append_time = Time::min();
   Time last_read_time = Time::min();
   Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
   Callback<> on_drain;
+  Callback<ContainerId> on_failed_punch;
   double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
 
   void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
@@ -57,7 +64,7 @@ struct StoreContext {
   Task<bool> recycle_file(const ReleasedFile& file);
 };
 
-// One immutable file. It is deleted after its last reference has gone.
+// One file, whose live bytes never change. It is deleted after its last reference has gone.
 class Segment : public std::enable_shared_from_this<Segment> {
  public:
   Segment(StoreContext& context, disk::SegmentInfo segment_info);
@@ -68,6 +75,15 @@ class Segment : public std::enable_shared_from_this<Segment> {
   const std::string& get_name() const { return name_; }
   uint64_t get_size() const { return size_; }
   void set_size(uint64_t size);
+  // Without holes, and without the padding of the last block.
+  uint64_t get_stored_bytes() const;
+  // Returns a segment of the same file with more holes, which replaces this one in the replicas.
+  // They are punched after the last reference to this one has gone, so that no reader meets them.
+  std::shared_ptr<Segment> make_successor(std::string hole_map);
+  // Passes the holes of `info` to `on_release`, at a restart.
+  void release_holes();
+  // After a failure to punch holes of `byte_count` bytes.
+  void restore_hole_bytes(uint64_t byte_count);
   // An upper bound on the epochs of its entries.
   EpochNumber get_max_epoch() const {
     return info.max_epoch() != 0 ? info.max_epoch() : ~EpochNumber{0};
@@ -82,6 +98,9 @@ class Segment : public std::enable_shared_from_this<Segment> {
   StoreContext& context_;
   const std::string name_;
   uint64_t size_ = 0;
+  uint64_t hole_bytes_ = 0;  // Released, or charged to a predecessor.
+  std::shared_ptr<Segment> successor_;
+  uint64_t new_hole_bytes_ = 0;  // What `successor_` adds.
 };
 
 using SegmentList = std::vector<std::shared_ptr<Segment>>;

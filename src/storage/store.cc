@@ -22,6 +22,7 @@ class SegmentStore final : public Store {
       reader_.forget_segment(file.segment_id);
       table_.release_file(std::move(file));
     };
+    context_.on_failed_punch = [this](ContainerId id) { aggregator_.schedule_container(id); };
     context_.on_drain = [this] { report_drain(); };
   }
 

@@ -384,13 +384,14 @@ void run_scenarios(Faults faults, const std::vector<std::string>& expected_count
 
 TEST(StoreModelTest, MatchesModelWithoutFaults) {
   run_scenarios({}, {"storage_compactions_total", "storage_merged_chunks_total",
-                     "storage_trimmed_records_total", "storage_tombstone_drops_total"});
+                     "storage_trimmed_records_total", "storage_punched_segments_total",
+                     "storage_tombstone_drops_total"});
 }
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {
   run_scenarios({.has_crashes = true},
-                {"storage_recovered_batches_total", "storage_rebuilt_batches_total",
-                 "storage_reindexed_segments_total"});
+                {"storage_punched_segments_total", "storage_recovered_batches_total",
+                 "storage_rebuilt_batches_total", "storage_reindexed_segments_total"});
 }
 
 TEST(StoreModelTest, MatchesModelWithFailedWritesAndFullDisk) {

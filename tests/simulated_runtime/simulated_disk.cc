@@ -104,6 +104,30 @@ Completion<Status> SimulatedDisk::resize_file(const std::string& name, uint64_t 
       [this, name, size] { return change_file(name, {.offset = size}); });
 }
 
+Completion<Status> SimulatedDisk::punch_holes(const std::string& name,
+                                              std::vector<FileRange> holes) {
+  return start_operation<Status>([this, name, holes = std::move(holes)] {
+    const auto found = find_file(name);
+    RETURN_IF_ERROR(found);
+    File& file = **found;
+    for (const auto [offset, size] : holes) {
+      EPOCHSTORE_CHECK(offset % kDiskBlockBytes == 0 && size % kDiskBlockBytes == 0);
+      if (!options_.can_punch_holes ||
+          queue_.get_random().generate_bool(options_.write_failure_probability)) {
+        return make_injected_error("punch a hole in", name);
+      }
+      const uint64_t end_offset = std::min(offset + size, file.contents.size());
+      if (offset >= end_offset) continue;
+      RETURN_IF_ERROR(
+          change_file(name, {.offset = offset, .bytes = std::string(end_offset - offset, '\0')}));
+      for (uint64_t block = offset; block < end_offset; block += kDiskBlockBytes) {
+        file.hole_offsets.insert(block);
+      }
+    }
+    return Status();
+  });
+}
+
 Completion<Status> SimulatedDisk::rename_file(const std::string& source,
                                               const std::string& target) {
   return start_operation<Status>([this, source, target] { return move_file(source, target); });
@@ -146,7 +170,8 @@ Completion<Result<DiskSpace>> SimulatedDisk::get_space() {
 uint64_t SimulatedDisk::get_used_bytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [name, file] : directory_) {
-    used_bytes += round_up(file->contents.size(), kDiskBlockBytes);
+    used_bytes += round_up(file->contents.size(), kDiskBlockBytes) -
+                  file->hole_offsets.size() * kDiskBlockBytes;
   }
   return used_bytes;
 }
@@ -213,6 +238,9 @@ Status SimulatedDisk::change_file(const std::string& name, FileChange change) {
   }
   change.sequence = next_sequence_++;
   apply_change(file.contents, change);
+  std::set<uint64_t>& holes = file.hole_offsets;
+  holes.erase(holes.lower_bound(change.offset),
+              change.bytes.empty() ? holes.end() : holes.lower_bound(end_offset));
   file.unsynced_changes.push_back(std::move(change));
   return {};
 }
@@ -240,6 +268,11 @@ void SimulatedDisk::tear_unsynced_changes(File& file, double survival_probabilit
     file.durable_contents.resize(file.contents.size());
   }
   file.contents = file.durable_contents;
+  std::erase_if(file.hole_offsets, [&](uint64_t offset) {
+    return offset >= file.contents.size() ||
+           file.contents.substr(offset, kDiskBlockBytes).find_first_not_of('\0') !=
+               std::string::npos;
+  });
 }
 
 void SimulatedDisk::apply_torn_change(std::string& contents, const FileChange& change,

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct DiskOptions {
   double write_failure_probability = 0;
   double sync_failure_probability = 0;
   double read_failure_probability = 0;
+  bool can_punch_holes = true;
 };
 
 using DiskImage = std::map<std::string, std::string>;  // File contents by name.
@@ -38,6 +40,7 @@ class SimulatedDisk final : public Disk {
                                        size_t size) override;
   Completion<Status> sync_file(const std::string& name) override;
   Completion<Status> resize_file(const std::string& name, uint64_t size) override;
+  Completion<Status> punch_holes(const std::string& name, std::vector<FileRange> holes) override;
   Completion<Status> rename_file(const std::string& source, const std::string& target) override;
   Completion<Status> remove_file(const std::string& name) override;
   Completion<Status> sync_directory() override;
@@ -74,6 +77,7 @@ class SimulatedDisk final : public Disk {
     std::string contents;
     std::string durable_contents;
     std::deque<FileChange> unsynced_changes;
+    std::set<uint64_t> hole_offsets;  // Of the deallocated blocks.
   };
   using Directory = std::map<std::string, std::shared_ptr<File>>;
   // An empty `source` is a creation, and an empty `target` a removal.
