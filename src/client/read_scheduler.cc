@@ -192,6 +192,7 @@ void ReadScheduler::send_request(ServerId server, Items items) {
   wire::ReadRequest& body = *message.mutable_read();
   request->operation->target.fill_request(body);
   body.set_fill_value(request->operation->target.fill_value);
+  body.set_may_omit_unwritten(true);
   for (const ItemPointer& item : request->items) {
     wire::ReadRequest::Item& entry = *body.add_items();
     entry.set_group(item->request.group.value);
@@ -279,7 +280,7 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
     const bool is_chunk = !item->request.region.empty();
     if (result.has_error()) {
       item->last_error = decode_error(result.error());
-      if (!is_chunk && item->last_error.code() == ErrorCode::kNotFound) {
+      if (item->last_error.code() == ErrorCode::kNotFound) {
         complete_item(item);
         continue;
       }

@@ -31,7 +31,8 @@ class ReadScheduler {
  public:
   // Returns false after the last item. Items are numbered from 0.
   using ItemSource = absl::FunctionRef<bool(ReadItem&)>;
-  // Receives an item's number and verified bytes, or no bytes for an absent key, in any order.
+  // Receives an item's number and verified bytes, in any order. An absent key has no bytes, and an
+  // unwritten region may have none.
   using ItemSink = absl::FunctionRef<void(uint64_t, std::optional<std::string_view>)>;
 
   ReadScheduler(Runtime& runtime, const Settings& settings, const CoreOptions& options,

@@ -151,8 +151,14 @@ Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& 
     pieces.emplace(piece_count++, std::move(piece));
     return true;
   };
+  Buffer fill_data;
   const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
-    scatter_piece(pieces.extract(number).mapped(), bytes.value().data(), destination.data);
+    const ChunkPiece piece = std::move(pieces.extract(number).mapped());
+    if (!bytes && fill_data.size() < piece.byte_count) {
+      fill_data = Buffer::allocate(piece.byte_count);
+      fill_with_pattern(fill_data, spec.fill_value);
+    }
+    scatter_piece(piece, bytes.value_or(fill_data.view()).data(), destination.data);
   };
   ReadTarget target = make_target(array.id);
   target.fill_value = spec.fill_value;

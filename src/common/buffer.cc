@@ -65,4 +65,16 @@ Buffer concatenate_buffers(const BufferList& buffers) {
   return result;
 }
 
+void fill_with_pattern(const Buffer& output, std::string_view pattern) {
+  if (pattern.find_first_not_of('\0') == std::string_view::npos) {
+    std::fill_n(output.data(), output.size(), 0);
+    return;
+  }
+  size_t size = std::min(pattern.size(), output.size());
+  std::copy_n(pattern.data(), size, output.data());
+  for (; size < output.size(); size *= 2) {
+    std::copy_n(output.data(), std::min(size, output.size() - size), output.data() + size);
+  }
+}
+
 }  // namespace epochstore

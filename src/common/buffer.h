@@ -47,6 +47,8 @@ size_t get_total_size(const BufferList& buffers);
 // Returns up to `max_bytes` of the concatenation of `buffers`, starting at `offset`.
 BufferList slice_buffers(const BufferList& buffers, size_t offset, size_t max_bytes);
 Buffer concatenate_buffers(const BufferList& buffers);
+// Repeats `pattern`; an empty one gives zeros.
+void fill_with_pattern(const Buffer& output, std::string_view pattern);
 
 constexpr size_t round_down(size_t value, size_t multiple) { return value / multiple * multiple; }
 

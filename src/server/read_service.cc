@@ -80,7 +80,8 @@ bool append_item(Result<Buffer> result, size_t& total_bytes, Reply& reply) {
   return true;
 }
 
-// kNotFound means an absent key or container to the client, so a missing file must not yield it.
+// kNotFound means absent data or an absent container to the client, so a missing file must not
+// yield it.
 Status convert_store_error(const Status& error) {
   if (error.code() != ErrorCode::kNotFound) return error;
   return {ErrorCode::kCorruption, error.message()};
@@ -263,9 +264,10 @@ Task<Result<Buffer>> ReadService::read_item(const wire::ReadRequest& request, in
   }
   Result<RunList> runs = decode_region(item.region());
   CO_RETURN_IF_ERROR(runs);
-  Result<Buffer> data =
-      co_await (*view)->read_chunk(object, item.key(), *std::move(runs), request.fill_value());
+  Result<Buffer> data = co_await (*view)->read_chunk(
+      object, item.key(), *std::move(runs), request.fill_value(), request.may_omit_unwritten());
   if (!data.is_ok()) co_return convert_store_error(data.status());
+  if (data->empty()) co_return Status(ErrorCode::kNotFound, "");
   co_return data;
 }
 

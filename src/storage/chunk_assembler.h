@@ -14,6 +14,8 @@ class ChunkAssembler {
 
   // The visible runs of `part` lie within `output_runs`. A punch has no effect.
   void add_part(const VisiblePart& part);
+  // Whether no write was added, not even an invalid one.
+  bool is_empty() const { return written_bytes_ == 0 && status_.is_ok(); }
   uint64_t get_written_bytes() const { return written_bytes_; }
   // `output` holds the data of `output_runs`. The bytes that no part supplies stay unchanged.
   Task<Status> read_data(SegmentReader& reader, char* output, AccessPattern pattern) const;

@@ -18,18 +18,6 @@ constexpr uint64_t kMaxImageBytesPerRecord = 4096;
 constexpr uint64_t kMaxImageAmplification = 16;
 constexpr uint64_t kMaxImageBytes = uint64_t{4} << 20;
 
-void fill_with_pattern(const Buffer& output, std::string_view pattern) {
-  if (pattern.find_first_not_of('\0') == std::string_view::npos) {
-    std::fill_n(output.data(), output.size(), 0);
-    return;
-  }
-  size_t size = std::min(pattern.size(), output.size());
-  std::copy_n(pattern.data(), size, output.data());
-  for (; size < output.size(); size *= 2) {
-    std::copy_n(output.data(), std::min(size, output.size() - size), output.data() + size);
-  }
-}
-
 class ReplicaView final : public View, public std::enable_shared_from_this<ReplicaView> {
  public:
   ReplicaView(Runtime& runtime, ReplicaReader source, EpochNumber epoch)
@@ -47,9 +35,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
-                                  std::string fill_value) override {
-    return source_.watch_for_damage(
-        read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
+                                  std::string fill_value, bool may_omit_unwritten) override {
+    return source_.watch_for_damage(read_runs(object, std::move(key), std::move(runs),
+                                              std::move(fill_value), may_omit_unwritten));
   }
   Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
                                                     std::span<const std::string_view> keys,
@@ -85,10 +73,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return versions;
   }
 
-  // `newest_versions` are those of `epoch_ranges_[0]`.
-  Task<Status> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
-                             const RunList& runs, std::string_view fill_value, const Buffer& output,
-                             AccessPattern pattern) {
+  // `newest_versions` are those of `epoch_ranges_[0]`. Returns false, and leaves `output`
+  // unchanged, if no byte is written.
+  Task<Result<bool>> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
+                                   const RunList& runs, std::string_view fill_value,
+                                   const Buffer& output, AccessPattern pattern) {
     const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     ChunkOverlay overlay(*object_versions, epoch_, runs);
@@ -101,8 +90,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[1], older_versions));
       overlay.add_versions(older_versions, add_part);
     }
+    if (assembler.is_empty()) co_return false;
     if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
-    co_return co_await assembler.read_data(source_.reader, output.data(), pattern);
+    CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
+    co_return true;
   }
 
   // Segments are immutable, so these inputs determine the image.
@@ -131,8 +122,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                               uint32_t size) {
     const RunList runs{{0, size}};
     const Buffer data = view->runtime_.get_buffer_pool().allocate(size);
-    CO_RETURN_IF_ERROR(co_await view->assemble_runs(object, newest_versions, runs, fill_value, data,
-                                                    AccessPattern::kScan));
+    const Result<bool> is_written = co_await view->assemble_runs(
+        object, newest_versions, runs, fill_value, data, AccessPattern::kScan);
+    CO_RETURN_IF_ERROR(is_written);
+    if (!*is_written) fill_with_pattern(data, fill_value);
     view->runtime_.get_metrics().increment("storage_chunk_images_total");
     co_return CacheValue{
         .image = std::make_shared<ChunkImage>(
@@ -140,7 +133,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
-                                 std::string fill_value) {
+                                 std::string fill_value, bool may_omit_unwritten) {
     if (runs.empty()) co_return Buffer();
     const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
     KeyVersions versions = make_versions(object, key);
@@ -164,8 +157,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         co_return output;
       }
     }
-    CO_RETURN_IF_ERROR(co_await assemble_runs(object, versions, runs, fill_value, output,
-                                              AccessPattern::kSharedRead));
+    const Result<bool> is_written = co_await assemble_runs(object, versions, runs, fill_value,
+                                                           output, AccessPattern::kSharedRead);
+    CO_RETURN_IF_ERROR(is_written);
+    if (!*is_written && may_omit_unwritten) co_return Buffer();
+    if (!*is_written) fill_with_pattern(output, fill_value);
     co_return output;
   }
 
