@@ -13,6 +13,8 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kRequestBytes = size_t{2} << 20;
+// Up to this size, saving a request is worth more than an even load.
+constexpr size_t kSharedRequestBytes = size_t{64} << 10;
 constexpr size_t kOperationWindowBytes = size_t{32} << 20;
 constexpr size_t kClientWindowBytes = size_t{96} << 20;
 // A caller with items in flight is woken once this much is ready to be copied.
@@ -147,14 +149,14 @@ void ReadScheduler::dispatch_items(const Items& items) {
   if (items.empty()) return;
   selector_.update_map(monitor_.get_map());
   const Time now = runtime_.get_time();
-  std::map<ServerId, UnsentRequest> requests;
+  UnsentRequests requests;
   for (const ItemPointer& item : items) {
     if (!item->operation) continue;
     if (item->operation->is_cancelled) {
       complete_item(item);
       continue;
     }
-    const std::optional<ServerId> server = choose_replica(*item, now);
+    const std::optional<ServerId> server = choose_replica(*item, requests, now);
     if (!server) {
       handle_exhausted_item(item);
       continue;
@@ -173,7 +175,8 @@ void ReadScheduler::dispatch_items(const Items& items) {
   for (auto& [server, request] : requests) send_request(server, std::move(request.items));
 }
 
-std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, Time now) {
+std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
+                                                      const UnsentRequests& requests, Time now) {
   const ReadTarget& target = item.operation->target;
   ReplicaSelector::Query query{item.request.group, target.policy, item.tried_servers, now};
   if (!item.request.region.empty() &&
@@ -181,8 +184,15 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, Time now
     query.policy = ReplicaPolicy::kSpread;
   }
   if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
-  return selector_.choose_server(
-      query, [this](ServerId server) { return links_.get_link(server).is_bypassed(); });
+  const auto is_bypassed = [this](ServerId server) {
+    return links_.get_link(server).is_bypassed();
+  };
+  const auto can_share_request = [&](ServerId server) {
+    const auto request = requests.find(server);
+    return request != requests.end() &&
+           request->second.byte_count + item.get_cost() <= kSharedRequestBytes;
+  };
+  return selector_.choose_server(query, is_bypassed, can_share_request);
 }
 
 void ReadScheduler::send_request(ServerId server, Items items) {

@@ -61,13 +61,15 @@ class ReadScheduler {
     Items items;
     size_t byte_count = 0;
   };
+  using UnsentRequests = std::map<ServerId, UnsentRequest>;
 
   // Adds `items` to `operation`, then replaces them with items that are done.
   Task<Status> exchange_items(std::shared_ptr<Operation> operation, Items& items);
   void admit_items();
   // Sends each item, all of one operation, to a replica that it has not tried.
   void dispatch_items(const Items& items);
-  std::optional<ServerId> choose_replica(const Item& item, Time now);
+  std::optional<ServerId> choose_replica(const Item& item, const UnsentRequests& requests,
+                                         Time now);
   void send_request(ServerId server, Items items);
   Duration get_hedge_delay() const;
   void start_hedge_timer(Request& request, Duration delay);

@@ -42,18 +42,19 @@ void ReplicaSelector::update_map(const wire::ClusterMap& map) {
   }
 }
 
-std::optional<ServerId> ReplicaSelector::choose_server(
-    const Query& query, absl::FunctionRef<bool(ServerId)> is_bypassed) const {
+std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predicate is_bypassed,
+                                                       Predicate can_share_request) const {
   const auto& members = groups_[query.group.value];
   const bool has_affinity = query.policy == ReplicaPolicy::kAffinity;
   const size_t rotation = has_affinity ? 0 : query.random % members.size();
   std::optional<ServerId> best_server;
-  std::tuple<bool, bool, bool, size_t> best_rank;
+  std::tuple<bool, bool, bool, bool, size_t> best_rank;
   for (size_t index = 0; index < members.size(); ++index) {
     const auto [server, is_learner] = members[(index + rotation) % members.size()];
     if (std::ranges::count(query.excluded_servers, server) != 0) continue;
     const ServerState& state = servers_[server.value];
     const std::tuple rank(is_bypassed(server), is_learner, state.is_slow(query.now),
+                          !has_affinity && !can_share_request(server),
                           state.outstanding_bytes + (has_affinity ? index * kAffinityBytes : 0));
     if (!best_server || rank < best_rank) {
       best_server = server;

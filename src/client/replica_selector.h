@@ -16,12 +16,15 @@ namespace epochstore::client {
 
 enum class ReplicaPolicy : uint8_t {
   kAffinity,  // All clients prefer the same member, so that one cache holds the group's data.
-  kSpread,    // For data that many clients read in full, where one server would be the limit.
+  // For data that many clients read, where one server would be the limit, and for small reads,
+  // where a request costs more than a cache miss.
+  kSpread,
 };
 
 // Chooses the member of a group that serves a read (journal/read-path.md).
 class ReplicaSelector {
  public:
+  using Predicate = absl::FunctionRef<bool(ServerId)>;
   struct Query {
     GroupId group;
     ReplicaPolicy policy = ReplicaPolicy::kAffinity;
@@ -35,9 +38,10 @@ class ReplicaSelector {
 
   // Has no effect if the version of `map` is unchanged.
   void update_map(const wire::ClusterMap& map);
-  // Returns nothing if all members are excluded.
-  std::optional<ServerId> choose_server(const Query& query,
-                                        absl::FunctionRef<bool(ServerId)> is_bypassed) const;
+  // Returns nothing if all members are excluded. With kSpread, prefers a member for which
+  // `can_share_request` holds.
+  std::optional<ServerId> choose_server(const Query& query, Predicate is_bypassed,
+                                        Predicate can_share_request) const;
   // Counts one read of the chunk or key with `item_hash`. Returns whether it is read repeatedly.
   bool count_access(uint64_t item_hash);
 

@@ -41,8 +41,10 @@ class ReplicaSelectorTest : public testing::Test {
 
   ServerId choose_server(uint32_t group = 0, ReplicaPolicy policy = ReplicaPolicy::kAffinity) {
     return selector_
-        .choose_server({GroupId(group), policy, {}, now_, random_++},
-                       [&](ServerId server) { return server == bypassed_server_; })
+        .choose_server(
+            {GroupId(group), policy, {}, now_, random_++},
+            [&](ServerId server) { return server == bypassed_server_; },
+            [&](ServerId server) { return server == sharing_server_; })
         .value();
   }
 
@@ -62,6 +64,7 @@ class ReplicaSelectorTest : public testing::Test {
   Time now_ = Time() + 1h;
   uint64_t random_ = 0;
   std::optional<ServerId> bypassed_server_;
+  std::optional<ServerId> sharing_server_;
 };
 
 TEST_F(ReplicaSelectorTest, BalancesGroupsWithAndWithoutOneServer) {
@@ -88,9 +91,16 @@ TEST_F(ReplicaSelectorTest, SpreadsOverAllMembersAndHonoursExclusions) {
   std::set<ServerId> servers;
   for (int count = 0; count < 3; ++count) servers.insert(choose_server(0, ReplicaPolicy::kSpread));
   EXPECT_EQ(servers.size(), 3U);
+  const ServerId preferred = choose_server();
+  for (const ServerId server : servers) {
+    sharing_server_ = server;
+    EXPECT_EQ(choose_server(0, ReplicaPolicy::kSpread), server);
+    EXPECT_EQ(choose_server(), preferred);
+  }
   const std::vector excluded_servers(servers.begin(), servers.end());
-  EXPECT_FALSE(selector_.choose_server({.excluded_servers = excluded_servers},
-                                       [](ServerId) { return false; }));
+  EXPECT_FALSE(selector_.choose_server(
+      {.excluded_servers = excluded_servers}, [](ServerId) { return false; },
+      [](ServerId) { return false; }));
 }
 
 TEST_F(ReplicaSelectorTest, AvoidsASlowServerForABoundedTime) {

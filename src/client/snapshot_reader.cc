@@ -13,6 +13,9 @@
 namespace epochstore::client {
 namespace {
 
+// So few keys give a preferred server about one each, and gain more from sharing requests.
+constexpr size_t kMaxSpreadKeyCount = 32;
+
 Task<Status> release_pin(Context& context, ContainerId container, uint64_t pin,
                          std::optional<Duration> unreachable_timeout) {
   wire::Message request;
@@ -185,7 +188,7 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
     values[number] = bytes;
   };
   ReadTarget target = make_target(object.id);
-  if (keys.size() == 1) target.policy = ReplicaPolicy::kSpread;
+  if (keys.size() <= kMaxSpreadKeyCount) target.policy = ReplicaPolicy::kSpread;
   CO_RETURN_IF_ERROR(
       co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
   co_return values;
