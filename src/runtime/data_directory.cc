@@ -57,6 +57,23 @@ Status check_identity(const std::filesystem::path& path, const std::string& clus
   return {};
 }
 
+// A directory that was just copied or restored may exist only in the page cache, and the node is
+// about to count as a durable copy of its contents.
+Status sync_existing_files(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (std::error_code type_error; !entry->is_regular_file(type_error)) continue;
+    const Result<ScopedDescriptor> file = open_file(entry->path(), O_RDONLY);
+    RETURN_IF_ERROR(file);
+    if (fdatasync(file->get()) != 0)
+      return make_system_error(errno, "sync " + entry->path().string());
+  }
+  if (error) return make_system_error(error.value(), "list " + directory.string());
+  RETURN_IF_ERROR(sync_directory(directory));
+  return sync_directory(directory / "..");
+}
+
 }  // namespace
 
 Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,
@@ -76,9 +93,12 @@ Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& direct
 
   const std::filesystem::path identity_path = path / kIdentityFileName;
   const std::string cluster_text = fmt::format("{:02x}", fmt::join(cluster_id, ""));
-  RETURN_IF_ERROR(std::filesystem::exists(identity_path, error)
-                      ? check_identity(identity_path, cluster_text, node_name)
-                      : write_identity(identity_path, cluster_text, node_name));
+  if (std::filesystem::exists(identity_path, error)) {
+    RETURN_IF_ERROR(check_identity(identity_path, cluster_text, node_name));
+    RETURN_IF_ERROR(sync_existing_files(path));
+  } else {
+    RETURN_IF_ERROR(write_identity(identity_path, cluster_text, node_name));
+  }
   return descriptor;
 }
 

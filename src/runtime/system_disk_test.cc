@@ -1,7 +1,12 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -18,6 +23,16 @@ Buffer generate_blocks(size_t block_count, uint64_t seed) {
   const Buffer buffer = Buffer::allocate_aligned(block_count * kDiskBlockBytes);
   std::ranges::copy(generate_bytes(buffer.size(), seed), buffer.data());
   return buffer;
+}
+
+// Whether the file's first extent exists only in the page cache. False if that cannot be queried.
+bool has_delayed_allocation(const std::filesystem::path& path) {
+  alignas(fiemap) std::array<char, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
+  auto* const map = reinterpret_cast<fiemap*>(storage.data());
+  map->fm_length = FIEMAP_MAX_OFFSET;
+  map->fm_extent_count = 1;
+  return ioctl(open_file(path, O_RDONLY)->get(), FS_IOC_FIEMAP, map) == 0 &&
+         (map->fm_extents[0].fe_flags & FIEMAP_EXTENT_DELALLOC) != 0;
 }
 
 // The parameter is SystemRuntimeOptions::should_try_io_uring.
@@ -156,6 +171,16 @@ TEST_P(SystemDiskTest, RefusesALockedOrForeignDirectory) {
   EXPECT_EQ(other_runtime->open_disk(path_, "server-0").status().code(), ErrorCode::kConflict);
   std::ofstream(path_ / kIdentityFileName) << "version 999\n";
   EXPECT_EQ(runtime_->open_disk(path_, "server-0").status().code(), ErrorCode::kVersionMismatch);
+}
+
+TEST_P(SystemDiskTest, OpeningSyncsFilesThatWereCopiedIntoTheDirectory) {
+  disk_.reset();
+  std::ofstream(path_ / "restored") << generate_bytes(100'000, 1);
+  if (!has_delayed_allocation(path_ / "restored")) {
+    GTEST_SKIP() << "the file system of " << path_ << " reports no delayed allocation";
+  }
+  ASSERT_TRUE(runtime_->open_disk(path_, "server-0").is_ok());
+  EXPECT_FALSE(has_delayed_allocation(path_ / "restored"));
 }
 
 INSTANTIATE_TEST_SUITE_P(IoUringAndThreads, SystemDiskTest, ::testing::Bool());
