@@ -202,7 +202,7 @@ bool Aggregator::is_analysis_due(const ContainerState& state,
 // All servers learn of a commit together. Long analyses that started then would delay its
 // announcement on shared cores, and slow all replicas of a group at the same time.
 Duration Aggregator::choose_analysis_delay(std::span<const SegmentUsage> usages) const {
-  if (!context_.is_busy() || is_nearly_full(context_)) return {};
+  if (!should_yield_to_writes(context_)) return {};
   const Duration delay = std::min<Duration>(
       kMaxStartDelay, static_cast<int64_t>(count_entries(usages, nullptr)) * kStartDelayPerEntry);
   return delay - delay * static_cast<int64_t>(context_.runtime.generate_random() % 64) / 100;

@@ -19,11 +19,11 @@ constexpr double kFullDiskSpaceRatio = 1.1;
 constexpr double kBusyHysteresisFraction = 0.5;
 constexpr double kIdleHysteresisFraction = 0.01;
 constexpr double kMinDeadFraction = 0.02;
-constexpr uint64_t kMinHoleRatio = 64;  // New holes free at least this part of a segment.
+// So many holes take as long to punch as a full segment takes to copy.
+constexpr uint64_t kHolesPerSegmentCopy = 1024;
 
-// An analysis is due when this fraction of a container may have died, if analyses free its
-// segments. The lower fraction applies if the container could exceed its space limit, or the disk
-// fill up.
+// An analysis is due when this fraction of a container may have died, if analyses free its segments
+// or it could exceed its space limit. The lower fraction applies to the strict limits.
 constexpr double kAnalysisFraction = 0.25;
 constexpr double kAnalysisFractionAtLimit = 0.01;
 constexpr uint64_t kMaxUnproductiveAnalysisCount = 4;
@@ -81,6 +81,17 @@ double get_dead_fraction(const SegmentUsage& usage) {
   return get_dead_bytes(usage) / static_cast<double>(usage.segment->get_stored_bytes());
 }
 
+// Holes must free most of the segment's dead space, and cost less than copying the rest.
+bool is_punching_worthwhile(const StoreContext& context, const SegmentUsage& usage) {
+  const disk::SegmentInfo& info = usage.segment->info;
+  const std::string& hole_map = usage.live->hole_map;
+  const double freed_bytes = static_cast<double>(count_hole_bytes(hole_map, info)) -
+                             static_cast<double>(count_hole_bytes(info.holes(), info));
+  return get_dead_fraction(usage) >= kMinDeadFraction && 2 * freed_bytes > get_dead_bytes(usage) &&
+         list_holes(hole_map, info).size() * context.options.segment_bytes / kHolesPerSegmentCopy <=
+             get_output_bytes(usage);
+}
+
 // Takes `candidates` in order while the output fits the free space and one step's size. A step
 // may scan the indexes of all `usages`, so its size grows with them.
 std::set<uint64_t> take_affordable(const StoreContext& context,
@@ -118,15 +129,20 @@ bool is_nearly_full(const StoreContext& context) {
   return context.get_available_bytes() < context.get_capacity_bytes() / 16;
 }
 
+bool should_yield_to_writes(const StoreContext& context) {
+  return context.is_busy() && !is_nearly_full(context);
+}
+
 bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
                         uint64_t hidden_bytes, uint64_t unproductive_analysis_count) {
   const SpaceTotals totals = sum_analyzed_space(usages);
   const auto hidden = static_cast<double>(hidden_bytes);
-  if (totals.stored_bytes + hidden > get_space_limit(context, totals) ||
+  const bool may_exceed_limit = totals.stored_bytes + hidden > get_space_limit(context, totals);
+  if ((may_exceed_limit && !should_yield_to_writes(context)) ||
       hidden_bytes > context.get_available_bytes() / 8) {
     return hidden > kAnalysisFractionAtLimit * totals.stored_bytes;
   }
-  return unproductive_analysis_count < kMaxUnproductiveAnalysisCount &&
+  return (may_exceed_limit || unproductive_analysis_count < kMaxUnproductiveAnalysisCount) &&
          hidden > kAnalysisFraction * totals.stored_bytes;
 }
 
@@ -138,12 +154,7 @@ std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
     return {};
   std::vector<SegmentUsage> chosen;
   for (const SegmentUsage& usage : usages) {
-    if (usage.live == nullptr) continue;
-    const disk::SegmentInfo& info = usage.segment->info;
-    if (count_hole_bytes(usage.live->hole_map, info) >
-        count_hole_bytes(info.holes(), info) + usage.segment->get_stored_bytes() / kMinHoleRatio) {
-      chosen.push_back(usage);
-    }
+    if (usage.live != nullptr && is_punching_worthwhile(context, usage)) chosen.push_back(usage);
   }
   return chosen;
 }
@@ -153,9 +164,9 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
   const SpaceTotals totals = sum_analyzed_space(usages);
   double excess_bytes = totals.stored_bytes - get_space_limit(context, totals);
   if (excess_bytes <= 0) return {};
-  excess_bytes += (context.is_busy() && !is_nearly_full(context) ? kBusyHysteresisFraction
-                                                                 : kIdleHysteresisFraction) *
-                  totals.rewritten_bytes;
+  excess_bytes +=
+      (should_yield_to_writes(context) ? kBusyHysteresisFraction : kIdleHysteresisFraction) *
+      totals.rewritten_bytes;
 
   std::vector<SegmentUsage> sorted(usages.begin(), usages.end());
   std::ranges::sort(sorted, std::greater(), [](const SegmentUsage& usage) {

@@ -14,6 +14,8 @@ struct SegmentUsage {
 };
 
 bool is_nearly_full(const StoreContext& context);
+// Whether aggregation tolerates more dead space, to leave the disk and the core to clients.
+bool should_yield_to_writes(const StoreContext& context);
 
 // Whether an analysis is worth its cost, which is proportional to all entries of the container.
 // Up to `hidden_bytes` of the versions that the last one found live may have died since.

@@ -55,12 +55,12 @@ uint64_t count_hole_bytes(const std::string& hole_map, const disk::SegmentInfo& 
   return extent_count * get_extent_bytes(info);
 }
 
-std::vector<FileRange> list_holes(const disk::SegmentInfo& info) {
+std::vector<FileRange> list_holes(const std::string& hole_map, const disk::SegmentInfo& info) {
   const uint64_t extent_bytes = get_extent_bytes(info);
   std::vector<FileRange> holes;
-  for (uint64_t index = 0; index < 8 * info.holes().size(); ++index) {
-    if (!is_hole(info.holes(), index)) continue;
-    if (index == 0 || !is_hole(info.holes(), index - 1)) holes.push_back({index * extent_bytes});
+  for (uint64_t index = 0; index < 8 * hole_map.size(); ++index) {
+    if (!is_hole(hole_map, index)) continue;
+    if (index == 0 || !is_hole(hole_map, index - 1)) holes.push_back({index * extent_bytes});
     holes.back().size += extent_bytes;
   }
   return holes;

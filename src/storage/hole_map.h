@@ -19,6 +19,6 @@ bool is_payload_in_hole(const disk::SegmentInfo& info, const Entry& entry);
 
 uint64_t count_hole_bytes(const std::string& hole_map, const disk::SegmentInfo& info);
 // Ascending ranges that do not touch.
-std::vector<FileRange> list_holes(const disk::SegmentInfo& info);
+std::vector<FileRange> list_holes(const std::string& hole_map, const disk::SegmentInfo& info);
 
 }  // namespace epochstore::storage

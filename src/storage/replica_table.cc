@@ -198,15 +198,16 @@ Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
 }
 
 Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
+  const disk::SegmentInfo& info = file.punched_segment->info;
   const Status status =
-      co_await context_.disk.punch_holes(file.name, list_holes(file.punched_segment->info));
+      co_await context_.disk.punch_holes(file.name, list_holes(info.holes(), info));
   if (status.is_ok()) {
     context_.used_bytes -= file.size;
     context_.count_event("storage_punched_segments_total");
     co_return;
   }
   file.punched_segment->restore_hole_bytes(file.size);
-  context_.on_failed_punch(ContainerId(file.punched_segment->info.container()));
+  context_.on_failed_punch(ContainerId(info.container()));
   if (!std::exchange(context_.can_punch_holes, false)) co_return;
   context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes until the next start",
                        status.to_string());
