@@ -15,38 +15,43 @@ reasoned about; the size was measured.
 
 ## Figures
 
-`epochstore-bench checkpoint --writer-processes 10 --readers 8 --epochs 3 --epoch-bytes 150000000`, 12 servers, with 3,000
-writers for `tiles` and 1,000 otherwise. One run each on a shared, loaded machine (load average 105 to 230 on 32 cores),
-so times under a factor of three apart are noise. Wire is bytes received per user byte and replica, and is exact.
+`epochstore-bench checkpoint --writers 2000 --writer-processes 50 --readers 30 --epochs 3 --value-bytes 256` on an idle 8-core
+VM, 12 servers, with 1 GB epochs for `tiles` and 300 MB otherwise. Each figure is the median (range) of three seeds, and the
+settings alternated. The default is 256 groups and automatic chunks, here 512 KiB. A different `--groups` also changes the
+automatic size, as given. Rates are in MB/s. The VM's host was busier than for [read-path.md](read-path.md), so compare
+only within this table.
 
-| Pattern | `--chunk-bytes` | Writer s/GB | Server s/GB | Wire | Read p99, s | Restart, s |
+| Pattern | Setting | Write | Server s/GB | Read median, ms | Read p99, ms | Restart |
 |---|---|---|---|---|---|---|
-| `tiles` | 64 KiB | 2.9 | 8.0 | 1.021 | 0.06 | 1.9 |
-| `tiles` | automatic (up to 256 KiB) | 3.0 | 6.6 | 1.015 | 0.04 | 2.8 |
-| `tiles` | 1 MiB | 3.0 | 6.5 | 1.013 | 0.03 | 5.1 |
-| `tiles` | 4 MiB | 3.0 | 6.5 | 1.012 | 0.04 | 1.4 |
-| `scatter` | 256 KiB | 8.5 | 19.1 | 1.159 | 0.19 | 0.17 |
-| `scatter` | automatic (256 KiB) | 8.9 | 20.4 | 1.159 | 0.11 | 0.22 |
-| `scatter` | 4 MiB | 5.4 | 11.3 | 1.063 | 0.46 | 2.2 |
-| `scatter` | 16 MiB | 5.2 | 12.3 | 1.052 | 0.80 | 15.3 |
-
-| Pattern | `--groups` | Writer s/GB | Server s/GB | Wire |
-|---|---|---|---|---|
-| `keys` | 32 | 4.0 | 14.4 | 1.034 |
-| `keys` | 256 | 6.1 | 19.9 | 1.104 |
-| `keys` | 2,048 | 11.8 | 32.3 | 1.207 |
-| `tiles` | 32 | 3.2 | 7.1 | 1.013 |
-| `tiles` | 256 | 3.1 | 7.2 | 1.015 |
-| `tiles` | 2,048 | 3.0 | 8.4 | 1.016 |
+| `tiles` | default | 527 (488-534) | 4.6 | 15 | 74 (71-79) | 773 (768-932) |
+| `tiles` | 256 KiB chunks | 519 (484-533) | 4.7 | 16 | 84 (83-94) | 687 (682-827) |
+| `tiles` | 4 MiB chunks | 476 (457-509) | 4.3 | 10 | 70 (58-70) | 794 (782-833) |
+| `tiles` | 48 groups (4 MiB) | 499 (490-584) | 4.0 | 10 | 66 (63-77) | 784 (766-789) |
+| `tiles` | 2,048 groups (256 KiB) | 457 (451-499) | 5.3 | 17 | 82 (66-86) | 721 (718-798) |
+| `scatter` | default | 193 (183-194) | 24 | 26 | 248 (245-279) | 399 (376-401) |
+| `scatter` | 128 KiB chunks | 139 (131-142) | 37 | 30 | 290 (280-310) | 311 (302-344) |
+| `scatter` | 2 MiB chunks | 226 (222-229) | 20 | 33 | 429 (332-493) | 350 (324-367) |
+| `scatter` | 4 MiB chunks | 224 (210-224) | 21 | 22 | 562 (480-619) | 192 (183-202) |
+| `scatter` | 48 groups (2 MiB) | 252 (242-274) | 16 | 41 | 447 (414-470) | 369 (335-436) |
+| `keys` | default | 216 (194-250) | 23 | 106 | 387 (363-422) | 125 (115-133) |
+| `keys` | 48 groups | 213 (200-248) | 20 | 106 | 444 (394-514) | 176 (169-178) |
+| `keys` | 2,048 groups | 97 (91-107) | 57 | 143 | 613 (578-628) | 75 (73-76) |
 
 ## Decision
 
-`tiles` gains nothing above 256 KiB, so the lower bound stays there, which spreads load best. For `scatter`, 4 MiB saves 40%
-of the write CPU but makes the restart ten times slower, because every reader of a chunk visits every rank's record. The
-automatic shape favours reads; `chunk_shape` selects the other side.
+Both defaults stay.
 
-Small records pay for every additional group, since a batch holds one group's records. `group_count` should therefore not
-exceed what the cluster needs to balance and grow.
+- For `tiles`, the write and restart ranges overlap from 512 KiB to 4 MiB. Larger chunks need fewer requests (16,000 against
+  23,000 for the restart), but leave an array with about 100 chunks, too few for hundreds of servers.
+- For `scatter`, the automatic size has the best read p99 and restart. 2 MiB writes 17% faster, for 1.7 times the p99 and a
+  12% slower restart; 128 KiB is worse in everything. `chunk_shape` selects the side of the writes.
+- Small records pay for every additional group, since a batch holds one group's records: 2,048 groups halve the write rate of
+  `keys`. 48 groups would write `scatter` 31% faster and restart `keys` 41% faster. The minimum of 256 remains because
+  `group_count` is fixed for life, and 48 groups cannot load more than about 16 servers evenly (a server then has 9
+  replicas). A cluster that will stay small can set it lower.
 
-The slow `tiles` restart is not caused by the chunk shape: it is about 10,000 synchronous reads of 15 KB, and the client's
-profile shows thread wake-ups, not splitting or copying.
+## What was wrong
+
+The first comparison had one run per setting on a loaded machine. It showed a restart of `scatter` ten times slower with 4 MiB
+chunks; it is now two times, partly because readers share a chunk's overlay. It also blamed thread wake-ups for the slow
+restart of `tiles`. The first cause was that the servers read every byte 2.4 times from the disk.

@@ -188,7 +188,7 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
   };
   std::vector<int> indexes(results.size());
   std::iota(indexes.begin(), indexes.end(), first_index);
-  std::ranges::stable_sort(indexes, {}, get_batch_id);
+  std::ranges::sort(indexes, {}, [&](int index) { return std::pair(get_batch_id(index), index); });
   std::vector<Task<>> reads;
   for (auto begin = indexes.begin(); begin != indexes.end();) {
     const auto end =

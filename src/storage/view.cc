@@ -96,7 +96,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return true;
   }
 
-  // Segments are immutable, so these inputs determine the image.
+  // What a segment holds for a retained epoch never changes, so these inputs determine the image.
   std::string make_image_identity(std::string_view sort_key, std::string_view fill_value) const {
     std::string identity;
     append_fixed(identity, epoch_);
@@ -122,8 +122,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                               uint32_t size) {
     const RunList runs{{0, size}};
     const Buffer data = view->runtime_.get_buffer_pool().allocate(size);
-    const Result<bool> is_written = co_await view->assemble_runs(
-        object, newest_versions, runs, fill_value, data, AccessPattern::kScan);
+    const Result<bool> is_written = co_await view->source_.watch_for_damage(
+        view->assemble_runs(object, newest_versions, runs, fill_value, data, AccessPattern::kScan));
     CO_RETURN_IF_ERROR(is_written);
     if (!*is_written) fill_with_pattern(data, fill_value);
     view->runtime_.get_metrics().increment("storage_chunk_images_total");

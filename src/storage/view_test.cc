@@ -151,6 +151,17 @@ TEST(ViewTest, ReadersOfManySmallRecordsShareOneImagePerEpoch) {
   EXPECT_EQ(chunk.store.get_metric("storage_chunk_images_total"), 2);
 }
 
+TEST(ViewTest, DamageInAnImageFlagsTheReplicaButSparesOtherRecords) {
+  ChunkFixture chunk(1);
+  std::vector<RunList> rows(kRowCount);
+  for (uint32_t row = 0; row < kRowCount; ++row) rows[row] = make_box(row, 1, 0, kRowBytes);
+  chunk.commit_regions(rows);
+  chunk.flip_bit(0);
+  chunk.check_reads(1, {make_box(1, kRowCount - 1, 0, kRowBytes)});
+  EXPECT_TRUE(chunk.store->get_replica_state(kReplica).is_damaged);
+  EXPECT_EQ(chunk.get_read_error(1, {{0, kChunkBytes}}), ErrorCode::kCorruption);
+}
+
 TEST(ChunkImageTest, RefusesChangedAndMissingBytes) {
   const Buffer data = Buffer::copy_from(std::string(kChunkBytes, 'x'));
   const ChunkImage image("identity", data);
