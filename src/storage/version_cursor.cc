@@ -92,7 +92,7 @@ Task<Result<bool>> VersionCursor::advance_source(Source& source) {
   }
 }
 
-Task<Status> VersionCursor::open_source(Source& source, std::vector<Source*>& nonempty_sources) {
+Task<Status> VersionCursor::open_source(Source& source) {
   if (!source.directory) {
     auto directory = co_await reader_.load_directory(*source.segment);
     CO_RETURN_IF_ERROR(directory);
@@ -101,51 +101,62 @@ Task<Status> VersionCursor::open_source(Source& source, std::vector<Source*>& no
   }
   const Result<bool> has_entry = co_await advance_source(source);
   CO_RETURN_IF_ERROR(has_entry);
-  if (*has_entry) nonempty_sources.push_back(&source);
+  if (*has_entry) heap_.push_back(&source);
   co_return Status();
 }
 
 Task<Status> VersionCursor::open_sources() {
   std::vector<Task<Status>> tasks;
-  std::vector<Source*> nonempty_sources;
   tasks.reserve(sources_.size());
-  for (Source& source : sources_) tasks.push_back(open_source(source, nonempty_sources));
+  for (Source& source : sources_) tasks.push_back(open_source(source));
   const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
   for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  tree_.assign_sources(nonempty_sources);
+  std::ranges::make_heap(heap_, is_after);
   co_return Status();
+}
+
+// Equal keys come in descending order if the blocks have them so.
+bool VersionCursor::is_after(const Source* left, const Source* right) {
+  const int comparison = left->decoder.get_key().compare(right->decoder.get_key());
+  return comparison != 0 ? comparison > 0
+                         : left->decoder.get_entry().order < right->decoder.get_entry().order;
+}
+
+// Sifts the top down after it has advanced.
+void VersionCursor::restore_heap(bool is_top_exhausted) {
+  if (is_top_exhausted) {
+    heap_.front() = heap_.back();
+    heap_.pop_back();
+  }
+  for (size_t parent = 0, child = 1; child < heap_.size(); parent = child, child = 2 * child + 1) {
+    if (child + 1 < heap_.size() && is_after(heap_[child], heap_[child + 1])) ++child;
+    if (!is_after(heap_[parent], heap_[child])) break;
+    std::swap(heap_[parent], heap_[child]);
+  }
 }
 
 Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   if (!std::exchange(is_open_, true)) CO_RETURN_IF_ERROR(co_await open_sources());
   versions.entries.clear();
   versions.blocks.clear();
-  while (tree_.get_top() != nullptr) {
-    Source& source = *tree_.get_top();
-    if (versions.entries.empty()) {
-      versions.sort_key = source.get_key();
-    } else if (tree_.get_shared_bytes() != source.get_key().size()) {
-      break;  // Keys ascend, so only an equal key is a prefix of the one before it.
-    }
+  while (!heap_.empty() &&
+         (versions.entries.empty() || heap_.front()->decoder.get_key() == versions.sort_key)) {
+    Source& source = *heap_.front();
     if (is_selected(source.decoder.get_entry(), *source.segment, epochs_)) {
+      if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
       versions.entries.push_back(source.decoder.get_entry());
       versions.entries.back().segment = source.segment;
       if (versions.blocks.empty() || versions.blocks.back().data() != source.block.data()) {
         versions.blocks.push_back(source.block);
       }
     }
-    bool has_entry = source.decoder.read_next();
-    if (!has_entry) {
-      const Result<bool> has_more = co_await advance_source(source);
-      CO_RETURN_IF_ERROR(has_more);
-      has_entry = *has_more;
+    if (source.decoder.read_next()) {
+      restore_heap(!is_in_range(source.decoder.get_key()));
+      continue;
     }
-    const size_t shared_bytes = count_shared_bytes(source.get_key(), versions.sort_key);
-    if (has_entry && shared_bytes >= range_.prefix.size()) {
-      tree_.update_top(shared_bytes);
-    } else {
-      tree_.remove_top();
-    }
+    const Result<bool> has_entry = co_await advance_source(source);
+    CO_RETURN_IF_ERROR(has_entry);
+    restore_heap(!*has_entry);
   }
   sort_versions(versions.entries);
   co_return !versions.entries.empty();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "storage/hole_map.h"
-#include "storage/merge_tree.h"
 #include "storage/segment_reader.h"
 
 namespace epochstore::storage {
@@ -63,29 +62,25 @@ class VersionCursor {
     Buffer block;
     BufferList prefetched_blocks;  // In reverse order.
     BlockDecoder decoder;
-
-    std::string_view get_key() const { return decoder.get_key(); }
-    // Equal keys come in descending order if the blocks have them so.
-    bool is_before_on_tie(const Source& other) const {
-      return decoder.get_entry().order > other.decoder.get_entry().order;
-    }
   };
 
   // Returns whether the segment can have a key in the range.
   bool select_first_block(Source& source) const;
   Task<Status> load_next_block(Source& source);
-  Task<Status> open_source(Source& source, std::vector<Source*>& nonempty_sources);
+  Task<Status> open_source(Source& source);
   Task<Status> open_sources();
   // Moves to the next entry in the range. Returns false if there is none.
   Task<Result<bool>> advance_source(Source& source);
   bool is_in_range(std::string_view key) const { return key.starts_with(range_.prefix); }
+  void restore_heap(bool is_top_exhausted);
+  static bool is_after(const Source* left, const Source* right);
 
   SegmentReader& reader_;
   const KeyRange range_;
   const EpochRange epochs_;
   std::vector<Source> sources_;
   bool is_open_ = false;
-  MergeTree<Source> tree_;
+  std::vector<Source*> heap_;  // The sources that have an entry, lowest key on top.
 };
 
 // Returns the first block from `first_index` on that has a key at or above `key`, or the block
