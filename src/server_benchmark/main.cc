@@ -1,5 +1,7 @@
 // Measures the write rate of one storage server, which runs on the main thread, while other threads
 // send it batches over loopback.
+#include <sched.h>
+
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <future>
@@ -31,9 +33,24 @@ double get_thread_cpu_seconds() {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
+// Keeps the calling thread on its current CPU, and returns the other CPUs that it could use. Linux
+// would otherwise wake the senders on the server's CPU, which remote clients cannot share.
+cpu_set_t reserve_current_cpu() {
+  cpu_set_t other_cpus{};
+  sched_getaffinity(0, sizeof other_cpus, &other_cpus);
+  const int cpu = sched_getcpu();
+  if (cpu < 0 || CPU_COUNT(&other_cpus) < 2) return other_cpus;
+  CPU_CLR(cpu, &other_cpus);
+  cpu_set_t own_cpu{};
+  CPU_SET(cpu, &own_cpu);
+  sched_setaffinity(0, sizeof own_cpu, &own_cpu);
+  return other_cpus;
+}
+
 // Runs the server's loop until every sender has ended. Returns the sum of their results.
 Result<uint64_t> run_senders(SystemRuntime& runtime, const Config& config, const Options& options) {
   const uint32_t connection_count = options.connections_per_sender;
+  const cpu_set_t sender_cpus = reserve_current_cpu();
   uint32_t running_count = options.sender_count;
   std::vector<std::future<Result<uint64_t>>> senders;
   senders.reserve(options.sender_count);
@@ -42,6 +59,7 @@ Result<uint64_t> run_senders(SystemRuntime& runtime, const Config& config, const
                                        options.byte_count / options.sender_count / connection_count,
                                        options.record_bytes};
     senders.push_back(std::async(std::launch::async, [&, sender_options] {
+      sched_setaffinity(0, sizeof sender_cpus, &sender_cpus);
       Result<uint64_t> result = run_sender(config, sender_options);
       runtime.post([&] {
         if (--running_count == 0) runtime.stop();
