@@ -33,8 +33,8 @@ figures are the receiver's CPU seconds per GB and its minor page faults.
 
 Peak resident memory was 37 MB and 38 MB. The two settings were measured only together. Node
 processes set them through `retain_freed_memory()`, with a quarter of `server_memory_bytes` as the
-trim threshold; the cost is that a node keeps up to that much after a burst. A buffer pool was not
-built: it would add size classes and a second memory budget for the same effect. The client library
+trim threshold; the cost is that a node keeps up to that much after a burst. We expected the same
+effect from a buffer pool, which was wrong: `data-path.md` adds one. The client library
 does not change its application's allocator.
 
 ## Defects that the first tests found

@@ -64,7 +64,8 @@ epoch's writes for about 0.4 s. Both are now built. On two idle 8-core virtual m
 | `tiles` | 645, 633, 597 | 1,029, 844, 918 |
 
 Recycling is the default. Spare files are deleted a few seconds after the last write, so they cost no
-space at rest, and a job that pauses for minutes between checkpoints neither gains nor loses. A scan after
+space at rest, and a job that pauses for minutes between checkpoints neither gains nor loses, unless it sets
+`spare_segment_retention_ms` (`data-path.md`). A scan after
 a crash tells old batches from new ones by their container and epoch. Only finished segments are recycled,
 because an abandoned one may have writes in flight.
 
