@@ -1,6 +1,7 @@
 #include "server_benchmark/sender.h"
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "common/error.h"
@@ -33,29 +34,33 @@ class ConnectionWriter {
         record_bytes_(record_bytes),
         batch_bytes_(BatchBuilder::get_max_bytes(1, kMaxVarintBytes + record_bytes)),
         frame_batch_count_(std::max<size_t>(kWriteFrameBytes / batch_bytes_, 1)),
-        storage_(Buffer::allocate(kFramesPerCredit * frame_batch_count_ * batch_bytes_)),
+        storage_(Buffer::allocate(
+            round_up(kFramesPerCredit * frame_batch_count_ * batch_bytes_, sizeof(uint64_t)))),
         rank_(rank) {
-    std::generate_n(storage_.data(), storage_.size(),
-                    [&] { return static_cast<char>(runtime.generate_random()); });
+    for (size_t offset = 0; offset < storage_.size(); offset += sizeof(uint64_t)) {
+      write_fixed(storage_.data() + offset, runtime.generate_random());
+    }
   }
 
   Task<Result<uint64_t>> write_records(uint64_t byte_count) {
-    wire::Message credit_request;
-    credit_request.mutable_write_credit()->set_byte_count(storage_.size());
     wire::Message write_request;
     write_request.mutable_write();
-    std::deque<Completion<Response>> writes;
     while (get_record_bytes() < byte_count) {
-      // The response also shows that the previous frames have left `storage_`.
+      std::array<BufferList, kFramesPerCredit> frames;
+      size_t frame_bytes = 0;
+      for (size_t index = 0; index < frames.size(); ++index) {
+        frames[index] = encode_frame(index);
+        frame_bytes += get_total_size(frames[index]);
+      }
+      wire::Message credit_request;
+      credit_request.mutable_write_credit()->set_byte_count(frame_bytes);
       CO_RETURN_IF_ERROR(co_await start_call(channel_, credit_request));
-      for (; !writes.empty(); writes.pop_front()) {
-        CO_RETURN_IF_ERROR(check_write(co_await writes.front()));
+      std::deque<Completion<Response>> writes;
+      for (BufferList& frame : frames) {
+        writes.push_back(start_call(channel_, write_request, std::move(frame)));
       }
-      for (size_t index = 0; index < kFramesPerCredit; ++index) {
-        writes.push_back(start_call(channel_, write_request, encode_frame(index)));
-      }
+      for (Completion<Response>& write : writes) CO_RETURN_IF_ERROR(check_write(co_await write));
     }
-    for (Completion<Response>& write : writes) CO_RETURN_IF_ERROR(check_write(co_await write));
     co_return get_record_bytes();
   }
 
