@@ -20,14 +20,15 @@ checks, and the `_at_apply` variant only the one in the state machine.
 | `digest_comparison_at_commit` | simulator, seed 1 | wrong read |
 | `digest_comparison_at_install` | simulator, seed 16 | wrong read |
 | `two_copy_rule` | simulator, seed 659 | no progress after the faults |
-| `completeness_of_certifying_replicas` | `coordinator_test` | `CommitTest.DoesNotWaitForAKilledPausedOrCatchingUpReplica` |
-| `incarnation_check_at_apply` | `coordinator_test` | `StateMachineTest.CommitIgnoresCertificatesOfEarlierIncarnations` |
-| `incarnation_check` | `coordinator_test` | `CommitTest.RestartWithdrawsTheReportOfTheEarlierIncarnation` |
+| `completeness_of_certifying_replicas` | simulator, seed 10 | a commit with one valid certificate |
+| `incarnation_check_at_apply` | simulator, seed 609 | a commit with one valid certificate |
+| `incarnation_check` | simulator, seed 609 | a commit with one valid certificate |
 | `abort_filter` | simulator, seed 1 | wrong read |
 | `recovery_rule` | simulator, seed 73 | a container disappears |
 | `recovery_asks_all_voters` | `consensus_test` | `ReplicatedLogTest.RecoveryWaitsForALeaderThatCountsALostAcknowledgement` |
 | `removal_rule_at_apply` | `coordinator_test` | `StateMachineTest.RemovalNeedsTwoOtherCompleteMembersAtApplyTime` |
-| `removal_rule` | simulator, seed 1077 | a retained epoch is unreadable |
+| `removal_rule` | simulator, seed 578 | no progress after the faults |
+| `departure_wait` | `coordinator_test` | `MembershipTest.RemovalWaitsForEpochsOpenedBeforeTheLearner` |
 | `dependency_check` | simulator, seed 6 | commit despite an aborted dependency |
 | `catalog_check` | simulator, seed 3 | commit despite a conflict |
 | `tombstone_horizon` | simulator, seed 18 | replicas differ |
@@ -41,7 +42,7 @@ checks, and the `_at_apply` variant only the one in the state machine.
 | `read_response_checksum` | simulator, seed 2 | a client decodes corrupt bytes |
 | `closed_epoch_check` | simulator, seed 1 | a closed epoch is opened |
 
-All 26 are caught: 21 by the simulator, and 5 only by unit tests. Lost data mostly appears as a lack
+All 27 are caught: 24 by the simulator, and 3 only by unit tests. Lost data mostly appears as a lack
 of progress, since a replica that lacks committed data refuses to answer.
 
 ## Survivors in the simulator
@@ -55,6 +56,10 @@ of progress, since a replica that lacks committed data refuses to answer.
   the system survives. Only a second loss would show it, and that is outside the fault model.
 - `completeness_of_certifying_replicas` lets a replica certify an epoch without its predecessors.
   Those already have two copies, so by reasoning one loss still leaves a copy of everything.
+  No client can see this or the previous mutation, so `CertificateChecker` now compares each commit
+  with the seal reports and registrations on the network. It catches all three.
+- `departure_wait` needs a skipped replica, a removal and a crash in one epoch, which about one
+  membership seed in 5,000 has.
 - `removal_rule_at_apply` is hidden by the planner, which checks the same rule before it proposes.
 - `recovery_asks_all_voters` needs five voters and a specific schedule, which `consensus_test`
   scripts.
