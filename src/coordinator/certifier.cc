@@ -21,6 +21,7 @@ Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, Epoch
       id_(id),
       base_epoch_(get_container().get_committed_epoch()),
       expected_(context.state.find_open_epoch(id)->get_digest()),
+      open_map_version_(context.state.find_open_epoch(id)->get_open_map_version()),
       start_time_(context.get_time()),
       // Differs from the attempts of any earlier certifier, of this leader or another.
       next_attempt_((context.applied_index << 24) + 1) {
@@ -41,9 +42,12 @@ void Certifier::set_report(uint32_t server, const wire::SealReport* report) {
   changed_servers_.insert(server);
   if (!report || report->base_epoch() != base_epoch_) return;
   incarnations_[server] = context_.get_membership().get_process(server).incarnation();
-  tally_->add_report(server, *report, [this](uint32_t group, const wire::Member& member) {
-    return !monitor_.is_caught_up(get_container(), group, member);
-  });
+  tally_->add_report(
+      server, *report, [this](uint32_t group, const wire::Member& member, bool is_complete) {
+        // A member that joined during the epoch has missed its first batches.
+        return member.assignment() > open_map_version_ ||
+               (!is_complete && !monitor_.is_caught_up(get_container(), group, member));
+      });
 }
 
 std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {

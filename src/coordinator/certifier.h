@@ -53,6 +53,7 @@ class Certifier {
   const EpochId id_;
   const EpochNumber base_epoch_;
   const Digest expected_;
+  const uint64_t open_map_version_;
   const Duration start_time_;
   std::optional<SealTally> tally_;
   std::vector<uint64_t> incarnations_;  // By server; 0 without a report.

@@ -231,6 +231,19 @@ TEST_F(MembershipTest, ServerRejoinsOnlyAfterItHasAppliedItsRemoval) {
   EXPECT_THAT(list_loads(), Each(6));
 }
 
+TEST_F(MembershipTest, CommitDoesNotWaitForTheRepairOfAMemberThatJoinedDuringTheEpoch) {
+  start_cluster(4, 1);
+  const Batches batches = write_epoch(1);
+  const uint32_t removed_server = get_map().groups(0).members(0).server();
+  servers_[removed_server]->stop_process();
+  set_server_state(removed_server, "REMOVED");
+  simulation_.run_for(2s);
+  servers_[get_map().groups(0).members(3).server()]->can_repair = false;
+  const Time start_time = get_time();
+  EXPECT_EQ(finish_and_wait(1, batches).min_copy_count(), 2);
+  EXPECT_LT(get_time() - start_time, 100ms);
+}
+
 TEST_F(MembershipTest, RemovingADeadServerEndsTheWaitForItsBatches) {
   start_cluster(4, 8);
   Batches batches = write_epoch(1);

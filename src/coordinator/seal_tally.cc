@@ -40,8 +40,7 @@ void SealTally::add_report(uint32_t server, const wire::SealReport& report,
          .has_report = true,
          .is_complete = entry.is_complete(),
          .has_no_space = entry.error().code() == static_cast<uint32_t>(ErrorCode::kNoSpace),
-         .is_excused =
-             entry.has_error() || (!entry.is_complete() && is_behind(entry.group(), *member)),
+         .is_excused = entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
          .catalog_conflict = entry.catalog_conflict()});

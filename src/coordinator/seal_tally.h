@@ -39,7 +39,8 @@ class SealTally {
     }
     int count_copies() const;
   };
-  using BehindPredicate = absl::FunctionRef<bool(uint32_t group, const wire::Member&)>;
+  using BehindPredicate =
+      absl::FunctionRef<bool(uint32_t group, const wire::Member&, bool is_complete)>;
 
   explicit SealTally(const Membership& membership);
 

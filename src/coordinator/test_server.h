@@ -22,6 +22,7 @@ class TestServer {
   bool reports_seals = true;
   bool reports_progress = false;
   bool can_transfer = true;
+  bool can_repair = true;
   bool is_full = false;
   bool installs_late = false;  // Reports durable_through one heartbeat late.
   uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
@@ -111,7 +112,7 @@ class TestServer {
   void fill_seal_report(const wire::SealOrder& order, wire::SealReport::Group& report) {
     Batches& held = batches[{order.epoch(), report.group()}];
     for (const wire::RepairOrder& repair : order.repairs()) {
-      if (repair.group() != report.group() || is_full) continue;
+      if (repair.group() != report.group() || is_full || !can_repair) continue;
       bool is_finished = true;
       for (const uint32_t source : repair.sources()) {
         TestServer& peer = *peers_[source];

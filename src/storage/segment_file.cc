@@ -26,11 +26,12 @@ std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId contain
 
 }  // namespace
 
-SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch)
+SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
+                         SparePolicy spare_policy)
     : context_(context),
       segment_(make_segment(context, container, batch_epoch)),
       write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
-  tasks_.spawn(create_file());
+  tasks_.spawn(create_file(spare_policy));
 }
 
 SegmentFile::~SegmentFile() {
@@ -114,8 +115,8 @@ void SegmentFile::record_result(const Status& status) {
   });
 }
 
-Task<> SegmentFile::create_file() {
-  if (context_.spare_files.empty()) {
+Task<> SegmentFile::create_file(SparePolicy spare_policy) {
+  if (spare_policy == SparePolicy::kCreate || context_.spare_files.empty()) {
     record_result(co_await context_.disk.create_file(segment_->get_name()));
   } else {
     const FileInfo spare = std::move(context_.spare_files.back());

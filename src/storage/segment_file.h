@@ -6,11 +6,15 @@
 
 namespace epochstore::storage {
 
+// Whether a new segment may overwrite a spare file, which is then truncated to the segment's size.
+enum class SparePolicy : uint8_t { kRecycle, kCreate };
+
 // Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
 // that was never reported as durable.
 class SegmentFile {
  public:
-  SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch);
+  SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
+              SparePolicy spare_policy);
   ~SegmentFile();
 
   void append_bytes(std::string_view bytes);
@@ -37,7 +41,7 @@ class SegmentFile {
   void add_staged_blocks();
   void submit_write();
   void submit_whole_blocks();
-  Task<> create_file();
+  Task<> create_file(SparePolicy spare_policy);
   Task<> allocate_through(uint64_t end_offset);
   Task<> run_writes();
   void record_result(const Status& status);

@@ -116,7 +116,7 @@ Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
 }
 
 void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record) {
-  if (!writer_) writer_ = std::make_unique<SegmentWriter>(context_, container_, 0);
+  if (!writer_) writer_ = std::make_unique<SegmentWriter>(context_, container_, 0, spare_policy_);
   SegmentList& segments = segments_[group];
   if (segments.empty() || segments.back() != writer_->get_segment()) {
     segments.push_back(writer_->get_segment());

@@ -69,6 +69,23 @@ TEST_F(StoreTest, SpareFilesOutlastAPauseBelowTheirRetention) {
   EXPECT_EQ(store.get_disk().get_used_bytes() / kValueBytes, 1);
 }
 
+TEST_F(StoreTest, ImportLeavesSpareFilesToEpochs) {
+  constexpr size_t kValueBytes = 1 << 20;
+  TestStore target(simulation_, "target", {.spare_file_retention = 15min});
+  for (EpochNumber epoch = 1; epoch <= 2; ++epoch) {
+    const Batch batch = make_put_batch(kReplica, epoch, 0, "key",
+                                       generate_bytes(simulation_.get_random(), kValueBytes));
+    ASSERT_TRUE(target.commit_batches(kReplica, epoch, {batch}).is_ok());
+    target->set_retained_epochs(kContainer, epoch, {epoch});
+    target.wait_until_idle();
+  }
+  const ReplicaId imported{kContainer, GroupId(kReplica.group.value + 1)};
+  ASSERT_TRUE(
+      store_.commit_batches(imported, 1, {make_put_batch(imported, 1, 0, "key", "value")}).is_ok());
+  ASSERT_TRUE(target.import_replica(store_, imported, 0).is_ok());
+  EXPECT_EQ(target.get_disk().get_used_bytes() / kValueBytes, 2);
+}
+
 TEST_F(StoreTest, InstallsOnlyDurableBatchesWithExpectedDigest) {
   const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
   ASSERT_TRUE(store_->append_batch(batch).is_ok());
