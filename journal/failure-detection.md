@@ -28,25 +28,36 @@ but commits were still slower than with the longer timeouts.
 
 ## Writers
 
-A writer skipped a server after `suspect_timeout` of silence, with no backoff, and the seal then had to repair that
-server. Twelve 4-core machines reproduce this with 30 ms of added delay and random packet loss, where retransmission
-timeouts stall single connections. The writer's timeout now stays above twice the stalls that it has seen, up to eight
-times `suspect_timeout`.
+A writer skipped a server after `suspect_timeout` of silence, and the seal then had to repair that server.
 
-`tiles`, 2,000 ranks in 48 processes, six epochs of 1 GB, three alternating runs each:
+### A wrong turn: an adaptive timeout
 
-| Loss | Writer's timeout | Write rate, MB/s | Commit of epochs 2 to 6, s | First commit, s |
-|---|---|---|---|---|
-| 3% | fixed | 195 to 199 | 0.8 to 2.0 | 1.8 to 2.4 |
-| 3% | adaptive | 218 to 226 | 0.3 to 1.3 | 1.6 to 2.2 |
-| 8% | fixed | 127 to 133 | 1.7 to 3.7 | 3.3 to 4.3 |
-| 8% | adaptive | 134 to 137 | 0.9 to 3.6 | 3.0 to 4.1 |
+Twelve 4-core machines with 30 ms of added delay and 3% packet loss reproduced the long commits. Commit f03c777 let the
+writer's timeout grow to twice the stalls that it had seen. There, in three alternating runs of `tiles`, it raised the
+write rate from 195-199 to 218-226 MB/s, and cut commits after the first from 0.8-2.0 s to 0.3-1.3 s.
 
-The first epoch gains little, because each process learns by itself. At 8%, two of the three adaptive runs had a commit
-with two copies, and no fixed run had. The coordinator probably suspected a server in both, and the longer repairs gave
-it time to report again; this was not verified.
+On 100 machines with no injected fault, the same change halved the write rate. Injected loss is uniform, so a repair is
+no faster than waiting. Real stalls came from a few slow machines, whose own writers filled their outgoing link and
+delayed their server's answers by seconds.
 
-Unlike the coordinator's, this timeout is shared by all servers: one connection of 400 stalls too rarely to adapt. A
-failed server is still found quickly, because a writer with a raised timeout asks the coordinator for its suspects.
-Relying on the coordinator alone was only reasoned about: a cut between one client and one server would then cost
-`lag_timeout` on a healthy network too.
+### The cause: credit that nobody used
+
+Traffic samples showed the whole cluster idle for 4 s, until `lag_timeout`, while one live server still lacked 250 MB.
+Writers that had skipped it still had credit requests in its queue. Each was granted, never used, and held part of the
+budget until it expired, so the writers behind them got nothing. That server counted 956 expirations. A writer now
+returns credit that it does not use.
+
+100 machines with 4 cores, `tiles`, 20,000 ranks in 400 processes, 300 readers, 5 or 6 epochs of 15 GB. Each figure is
+one run, in GB/s. All had three copies and no violation. The machines' speeds drift, so differences under 20% are noise.
+
+| A silent server is skipped | Credit expires | Credit is returned |
+|---|---|---|
+| after `suspect_timeout` | 3.70, 3.04, 3.15, 2.83 | 2.80, 3.32 |
+| the same, with TCP's retransmission timeout capped at 1 s | 3.54, 2.97 | |
+| after the adaptive timeout | 1.85 | |
+| the same, with the cap | 2.86, 2.62 | |
+| after `suspect_timeout`, once no other server is busy | 1.37, 2.39 | **3.27, 3.57** |
+
+The last combination is the default. Its write rate is within the noise of the first row, but its median commit took
+0.17 s against 0.52 s, because fewer batches need a repair. It keeps no timing state, and waiting costs nothing while
+another server is busy. The cap (`TCP_RTO_MAX_MS` with `TCP_THIN_LINEAR_TIMEOUTS`) gained nothing by itself and is not in.

@@ -15,9 +15,6 @@ constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
 constexpr uint64_t kHealthyScanTicks = 10;
-// Skipping a live server costs a repair at the seal, so writers adapt to a network that stalls.
-constexpr int kMaxSilenceTimeoutFactor = 8;
-constexpr uint64_t kSuspicionRefreshTicks = 4;
 
 // Whether the same server can accept the batch later.
 bool is_retryable(ErrorCode code) {
@@ -50,7 +47,7 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
       options_(options),
       monitor_(monitor),
       on_done_(std::move(on_done)),
-      links_(runtime, settings, monitor, kMaxSilenceTimeoutFactor),
+      links_(runtime, settings, monitor),
       frame_count_(runtime.get_metrics().get_series("client_write_frames_total")),
       sent_byte_count_(runtime.get_metrics().get_series("client_sent_bytes_total")) {}
 
@@ -202,14 +199,26 @@ void BatchSender::request_credit(ServerId server, size_t byte_count) {
           fail_queued(server, response.status());
           return;
         }
-        for (size_t sent_bytes = 0; sent_bytes < byte_count;) {
+        size_t sent_bytes = 0;
+        while (sent_bytes < byte_count) {
           const size_t frame_bytes =
               send_frame(server, std::min(kWriteFrameBytes, byte_count - sent_bytes), true);
           if (frame_bytes == 0) break;
           sent_bytes += frame_bytes;
         }
+        if (sent_bytes < byte_count) return_credit(server, byte_count - sent_bytes);
         send_queued(server);
       });
+}
+
+// The batches were skipped or aborted while their request waited. Until it expired, the credit
+// would block the other writers of a server that is already behind.
+void BatchSender::return_credit(ServerId server, size_t byte_count) {
+  runtime_.get_metrics().increment("client_credit_returns_total");
+  wire::Message request;
+  request.mutable_write_credit()->set_returned_byte_count(byte_count);
+  links_.get_link(server).call(std::move(request), {}, wire::Message::kEmpty,
+                               [](const Response&) {});
 }
 
 size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credited) {
@@ -334,7 +343,10 @@ bool BatchSender::is_unreachable(const Target& target) {
 }
 
 bool BatchSender::can_skip(const Target& target) {
-  return is_unreachable(target) || queues_[target.server.value].lagging_until > runtime_.get_time();
+  const ServerQueue& queue = queues_[target.server.value];
+  const ServerLink& link = links_.get_link(target.server);
+  return target.delivery == Delivery::kRefused || target.was_unavailable || link.has_failed() ||
+         (queue.is_blocking && link.is_bypassed()) || queue.lagging_until > runtime_.get_time();
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -383,11 +395,25 @@ void BatchSender::start_tick_timer() {
       runtime_.start_timer(Duration(settings_.heartbeat_interval) / 2, [this] { handle_tick(); });
 }
 
+// Skipping a server that is merely behind a stalled connection costs a repair at the seal, and
+// waiting for it costs nothing while other servers are busy. See journal/failure-detection.md.
+void BatchSender::mark_blocking_servers() {
+  bool has_busy_server = false;
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    has_busy_server |= queues_[index].has_work() && !links_.get_link(ServerId(index)).is_bypassed();
+  }
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    ServerQueue& queue = queues_[index];
+    queue.is_blocking = queue.has_work() && links_.get_link(ServerId(index)).is_bypassed() &&
+                        (queue.is_blocking || !has_busy_server);
+  }
+}
+
 bool BatchSender::has_impaired_server() {
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerQueue& queue = queues_[index];
-    const bool has_work = !queue.batches.empty() || queue.sent_bytes != 0;
-    if (!queue.retries.empty() || (has_work && links_.get_link(ServerId(index)).is_bypassed())) {
+    if (!queue.retries.empty() ||
+        (queue.has_work() && links_.get_link(ServerId(index)).is_bypassed())) {
       return true;
     }
   }
@@ -408,6 +434,7 @@ void BatchSender::scan_batches() {
 
 void BatchSender::handle_tick() {
   tick_timer_.reset();
+  mark_blocking_servers();
   // A scan visits every pending batch, and with healthy servers it only has to detect lag.
   if (++tick_count_ % kHealthyScanTicks == 0 || has_impaired_server()) scan_batches();
   for (uint32_t index = 0; index < queues_.size(); ++index) {
@@ -415,13 +442,8 @@ void BatchSender::handle_tick() {
     ServerQueue& queue = queues_[index];
     queue.batches.insert(queue.batches.begin(), queue.retries.begin(), queue.retries.end());
     queue.retries.clear();
-    if (queue.batches.empty() && queue.sent_bytes == 0) continue;
+    if (queue.batches.empty()) continue;
     const ServerLink& link = links_.get_link(server);
-    // While the timeout is raised, the coordinator is the faster detector of a failed server.
-    if (tick_count_ % kSuspicionRefreshTicks == 0 &&
-        link.is_silent_for(settings_.suspect_timeout) && !link.is_bypassed()) {
-      monitor_.request_refresh();
-    }
     if (link.is_down() && !is_retryable(link.get_last_error().code())) {
       fail_queued(server, link.get_last_error());
     }

@@ -70,8 +70,11 @@ class BatchSender {
     size_t sent_bytes = 0;                // Unacknowledged.
     size_t uncredited_bytes = 0;
     bool is_awaiting_credit = false;
+    bool is_blocking = false;  // Silent, and the writer has had nothing else to wait for.
     Time lagging_until;
     Time last_response_time;
+
+    bool has_work() const { return !batches.empty() || sent_bytes != 0 || is_awaiting_credit; }
   };
 
   void assign_targets(const PendingPointer& pending);
@@ -80,6 +83,7 @@ class BatchSender {
   // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
   size_t measure_queue(ServerId server, size_t max_bytes);
   void request_credit(ServerId server, size_t byte_count);
+  void return_credit(ServerId server, size_t byte_count);
   // Returns the size of the frame: at least one batch, or 0 if none is queued.
   size_t send_frame(ServerId server, size_t max_bytes, bool is_credited);
   void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
@@ -102,6 +106,7 @@ class BatchSender {
 
   void start_tick_timer();
   void handle_tick();
+  void mark_blocking_servers();
   bool has_impaired_server();
   void scan_batches();
   void check_deadlines(PendingBatch& pending, Time now);

@@ -11,8 +11,6 @@ namespace {
 // frames in memory, so it is replaced.
 constexpr int kReconnectSuspectTimeouts = 20;
 constexpr uint32_t kMaxProbeIntervals = 5;
-// The timeout stays this many times above the stalls seen, so it grows before one exceeds it.
-constexpr int kSilenceMargin = 2;
 
 }  // namespace
 
@@ -29,7 +27,7 @@ void ServerLink::call(wire::Message request, BufferList payload, wire::Message::
   const uint64_t id = next_call_id_++;
   calls_.emplace(id, std::move(on_response));
   channel_->call(std::move(request), std::move(payload), [this, id, expected](Response response) {
-    record_response();
+    failure_count_ = 0;
     if (response.is_ok() && response->message.body_case() != expected) {
       response = make_error(
           ErrorCode::kUnavailable, "server {} answered with message type {}; expected {}", server_,
@@ -39,17 +37,8 @@ void ServerLink::call(wire::Message request, BufferList payload, wire::Message::
   });
 }
 
-void ServerLink::record_response() {
-  failure_count_ = 0;
-  const Duration silence = channel_->take_longest_silence();
-  // A suspected server was silent towards the coordinator too, so the cause was not this network.
-  if (monitor_.is_suspected(server_)) return;
-  silence_timeout_.record_silence(kSilenceMargin * silence, runtime_.get_time().time_since_epoch());
-}
-
 bool ServerLink::is_bypassed() const {
-  return is_down() || monitor_.is_suspected(server_) ||
-         is_silent_for(silence_timeout_.get_timeout());
+  return has_failed() || (channel_ && channel_->get_silence() >= settings_.suspect_timeout);
 }
 
 void ServerLink::handle_close(Status reason) {
@@ -94,8 +83,7 @@ void ServerLink::start_silence_timer() {
 ServerLink& ServerPool::get_link(ServerId server) {
   if (server.value >= links_.size()) links_.resize(server.value + 1);
   std::unique_ptr<ServerLink>& link = links_[server.value];
-  if (!link)
-    link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, silence_timeout_, server);
+  if (!link) link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, server);
   return *link;
 }
 

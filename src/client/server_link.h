@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "client/cluster_monitor.h"
-#include "protocol/adaptive_timeout.h"
 #include "protocol/channel.h"
 
 namespace epochstore::client {
@@ -15,12 +14,8 @@ namespace epochstore::client {
 class ServerLink {
  public:
   ServerLink(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor,
-             AdaptiveTimeout& silence_timeout, ServerId server)
-      : runtime_(runtime),
-        settings_(settings),
-        monitor_(monitor),
-        silence_timeout_(silence_timeout),
-        server_(server) {}
+             ServerId server)
+      : runtime_(runtime), settings_(settings), monitor_(monitor), server_(server) {}
 
   // A response whose body is not `expected` is an error.
   void call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
@@ -30,10 +25,8 @@ class ServerLink {
   bool is_responding() const { return failure_count_ == 0; }
   // Connections fail repeatedly. The link probes the server until it answers again.
   bool is_down() const { return failure_count_ >= kDownFailureCount; }
-  bool is_silent_for(Duration duration) const {
-    return channel_ && channel_->get_silence() >= duration;
-  }
-  // Down, suspected by the coordinator, or silent for the pool's timeout.
+  bool has_failed() const { return is_down() || monitor_.is_suspected(server_); }
+  // Failed, or silent for suspect_timeout.
   bool is_bypassed() const;
   // Why the last connection ended.
   const Status& get_last_error() const { return last_error_; }
@@ -42,7 +35,6 @@ class ServerLink {
   // One failure can be the eviction of an idle connection.
   static constexpr uint32_t kDownFailureCount = 2;
 
-  void record_response();
   void handle_close(Status reason);
   void send_probe();
   void start_silence_timer();
@@ -50,7 +42,6 @@ class ServerLink {
   Runtime& runtime_;
   const Settings& settings_;
   const ClusterMonitor& monitor_;
-  AdaptiveTimeout& silence_timeout_;
   ServerId server_;
 
   std::unique_ptr<Channel> channel_;
@@ -67,15 +58,8 @@ class ServerLink {
 // write frames.
 class ServerPool {
  public:
-  // The silence after which a server is bypassed starts at suspect_timeout, and grows up to
-  // `max_timeout_factor` times that on a network that stalls. All links share it, because each
-  // alone sees too few stalls to adapt.
-  ServerPool(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor,
-             int max_timeout_factor = 1)
-      : runtime_(runtime),
-        settings_(settings),
-        monitor_(monitor),
-        silence_timeout_(settings.suspect_timeout, max_timeout_factor) {}
+  ServerPool(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor)
+      : runtime_(runtime), settings_(settings), monitor_(monitor) {}
 
   // `server` is in the cluster map. The reference stays valid.
   ServerLink& get_link(ServerId server);
@@ -84,7 +68,6 @@ class ServerPool {
   Runtime& runtime_;
   const Settings& settings_;
   const ClusterMonitor& monitor_;
-  AdaptiveTimeout silence_timeout_;
   std::vector<std::unique_ptr<ServerLink>> links_;
 };
 

@@ -42,7 +42,6 @@ struct Channel::State : std::enable_shared_from_this<State> {
   bool is_ping_outstanding = false;
   uint64_t received_bytes = 0;
   Duration silence{};
-  Duration longest_silence{};
 
   State(Runtime& loop, std::unique_ptr<Connection> transport, Duration interval, Handlers callbacks)
       : runtime(loop),
@@ -91,7 +90,6 @@ struct Channel::State : std::enable_shared_from_this<State> {
     if (calls.empty() || !connection) return;
     const uint64_t previous_bytes = std::exchange(received_bytes, connection->get_received_bytes());
     silence = received_bytes == previous_bytes ? silence + ping_interval : Duration::zero();
-    longest_silence = std::max(longest_silence, silence);
     if (silence > Duration::zero() && !std::exchange(is_ping_outstanding, true)) {
       wire::Message ping;
       ping.set_request_id(kPingRequestId);
@@ -181,8 +179,6 @@ bool Channel::is_closed() const { return !state_->connection; }
 Duration Channel::get_silence() const {
   return state_->calls.empty() ? Duration::zero() : state_->silence;
 }
-
-Duration Channel::take_longest_silence() { return std::exchange(state_->longest_silence, {}); }
 
 size_t Channel::get_queued_bytes() const {
   return state_->connection ? state_->connection->get_queued_bytes() : 0;

@@ -51,8 +51,6 @@ class Channel {
   // How long calls have been outstanding with no byte received; zero if none is outstanding.
   // Time during which this process itself did not run is not counted.
   Duration get_silence() const;
-  // The highest value of get_silence() since the previous call.
-  Duration take_longest_silence();
   size_t get_queued_bytes() const;
   const Principal& get_principal() const;
 

@@ -35,6 +35,10 @@ Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
     co_return make_error(ErrorCode::kLimitExceeded, "credit byte_count is {}; the limit is {}",
                          request.byte_count(), kMaxFramePayloadBytes);
   }
+  for (WriteCredit* const credit : {&store_credit_, &relay_credit_}) {
+    credit->consume_credit(connection.id, request.returned_byte_count());
+    credit->admit_waiters();
+  }
   if ((request.may_relay() &&
        !co_await relay_credit_.acquire_credit(connection.id, request.byte_count())) ||
       !co_await store_credit_.acquire_credit(connection.id, request.byte_count())) {

@@ -97,6 +97,22 @@ TEST_F(WriteServiceTest, CreditIsFifoAndEndsWithItsConnection) {
   EXPECT_EQ(get_metric(0, "write_credit_expirations_total"), 0);
 }
 
+TEST_F(WriteServiceTest, ReturnedCreditAdmitsAWaiterAtOnce) {
+  const auto holder = connect_client(0);
+  const wire::Message request = make_credit_request(get_budget_bytes());
+  ASSERT_TRUE(simulation.run_task(start_call(*holder, request)).is_ok());
+  const auto waiter = connect_client(0);
+  auto credit = start_call(*waiter, request);
+  simulation.run_for(10ms);
+  EXPECT_FALSE(credit.await_ready());
+  wire::Message returned_credit;
+  returned_credit.mutable_write_credit()->set_returned_byte_count(get_budget_bytes());
+  EXPECT_TRUE(simulation.run_task(start_call(*holder, returned_credit)).is_ok());
+  simulation.run_for(10ms);
+  EXPECT_TRUE(credit.await_ready());
+  EXPECT_EQ(get_metric(0, "write_credit_expirations_total"), 0);
+}
+
 TEST_F(WriteServiceTest, CreditOfAPausedClientIsReclaimed) {
   const auto holder = connect_client(0);
   const wire::Message request = make_credit_request(10 * get_budget_bytes());

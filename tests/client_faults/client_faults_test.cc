@@ -122,28 +122,41 @@ TEST_F(ClientFaultsTest, SilentServerCostsLessThanOneSecondOnce) {
   EXPECT_GT(get_counter("client_read_hedges_total"), 0);
 }
 
-TEST_F(ClientFaultsTest, WriterAdaptsToStallsAndStillBypassesAPausedServer) {
+TEST_F(ClientFaultsTest, StalledServerIsNotSkippedWhileAnotherIsBusy) {
+  cluster_.settings.server_memory_bytes = 1 << 20;
   start_cluster(4);
-  const auto write_epoch_with_stall = [&](EpochNumber epoch, size_t server, Duration stall) {
-    const auto writer = open_epoch(epoch);
-    disconnect_from_client(*server_nodes_[server]);
-    const auto timer = client_node_.start_timer(stall, [&] {
-      simulation_.get_network().unblock_link(server_nodes_[server]->get_host(),
-                                             client_node_.get_host());
-    });
-    EXPECT_TRUE(write_array(*writer).is_ok());
-    EXPECT_TRUE(run(writer->commit()).is_ok());
-    simulation_.run_for(stall);
+  const auto writer = open_epoch(1);
+  const auto array =
+      run(writer->require_array("array", {DataType::kUint8, {kArrayBytes}, {10 << 10}}));
+  ASSERT_TRUE(array.is_ok());
+  const std::string bytes(kArrayBytes, 1);
+  const auto write_prefix = [&](size_t byte_count) {
+    return run(writer->write(**array, Hyperslab{{0}, {byte_count}}, {bytes.data(), byte_count}));
   };
-  write_epoch_with_stall(1, 0, 400ms);
-  write_epoch_with_stall(2, 1, 800ms);
-  write_epoch_with_stall(3, 2, 1600ms);
+  auto& busy_disk = server_nodes_[0]->get_disk().get_options();
+  const auto fast_disk = busy_disk;
+  busy_disk.min_latency = busy_disk.max_latency = 3s;
+  // Exhausts the credit of server 0, so that it is busy throughout the stall.
+  ASSERT_TRUE(write_prefix(kWriteBufferBytes / 2).is_ok());
+  simulation_.run_for(100ms);
+  disconnect_from_client(*server_nodes_[1]);
+  const auto timer = client_node_.start_timer(1500ms, [&] {
+    simulation_.get_network().unblock_link(server_nodes_[1]->get_host(), client_node_.get_host());
+    busy_disk = fast_disk;
+  });
+  EXPECT_TRUE(write_prefix(kArrayBytes).is_ok());
+  EXPECT_TRUE(run(writer->commit()).is_ok());
   EXPECT_EQ(get_counter("client_skipped_replicas_total"), 0);
+}
 
-  const auto writer = open_epoch(4);
-  server_nodes_[3]->pause();
-  EXPECT_LT(measure_duration([&] { EXPECT_TRUE(write_array(*writer).is_ok()); }), 1200ms);
-  EXPECT_GT(get_counter("client_skipped_replicas_total"), 0);
+TEST_F(ClientFaultsTest, CreditForSkippedBatchesIsReturned) {
+  start_cluster(3);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  disconnect_from_client(*server_nodes_[1]);
+  ASSERT_TRUE(commit_array(2).is_ok());
+  simulation_.get_network().unblock_link(server_nodes_[1]->get_host(), client_node_.get_host());
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_counter("client_credit_returns_total"), 1);
 }
 
 TEST_F(ClientFaultsTest, BusyServerIsNotSkipped) {
