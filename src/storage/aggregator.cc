@@ -10,14 +10,6 @@ namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kRetryDelay = std::chrono::seconds(2);
-constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
-// An analysis takes about 0.5 us per entry. Unless should_analyze_now() holds, analyses of a
-// changed container are this far apart for each entry that it has.
-constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
-constexpr auto kUrgentAnalysisDelayPerEntry = std::chrono::microseconds(2);
-constexpr auto kStartDelayPerEntry = std::chrono::microseconds(10);
-constexpr auto kMaxStartDelay = std::chrono::milliseconds(800);
-constexpr auto kMaxPendingAnalysisDelay = std::chrono::seconds(3);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
 // In payload bytes. A scan yields to the event loop after about half a millisecond.
@@ -31,15 +23,6 @@ Duration get_scan_delay(const StoreContext& context) {
   constexpr Duration kDelay = std::chrono::milliseconds(5);
   const bool is_reading = context.runtime.get_time() < context.last_read_time + kReadInterval;
   return is_reading && !context.is_busy() && !is_nearly_full(context) ? kDelay : Duration::zero();
-}
-
-uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint64_t>* ids) {
-  uint64_t count = 0;
-  for (const SegmentUsage& usage : usages) {
-    const disk::SegmentInfo& info = usage.segment->info;
-    if (ids == nullptr || ids->contains(info.id())) count += info.entry_count();
-  }
-  return count;
 }
 
 }  // namespace
@@ -147,85 +130,12 @@ Task<> Aggregator::run_steps() {
   is_running_ = false;
 }
 
-// An estimate, which only decides when to analyze: a new byte hides at most one older byte, except
-// where a deletion or a shorter value replaces a value.
-uint64_t Aggregator::estimate_hidden_bytes(const ContainerState& state,
-                                           std::span<const SegmentUsage> usages) {
-  uint64_t byte_count = 0;
-  for (const SegmentUsage& usage : usages) {
-    const disk::SegmentInfo& info = usage.segment->info;
-    if (info.min_epoch() > state.highest_committed_epoch) continue;
-    if (usage.live == nullptr || info.min_epoch() > state.analyzed_epoch) {
-      byte_count += usage.segment->get_stored_bytes();
-    }
-  }
-  for (const auto& [epoch, held_bytes] : state.retained_bytes) {
-    if (epoch != state.analyzed_epoch &&
-        !std::ranges::binary_search(state.retained_epochs, epoch)) {
-      byte_count += held_bytes;
-    }
-  }
-  return byte_count;
-}
-
-// Whether space is short, or much may have died that estimate_hidden_bytes() does not cover.
-bool Aggregator::is_analysis_urgent(const ContainerState& state,
-                                    std::span<const SegmentUsage> usages) const {
-  uint64_t new_entry_count = 0;
-  for (const SegmentUsage& usage : usages) {
-    const disk::SegmentInfo& info = usage.segment->info;
-    if (usage.live != nullptr && info.min_epoch() <= state.analyzed_epoch) continue;
-    if (info.has_object_erasers()) return true;
-    new_entry_count += info.entry_count();
-  }
-  return state.has_dropped_replica || is_nearly_full(context_) ||
-         (!context_.is_busy() && new_entry_count > count_entries(usages, nullptr) / 8);
-}
-
-Time Aggregator::get_analysis_deadline(const ContainerState& state,
-                                       std::span<const SegmentUsage> usages) const {
-  const Duration delay =
-      is_analysis_urgent(state, usages) ? kUrgentAnalysisDelayPerEntry : kAnalysisDelayPerEntry;
-  return state.analysis_time + static_cast<int64_t>(count_entries(usages, nullptr)) * delay;
-}
-
-bool Aggregator::is_analysis_due(const ContainerState& state,
-                                 std::span<const SegmentUsage> usages) const {
-  if (!state.needs_analysis) return false;
-  if (context_.runtime.get_time() >= get_analysis_deadline(state, usages)) return true;
-  // Until an epoch leaves the retained ones, only overlaps within an epoch can be dead.
-  return (state.has_released_epoch || !context_.is_busy()) &&
-         should_analyze_now(context_, usages, estimate_hidden_bytes(state, usages),
-                            state.unproductive_analysis_count);
-}
-
-// All servers learn of a commit together. Long analyses that started then would delay its
-// announcement on shared cores, and slow all replicas of a group at the same time.
-Duration Aggregator::choose_analysis_delay(std::span<const SegmentUsage> usages) const {
-  if (!should_yield_to_writes(context_)) return {};
-  const Duration delay = std::min<Duration>(
-      kMaxStartDelay, static_cast<int64_t>(count_entries(usages, nullptr)) * kStartDelayPerEntry);
-  return delay - delay * static_cast<int64_t>(context_.runtime.generate_random() % 64) / 100;
-}
-
-void Aggregator::schedule_next_step(ContainerState& state,
-                                    std::span<const SegmentUsage> usages) const {
-  const Time now = context_.runtime.get_time();
-  Time time = state.needs_analysis ? get_analysis_deadline(state, usages) : Time::max();
-  // The stricter limit on dead space applies once the writes have ended.
-  if (context_.is_busy()) time = std::min(time, now + kBusyCheckInterval);
-  if (now < state.earliest_compaction_time) time = std::min(time, state.earliest_compaction_time);
-  state.next_step_time = time != Time::max() ? std::optional(time) : std::nullopt;
-  state.is_next_step_optional =
-      time > now + kMaxPendingAnalysisDelay && !is_analysis_urgent(state, usages);
-}
-
 Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   state.is_next_step_optional = false;
   std::vector<SegmentUsage> usages = list_usages(container, state);
   const Time now = context_.runtime.get_time();
-  if (!state.analysis_start_time && is_analysis_due(state, usages)) {
-    state.analysis_start_time = now + choose_analysis_delay(usages);
+  if (!state.analysis_start_time && is_analysis_due(context_, state, usages)) {
+    state.analysis_start_time = now + choose_analysis_delay(context_, usages);
   }
   const bool should_analyze = state.analysis_start_time.has_value();
   if (now < state.analysis_start_time) {
@@ -237,7 +147,7 @@ Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
     usages = list_usages(container, state);
   }
   const bool has_compacted = co_await run_compaction(container, state, usages);
-  if (!should_analyze && !has_compacted) schedule_next_step(state, usages);
+  if (!should_analyze && !has_compacted) schedule_next_step(context_, state, usages);
   co_return should_analyze || has_compacted;
 }
 
@@ -255,7 +165,7 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
       choose_small_segments(context_, usages, list_replicas(container).size());
   const bool should_scan_all =
       input_ids.empty() ||
-      count_entries(usages, nullptr) <= kMaxScanRatio * count_entries(usages, &input_ids);
+      count_entries(usages) <= kMaxScanRatio * count_entries(usages, &input_ids);
   if (input_ids.empty()) input_ids = choose_sparse_segments(context_, usages);
   if (input_ids.empty()) co_return false;
 

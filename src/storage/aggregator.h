@@ -1,14 +1,14 @@
 #pragma once
 
+#include "storage/aggregation_schedule.h"
 #include "storage/compaction.h"
-#include "storage/compaction_policy.h"
 #include "storage/replica_table.h"
 
 namespace epochstore::storage {
 
 // Removes the versions that no retained epoch shows, one container at a time. An analysis scans
-// the indexes and detaches the segments that are dead for a replica, which copies nothing;
-// compaction then rewrites segments that are mostly dead or small.
+// the indexes and detaches the segments that are dead for a replica, which copies nothing. Holes
+// free dead records in the others, and compaction rewrites those that are sparse or small.
 class Aggregator {
  public:
   Aggregator(StoreContext& context, ReplicaTable& table, SegmentReader& reader)
@@ -25,26 +25,6 @@ class Aggregator {
   bool is_idle() const;
 
  private:
-  struct ContainerState {
-    EpochNumber highest_committed_epoch = 0;
-    std::vector<EpochNumber> retained_epochs;
-    bool needs_analysis = false;
-    bool has_dropped_replica = false;  // Since the last analysis.
-    bool has_released_epoch = false;   // The same.
-    bool has_tombstones = false;
-    bool was_released = false;
-    std::optional<Time> next_step_time;
-    bool is_next_step_optional = false;
-    Time earliest_compaction_time;
-    std::optional<Time> analysis_start_time;  // Set once an analysis is due.
-    // From the last analysis.
-    Time analysis_time = Time::min();
-    EpochNumber analyzed_epoch = 0;
-    uint64_t unproductive_analysis_count = 0;  // Since the last one that freed a segment.
-    LiveSpaceMap live_spaces;
-    std::map<EpochNumber, uint64_t> retained_bytes;
-  };
-
   // What a scan decided for one replica.
   struct Removal {
     ReplicaId id;
@@ -58,15 +38,6 @@ class Aggregator {
   Task<bool> run_step(ContainerId container, ContainerState& state);
   Task<bool> run_compaction(ContainerId container, ContainerState& state,
                             std::span<const SegmentUsage> usages);
-  // Sets `next_step_time` and `is_next_step_optional` for a step that found no work.
-  void schedule_next_step(ContainerState& state, std::span<const SegmentUsage> usages) const;
-  bool is_analysis_due(const ContainerState& state, std::span<const SegmentUsage> usages) const;
-  Duration choose_analysis_delay(std::span<const SegmentUsage> usages) const;
-  bool is_analysis_urgent(const ContainerState& state, std::span<const SegmentUsage> usages) const;
-  Time get_analysis_deadline(const ContainerState& state,
-                             std::span<const SegmentUsage> usages) const;
-  static uint64_t estimate_hidden_bytes(const ContainerState& state,
-                                        std::span<const SegmentUsage> usages);
   Task<> analyze_container(ContainerId container, ContainerState& state);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);

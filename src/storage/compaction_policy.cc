@@ -11,8 +11,7 @@ namespace {
 // Rewriting a segment that is half dead at most doubles the bytes written. The lower ratios apply
 // only while the disk has nothing else to do or is nearly full.
 constexpr double kBusySpaceRatio = 2;
-constexpr double kIdleSpaceRatio =
-    1.19;  // Leaves 1% of the target of 1.2 for manifests and padding.
+constexpr double kIdleSpaceRatio = 1.19;  // The target of 1.2 includes manifests and padding.
 constexpr double kFullDiskSpaceRatio = 1.1;
 // Compaction frees this fraction of the live size more than it must, so that it does not follow
 // every small epoch.
@@ -98,11 +97,9 @@ std::set<uint64_t> take_affordable(const StoreContext& context,
                                    std::span<const SegmentUsage> usages,
                                    std::span<const SegmentUsage> candidates) {
   constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;
-  uint64_t entry_count = 0;
-  for (const SegmentUsage& usage : usages) entry_count += usage.segment->info.entry_count();
-  const uint64_t step_bytes =
-      std::max(kMinStepSegmentCount * context.options.segment_bytes,
-               std::min(kStepBytesPerEntry * entry_count, context.get_available_bytes() / 2));
+  const uint64_t step_bytes = std::max(
+      kMinStepSegmentCount * context.options.segment_bytes,
+      std::min(kStepBytesPerEntry * count_entries(usages), context.get_available_bytes() / 2));
   std::set<uint64_t> ids;
   uint64_t output_bytes = 0;
   for (const SegmentUsage& usage : candidates) {
@@ -124,6 +121,15 @@ bool is_shared_index_segment(const disk::SegmentInfo& info, size_t replica_count
 }
 
 }  // namespace
+
+uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint64_t>* ids) {
+  uint64_t count = 0;
+  for (const SegmentUsage& usage : usages) {
+    const disk::SegmentInfo& info = usage.segment->info;
+    if (ids == nullptr || ids->contains(info.id())) count += info.entry_count();
+  }
+  return count;
+}
 
 bool is_nearly_full(const StoreContext& context) {
   return context.get_available_bytes() < context.get_capacity_bytes() / 16;
@@ -150,8 +156,9 @@ std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages) {
   // Below the limit, a segment may still die as a whole, and its file be recycled.
   const SpaceTotals totals = sum_analyzed_space(usages);
-  if (!context.can_punch_holes || totals.stored_bytes <= get_space_limit(context, totals))
+  if (!context.can_punch_holes || totals.stored_bytes <= get_space_limit(context, totals)) {
     return {};
+  }
   std::vector<SegmentUsage> chosen;
   for (const SegmentUsage& usage : usages) {
     if (usage.live != nullptr && is_punching_worthwhile(context, usage)) chosen.push_back(usage);

@@ -5,13 +5,18 @@
 
 #include "storage/live_space.h"
 
-// When aggregation works, and on which segments. journal/aggregation.md has the measurements.
+// How much dead space a container may have, and which segments give it up.
+// journal/aggregation.md has the measurements.
 namespace epochstore::storage {
 
 struct SegmentUsage {
   const Segment* segment = nullptr;
   const LiveSpace* live = nullptr;  // Null until an analysis has covered the segment.
 };
+
+// Counts the index entries of all `usages`, or of the segments with `ids`.
+uint64_t count_entries(std::span<const SegmentUsage> usages,
+                       const std::set<uint64_t>* ids = nullptr);
 
 bool is_nearly_full(const StoreContext& context);
 // Whether aggregation tolerates more dead space, to leave the disk and the core to clients.

@@ -155,6 +155,12 @@ MUTATIONS: dict[str, list[Edit]] = {
             "if (views.size() > 5) views.erase(views.begin()); views.push_back(last_view);",
         )
     ],
+    "hole_in_pending_batches": [
+        Edit("src/storage/aggregator.cc", "segment->pending_group_count != 0 || ", "")
+    ],
+    "entry_in_hole": [
+        Edit("src/storage/version_cursor.h", "segment.info.holes().empty() ||", "true ||")
+    ],
     "key_tombstone_dropped_early": [
         Edit("src/storage/liveness.cc", "hides_older_version(entry, runs), key", "false, key")
     ],
