@@ -156,14 +156,13 @@ bool Certifier::is_third_copy_awaited() {
 // servers or of a whole group, an abort would let no later epoch commit.
 std::optional<std::string> Certifier::describe_batch_loss() const {
   const std::chrono::milliseconds timeout(get_container().get_settings().stall_timeout_ms());
+  const Membership& membership = context_.get_membership();
   std::set<uint32_t> abandoned_servers;
-  std::vector<uint32_t> timed_out_servers;
   for (const uint32_t server : monitor_.get_suspected_servers()) {
-    if (context_.get_membership().get_server(server).state() == wire::ServerEntry::REMOVED) {
+    if (membership.get_groups_of(server).empty()) continue;
+    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
+        monitor_.get_sole_down_duration(server) >= timeout) {
       abandoned_servers.insert(server);
-    } else if (monitor_.get_sole_down_duration(server) >= timeout) {
-      abandoned_servers.insert(server);
-      if (timed_out_servers.size() < kMaxListedServerCount) timed_out_servers.push_back(server);
     }
   }
   const std::optional<Digest> sum = tally_->sum_agreed_digests(abandoned_servers);
@@ -171,9 +170,12 @@ std::optional<std::string> Certifier::describe_batch_loss() const {
   std::string reason = fmt::format(
       "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
       expected_.batch_count, sum->batch_count);
-  if (timed_out_servers.empty()) return reason;
-  return fmt::format("{}, except for servers {}, which were unreachable for stall_timeout of {} ms",
-                     reason, timed_out_servers, timeout.count());
+  if (abandoned_servers.empty()) return reason;
+  std::vector<uint32_t> servers(abandoned_servers.begin(), abandoned_servers.end());
+  servers.resize(std::min(servers.size(), kMaxListedServerCount));
+  return fmt::format(
+      "{}, without unreachable servers {}, which are removed or down for stall_timeout of {} ms",
+      reason, servers, timeout.count());
 }
 
 std::optional<std::string> Certifier::find_abort_reason() {

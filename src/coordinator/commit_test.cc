@@ -174,7 +174,7 @@ TEST_F(CommitTest, AwaitsBatchesOnAnUnreachableServerForStallTimeout) {
     servers_[0]->reports_seals = servers_[1]->reports_seals = true;
     expect_undecided(epoch, 9s);
     simulation_.run_for(3s);
-    EXPECT_THAT(get_epoch(epoch).detail(), HasSubstr("servers [2], which were unreachable"));
+    EXPECT_THAT(get_epoch(epoch).detail(), HasSubstr("without unreachable servers [2]"));
     EXPECT_EQ(get_epoch(epoch + 1).state(), EpochInfo::COMMITTED);
     servers_[2]->get_node().resume();
     wait_until_settled();

@@ -13,7 +13,7 @@ constexpr size_t kMaxTransferCount = 8;
 constexpr size_t kPipelineDepth = 3;
 // While clients write, background transfers move one part at a time and then pause for this
 // multiple of its duration. Unlike a byte rate, that needs no estimate of the disk's bandwidth.
-constexpr int kThrottlePauseFactor = 7;
+constexpr int kThrottlePauseFactor = 15;
 
 wire::Message make_part_request(uint64_t transfer_id, uint64_t part_index) {
   wire::Message message;
@@ -258,7 +258,7 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
       context_.increment_metric("throttled_transfer_parts_total");
       // A small part's duration is mostly latency, which takes no bandwidth from the writers.
       const uint64_t factor = std::clamp<uint64_t>(
-          kThrottlePauseFactor * 2 * *part_bytes / max_part_bytes, 0, kThrottlePauseFactor);
+          (kThrottlePauseFactor + 1) * *part_bytes / max_part_bytes, 0, kThrottlePauseFactor);
       co_await runtime.sleep_for(std::min<Duration>(factor * (runtime.get_time() - start_time),
                                                     context_.settings.suspect_timeout));
     }

@@ -53,7 +53,7 @@ void History::record_abort(EpochId id, std::string_view reason) {
         was_disturbed(id) ||
         unflushed_data_loss_count_ >= record.initial_unflushed_data_loss_count + 2 ||
         (server_outage_count_ >= record.initial_server_outage_count + 2 &&
-         reason.find("unreachable for stall_timeout") != std::string_view::npos);
+         reason.find("without unreachable servers") != std::string_view::npos);
   }
   record_outcome(id, false);
 }

@@ -56,7 +56,8 @@ class History {
     ++unflushed_data_loss_count_;
     record_server_outage();
   }
-  // Two of these can make both copies unreachable, which aborts the epoch after stall_timeout.
+  // Two of these can make both copies unreachable, which aborts the epoch after stall_timeout,
+  // or once an operator removes the server.
   void record_server_outage() { ++server_outage_count_; }
   // Whether an aborting fault overlapped the epoch so far.
   bool was_disturbed(EpochId id) const;
