@@ -37,6 +37,7 @@ separate gains were not measured. One run each:
 | `keys`: median read | 0.20 s | 0.36 s (the load average had risen from 175 to over 300) |
 
 The window leaves up to 12 MiB for the flush at seal, which is why larger batches bypass it.
+[Small records](small-records.md) describes how windows came to be stored without their framing.
 
 ## Fresh, preallocated and recycled files
 
