@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 32;
 constexpr int kMaxReadAttemptCount = 3;
+constexpr uint64_t kMaxPrefetchedIndexBytes = uint64_t{512} << 10;
 
 CacheKey get_directory_key(const Segment& segment) {
   const disk::SegmentInfo& info = segment.info;
@@ -151,6 +152,22 @@ const Buffer* SegmentReader::find_cached_block(const Segment& segment,
                                                const disk::Directory::Block& block) {
   const CacheValue* const value = cache_.find_value(get_block_key(segment, block));
   return value != nullptr ? &value->bytes : nullptr;
+}
+
+void SegmentReader::prefetch_index(std::shared_ptr<const Segment> segment) {
+  if (!has_value(get_directory_key(*segment))) tasks_.spawn(load_index(std::move(segment)));
+}
+
+// A failed load caches nothing, so the read that needs the value reports the error.
+Task<> SegmentReader::load_index(std::shared_ptr<const Segment> segment) {
+  const auto directory = co_await load_directory(*segment);
+  const uint64_t index_bytes = segment->info.directory_offset() - segment->info.index_offset();
+  if (!directory.is_ok() || index_bytes > kMaxPrefetchedIndexBytes || !can_load(index_bytes)) {
+    co_return;
+  }
+  std::vector<Task<Result<Buffer>>> loads;
+  for (const auto& block : (*directory)->blocks()) loads.push_back(load_block(*segment, block));
+  std::ignore = co_await wait_for_all(std::move(loads));
 }
 
 Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,

@@ -42,6 +42,8 @@ class SegmentReader {
     return loading_bytes_ + memory_bytes <= context_.options.memory_bytes / 8;
   }
 
+  // Starts to load the directory, and the blocks of a small index, unless that has begun before.
+  void prefetch_index(std::shared_ptr<const Segment> segment);
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
 
  private:
@@ -54,6 +56,7 @@ class SegmentReader {
   Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
   Task<> fill_cache(CacheKey key, size_t memory_bytes, Task<Result<CacheValue>> loader);
   Task<Result<CacheValue>> read_value(std::shared_ptr<const Segment> segment, CacheRequest request);
+  Task<> load_index(std::shared_ptr<const Segment> segment);
   Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
                     PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,

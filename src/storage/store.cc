@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kScrubPartBytes = size_t{1} << 20;
 constexpr auto kScrubPartDelay = std::chrono::milliseconds(10);
 constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
+constexpr auto kReaderTimeout = std::chrono::seconds(10);
 constexpr auto kSpaceInterval = std::chrono::seconds(2);
 
 class SegmentStore final : public Store {
@@ -68,7 +69,10 @@ class SegmentStore final : public Store {
     std::optional<SegmentList> segments = pending_.find_matching_segments(id, epoch, expected);
     if (!segments || epoch <= get_replica_state(id).installed_through) return false;
     Replica& replica = table_.change_replica(id);
+    // Active readers move to the new epoch, and a hedge must not find this replica's index cold.
+    const bool has_readers = context_.runtime.get_time() < context_.last_read_time + kReaderTimeout;
     for (auto& segment : *segments) {
+      if (has_readers && !segment->was_installed) reader_.prefetch_index(segment);
       segment->was_installed = true;
       replica.segments.push_back(std::move(segment));
     }

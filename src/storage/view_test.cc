@@ -81,6 +81,8 @@ class ChunkFixture {
     return store.get_disk().get_read_bytes() - initial_bytes;
   }
 
+  void run_for(Duration duration) { simulation_.run_for(duration); }
+
   ErrorCode get_read_error(EpochNumber epoch, const RunList& runs) {
     const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
     return simulation_.run_task(view->read_chunk(kObject, "chunk", runs, ".")).status().code();
@@ -180,6 +182,17 @@ TEST(ViewTest, ReadsNoIndexOfAnEpochThatTheNewestHides) {
   EXPECT_EQ(chunk.check_reads(3, {{{0, kRowBytes}}}), 0U);
   // The unwritten byte requires the older indexes, which the first read has not loaded.
   EXPECT_GT(chunk.check_reads(3, {{{0, kRowBytes + 1}}}), 0U);
+}
+
+TEST(ViewTest, PrefetchesANewIndexOnlyWhileThereAreReaders) {
+  ChunkFixture chunk(1);
+  const auto commit_and_read = [&](EpochNumber epoch) {
+    chunk.commit_regions({{{0, 8}}});  // An inline payload, so a read needs only the index.
+    chunk.run_for(std::chrono::seconds(1));
+    return chunk.check_reads(epoch, {{{0, 8}}});
+  };
+  EXPECT_GT(commit_and_read(1), 0U);
+  EXPECT_EQ(commit_and_read(2), 0U);
 }
 
 TEST(ViewTest, VerifiesCachedPiecesThatTheFirstReadDidNotUse) {
