@@ -24,8 +24,8 @@ Options that were only reasoned about:
 | Repair from one source after another | A paused source that is not yet suspected costs 600 ms of a 250 ms commit. |
 | A write budget that follows the drain rate | It moves time from the commit to the last write, and leaves the checkpoint time as it is. |
 
-The throttle is a duty cycle: one part in flight, then a pause of seven times its duration. That takes at most an eighth
-of the time at any disk speed, and never stops a transfer.
+The throttle is a duty cycle: one part in flight, then a pause of a multiple of its duration. That takes the same share
+of the time at any disk speed, and never stops a transfer. [rebuild-under-load.md](rebuild-under-load.md) measures it.
 
 ## What went wrong
 

@@ -27,7 +27,7 @@ All runs were on a shared, loaded machine (32 cores; load averages up to 440, mo
 | `delete_object()` returned `not_found` for an object that an undecided earlier epoch had created, so a caller would keep the old data. No fault was needed. | seed 6 | Fixed in the client, with a regression test. |
 | With 400 servers on starved CPUs, leadership changed every 1 to 2 s without any fault, and each change made all servers register again. | seed 101 at `a9e870f`: 217 elections in 10 minutes; not healthy within 240 s. Each coordinator had run 3 to 5 s and waited 34 to 40 s for a core. | The election timeout now backs off. |
 | False suspicion added urgent learners, whose transfers caused more suspicion. | seed 101 at `66fcb81`: 12 elections, but 16,862 urgent learners in a cluster of 12,000 replicas; not healthy within 240 s of the second episode. | Servers keep the connection to a silent leader, and urgent learners are bounded. |
-| Catch-up is slow under back-to-back small epochs. | 3 servers, 256 groups, about 15 commits per second: an erased server took 28 s for 43 MB, and waits for health reached 92 s (28 s in the final runs). | Not fixed. It converges, but the groups have two copies meanwhile. |
+| Catch-up is slow under back-to-back small epochs. | 3 servers, 256 groups, about 15 commits per second: an erased server took 28 s for 43 MB, and waits for health reached 92 s (28 s in the final runs). | Halved later; see [rebuild-under-load.md](rebuild-under-load.md). |
 
 Neither failed run returned a wrong answer in its 44,098 and 40,177 reads; they ended before the
 audit. Their commands and limits were not changed for later runs. The same command passed at

@@ -49,6 +49,17 @@ Five of the first 335,000 seeds aborted an epoch after one server failure while 
 
 ## Runs
 
+| Revision | Profile | Seeds | Failures |
+|---|---|---|---|
+| `60d988f` | general | 1 to 200,000 | 0 |
+| `60d988f` | membership | about 99,000 | 11: a full group that could not shed a member, fixed since |
+| `1b76d8c` | general | 200,001 to 300,000 | 0 |
+| `1b76d8c` | membership | 1 to 100,000; 200,001 to 220,000 | 1: seed 67811 |
+
+In seed 67811 one holder of a batch lost power, and the operator removed the other while it was isolated. That abort is
+documented, but the history counted a removed server as lost only once it stopped. It now accepts an abort that names
+unreachable servers if two outages began during the epoch.
+
 Seeds 1 to 200,000 ran at `db6e5aa`, on 320 cores in two minutes. Four failed, each with an abort for a
 missing batch in a run with membership changes. None had a wrong read, a
 lost commit or a hang.
