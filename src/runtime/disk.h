@@ -48,7 +48,10 @@ class Disk {
                                                size_t size) = 0;
   // Makes the writes durable that completed before this call.
   virtual Completion<Status> sync_file(const std::string& name) = 0;
-  // Shrinks the file, or extends it with allocated zero blocks.
+  // Extends a shorter file with allocated zero blocks. It never removes or changes a byte, so it
+  // may run concurrently with writes. Fails where the file system cannot allocate.
+  virtual Completion<Status> allocate_file(const std::string& name, uint64_t size) = 0;
+  // Sets the size, which discards the bytes beyond it, those of concurrent writes included.
   virtual Completion<Status> resize_file(const std::string& name, uint64_t size) = 0;
   // Deallocates `holes`, which are aligned to kDiskBlockBytes and then read as zeros. The file
   // keeps its size. It counts as a write for crashes, and fails where the file system has no holes.

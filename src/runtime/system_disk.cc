@@ -30,18 +30,6 @@ Status check_result(int result, std::string_view operation, const std::string& n
   return result >= 0 ? Status() : make_file_error(errno, operation, name);
 }
 
-// Shrinking truncates; growing allocates, where the file system can.
-Status resize_open_file(int descriptor, uint64_t size, const std::string& name) {
-  struct stat attributes{};
-  RETURN_IF_ERROR(check_result(fstat(descriptor, &attributes), "stat", name));
-  const auto new_size = static_cast<off_t>(size);
-  if (new_size > attributes.st_size) {
-    const int result = fallocate(descriptor, 0, attributes.st_size, new_size - attributes.st_size);
-    if (result == 0 || errno != EOPNOTSUPP) return check_result(result, "allocate", name);
-  }
-  return check_result(ftruncate(descriptor, new_size), "resize", name);
-}
-
 Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) {
   std::vector<FileInfo> files;
   std::error_code error;
@@ -95,20 +83,27 @@ class SystemDisk final : public Disk {
     return start_task(sync_data(name));
   }
 
+  Completion<Status> allocate_file(const std::string& name, uint64_t size) override {
+    return change_file(name, [name, new_size = static_cast<off_t>(size)](int descriptor) {
+      struct stat attributes{};
+      RETURN_IF_ERROR(check_result(fstat(descriptor, &attributes), "stat", name));
+      if (new_size <= attributes.st_size) return Status();
+      return check_result(
+          fallocate(descriptor, 0, attributes.st_size, new_size - attributes.st_size), "allocate",
+          name);
+    });
+  }
+
   Completion<Status> resize_file(const std::string& name, uint64_t size) override {
-    return run_on_thread([this, name, size] {
-      const ScopedDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
-      RETURN_IF_ERROR(check_result(file.get(), "open", name));
-      return resize_open_file(file.get(), size, name);
+    return change_file(name, [name, size](int descriptor) {
+      return check_result(ftruncate(descriptor, static_cast<off_t>(size)), "resize", name);
     });
   }
 
   Completion<Status> punch_holes(const std::string& name, std::vector<FileRange> holes) override {
-    return run_on_thread([this, name, holes = std::move(holes)] {
-      const ScopedDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
-      RETURN_IF_ERROR(check_result(file.get(), "open", name));
+    return change_file(name, [name, holes = std::move(holes)](int descriptor) {
       for (const auto [offset, size] : holes) {
-        const int result = fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+        const int result = fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                      static_cast<off_t>(offset), static_cast<off_t>(size));
         RETURN_IF_ERROR(check_result(result, "punch a hole in", name));
       }
@@ -169,6 +164,16 @@ class SystemDisk final : public Disk {
       });
     });
     return completion;
+  }
+
+  // Calls `function` on a thread, with a descriptor of its own.
+  template <typename Function>
+  Completion<Status> change_file(const std::string& name, Function function) {
+    return run_on_thread([this, name, function = std::move(function)] {
+      const ScopedDescriptor file(openat(directory_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+      RETURN_IF_ERROR(check_result(file.get(), "open", name));
+      return function(file.get());
+    });
   }
 
   template <typename Function>

@@ -70,6 +70,9 @@ TEST_P(SystemDiskTest, MatchesAModelUnderRandomOperations) {
       model.resize(block_offset + generator() % 2 * 123);
       expect_success(disk_->resize_file("file", model.size()));
     } else if (generator() % 4 == 0) {
+      model.resize(std::max(model.size(), block_offset));
+      expect_success(disk_->allocate_file("file", block_offset));
+    } else if (generator() % 4 == 0) {
       const size_t size = (1 + generator() % 4) * kDiskBlockBytes;
       for (size_t index = block_offset; index < std::min(block_offset + size, model.size());
            ++index) {

@@ -23,6 +23,9 @@ class NullDisk final : public Disk {
     return disk_.read_file(name, offset, size);
   }
   Completion<Status> sync_file(const std::string& name) override { return disk_.sync_file(name); }
+  Completion<Status> allocate_file(const std::string& name, uint64_t size) override {
+    return is_segment(name) ? complete_later(Status()) : disk_.allocate_file(name, size);
+  }
   Completion<Status> resize_file(const std::string& name, uint64_t size) override {
     return is_segment(name) ? complete_later(Status()) : disk_.resize_file(name, size);
   }

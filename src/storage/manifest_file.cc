@@ -95,7 +95,7 @@ Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileI
 Task<> ManifestFile::reserve_space(size_t file_index, uint64_t byte_count) {
   if (file_sizes_[file_index] >= byte_count + byte_count / 2) co_return;
   const uint64_t size = round_up(2 * byte_count, kDiskBlockBytes);
-  if ((co_await context_.disk.resize_file(get_file_name(file_index), size)).is_ok()) {
+  if ((co_await context_.disk.allocate_file(get_file_name(file_index), size)).is_ok()) {
     context_.used_bytes += size - std::exchange(file_sizes_[file_index], size);
   }
 }

@@ -65,8 +65,8 @@ void SegmentFile::append_without_copy(const Buffer& bytes) {
   const size_t block_bytes = round_down(bytes.size() - head_bytes, kDiskBlockBytes);
   append_bytes(bytes.view().substr(0, head_bytes));
   add_staged_blocks();
+  size_ += block_bytes;  // First, because add_blocks() starts writes, which allocate from it.
   add_blocks(bytes.slice(head_bytes, block_bytes));
-  size_ += block_bytes;
   append_bytes(bytes.view().substr(head_bytes + block_bytes));
   context_.runtime.get_metrics().increment("storage_zero_copy_bytes_total",
                                            static_cast<double>(block_bytes));
@@ -142,7 +142,7 @@ Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   const uint64_t limit = round_up(size_ + extra_bytes, kDiskBlockBytes);
   is_allocating_ = has_preallocated_ = true;
   // After a failure, the writes extend the file or report the error.
-  std::ignore = co_await context_.disk.resize_file(segment_->get_name(), limit);
+  std::ignore = co_await context_.disk.allocate_file(segment_->get_name(), limit);
   is_allocating_ = false;
   write_limit_ = limit;
   record_result({});

@@ -57,7 +57,7 @@ class SegmentFile {
   std::deque<Write> waiting_writes_;
   size_t buffered_bytes_ = 0;
   size_t worker_count_ = 0;
-  // Writes stay below this, so that no resize of the file can cut one off.
+  // A write that ends beyond this waits for a preallocation.
   uint64_t write_limit_ = 0;
   bool is_allocating_ = false;
   bool has_preallocated_ = false;

@@ -99,6 +99,14 @@ Completion<Status> SimulatedDisk::sync_file(const std::string& name) {
   });
 }
 
+Completion<Status> SimulatedDisk::allocate_file(const std::string& name, uint64_t size) {
+  return start_operation<Status>([this, name, size] {
+    const auto file = find_file(name);
+    RETURN_IF_ERROR(file);
+    return size > (*file)->contents.size() ? change_file(name, {.offset = size}) : Status();
+  });
+}
+
 Completion<Status> SimulatedDisk::resize_file(const std::string& name, uint64_t size) {
   return start_operation<Status>(
       [this, name, size] { return change_file(name, {.offset = size}); });

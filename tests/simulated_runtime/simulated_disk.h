@@ -39,6 +39,7 @@ class SimulatedDisk final : public Disk {
   Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,
                                        size_t size) override;
   Completion<Status> sync_file(const std::string& name) override;
+  Completion<Status> allocate_file(const std::string& name, uint64_t size) override;
   Completion<Status> resize_file(const std::string& name, uint64_t size) override;
   Completion<Status> punch_holes(const std::string& name, std::vector<FileRange> holes) override;
   Completion<Status> rename_file(const std::string& source, const std::string& target) override;
