@@ -1,6 +1,7 @@
 #include "bench/roofline.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -18,9 +19,16 @@ namespace {
 constexpr double kCopyCount = 3;
 constexpr int kWritePassCount = 3;
 
-struct alignas(4096) Block {
+struct alignas(size_t{2} << 20) Block {
   std::array<uint64_t, (size_t{4} << 20) / sizeof(uint64_t)> elements;
 };
+
+// In huge pages, like a server's buffers. Small pages limit a disk request to about 1 MiB.
+std::unique_ptr<Block> allocate_block() {
+  auto block = std::make_unique_for_overwrite<Block>();
+  ::madvise(block.get(), sizeof(Block), MADV_HUGEPAGE);
+  return block;
+}
 
 Status write_file(const std::filesystem::path& path, uint64_t block_count, uint64_t stream) {
   const auto file = open_file(path, O_WRONLY | O_CREAT | O_DIRECT, 0600);
@@ -28,7 +36,7 @@ Status write_file(const std::filesystem::path& path, uint64_t block_count, uint6
   const int error =
       ::posix_fallocate(file->get(), 0, static_cast<off_t>(block_count * sizeof(Block)));
   if (error != 0) return make_system_error(error, "allocate " + path.native());
-  const auto block = std::make_unique<Block>();
+  const auto block = allocate_block();
   for (uint64_t index = 0; index < block_count; ++index) {
     fill_payload(stream, index * block->elements.size(), block->elements);
     RETURN_IF_ERROR(write_all(
@@ -40,7 +48,7 @@ Status write_file(const std::filesystem::path& path, uint64_t block_count, uint6
 Status read_file(const std::filesystem::path& path) {
   const auto file = open_file(path, O_RDONLY | O_DIRECT);
   RETURN_IF_ERROR(file);
-  const auto block = std::make_unique<Block>();
+  const auto block = allocate_block();
   while (true) {
     const ssize_t count = ::read(file->get(), block.get(), sizeof(Block));
     if (count <= 0) return count == 0 ? Status() : make_system_error(errno, "read");
