@@ -321,7 +321,8 @@ Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNu
   if (const Group* const group = find_group(replica, epoch); group != nullptr && !keys.empty()) {
     const auto [min_key, max_key] = std::ranges::minmax(keys, {}, &BatchKey::sequence);
     for (const auto& [id, part] : group->parts) {
-      if (part.min_sequence <= max_key.sequence && part.max_sequence >= min_key.sequence) {
+      if (part.segment->is_durable && part.min_sequence <= max_key.sequence &&
+          part.max_sequence >= min_key.sequence) {
         sources.push_back({part.segment, part.section});
       }
     }

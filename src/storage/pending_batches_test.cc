@@ -104,6 +104,21 @@ TEST_F(PendingBatchesTest, RecoversPackedAndVerbatimBatchesOfFlushedSegments) {
   expect_durable_batches(batches);
 }
 
+TEST_F(PendingBatchesTest, ReadIgnoresSegmentThatOpensDuringItsFlush) {
+  // The range of these sequences overlaps even the empty range of an unfinished segment.
+  const std::vector<Batch> batches{make_put_batch({0, 1, 0}, 1, 9000),
+                                   make_put_batch({0, 1, UINT32_MAX}, 1, 9000)};
+  for (const Batch& batch : batches) ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  std::optional<Status> read_status;
+  TaskScope tasks;
+  tasks.spawn(store_->read_batches(kReplica, kEpoch, store_->list_batches(kReplica, kEpoch), 1),
+              [&](const Result<BufferList>& encodings) { read_status = encodings.status(); });
+  ASSERT_TRUE(store_->append_batch(make_put_batch({1, 1, 0}, 1, 9000)).is_ok());
+  ASSERT_TRUE(simulation_.run_until([&] { return read_status.has_value(); }, 10s));
+  EXPECT_TRUE(read_status->is_ok()) << read_status->to_string();
+  EXPECT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
+}
+
 TEST_F(PendingBatchesTest, BatchesSurviveProcessCrashSoonAfterWritesEnd) {
   // The first window is too small to be packed; the second is packed.
   std::vector<Batch> batches = append_batches(20, 0, 1, 300);
