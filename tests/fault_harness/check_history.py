@@ -18,6 +18,7 @@ Each *.jsonl file below a DIRECTORY holds one process's events, in order:
     audit        the end of a pass over all retained epochs, after the writers have stopped
 """
 
+import gc
 import json
 import sys
 from bisect import bisect_left
@@ -223,6 +224,7 @@ class HistoryChecker:
 
 def report_violations(directories: Iterable[Path]) -> int:
     """Prints the first violations of each promise and a summary. Returns the violation count."""
+    gc.disable()  # Events have no cycles, and collections would scan millions of them repeatedly.
     checker = HistoryChecker(load_events(directories))
     counts: Counter[str] = Counter()
     for violation in checker.find_violations():

@@ -1,6 +1,7 @@
 """Injects faults in episodes, within the fault model of docs/guarantees.md."""
 
 import random
+import re
 import shutil
 import signal
 import time
@@ -68,6 +69,7 @@ class FaultInjector:
             self.faults += [LEADER_CUT] * deployment.options.separate_coordinators
         self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
         self.counts: Counter[str] = Counter()
+        self.corrupted_servers: set[str] = set()
         self.image_directory = deployment.directory / "images"
         self.affected_processes: set[Process] = set()  # In the current episode.
 
@@ -176,6 +178,7 @@ class FaultInjector:
             return
         image = self.image_directory / process.get_name()
         if fault.action == "corrupt_disk":
+            self.corrupted_servers.add(process.get_name())
             self.corrupt_files(process.data_directory)
         elif fault.loses_disk() and process.data_directory.exists():
             shutil.rmtree(process.data_directory)
@@ -197,6 +200,13 @@ class FaultInjector:
                 with path.open("r+b") as file:
                     file.seek(generator.randrange(size - 64))
                     file.write(generator.randbytes(64))
+
+    def check_for_spontaneous_damage(self) -> None:
+        """A repair from a peer would otherwise hide a server that damages its own data."""
+        for path in sorted(self.deployment.log_directory.glob("server-*.log")):
+            damage = re.search(r".* is damaged: .*", path.read_text(errors="replace"))
+            if damage and path.stem not in self.corrupted_servers:
+                raise HarnessError(f"no corruption was injected in {path.stem}: {damage[0]}")
 
     def save_image(self, node: Process) -> None:
         assert node.data_directory and not node.child

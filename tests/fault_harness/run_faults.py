@@ -95,6 +95,7 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
         node.kill()
     deployment.run_client("audit")
     deployment.check_processes()
+    injector.check_for_spontaneous_damage()
 
 
 def main() -> int:
