@@ -1,0 +1,113 @@
+# The read path
+
+All runs are on an idle 8-core VM with one virtual disk, which holds 12 servers and all clients:
+
+```
+epochstore-bench checkpoint --writers 2000 --writer-processes 50 --readers 30 --epochs 3 \
+    --value-bytes 256 --pattern P --epoch-bytes B     # 1 GB for tiles and blocks, else 300 MB
+```
+
+The VM's host became about a third slower halfway through, so only figures in one row are comparable.
+Disk bytes and request counts repeat within 5%; times vary by 20%.
+
+## Problem
+
+The restart of `tiles` reached 35% of the disk, and reads of `scatter` and `keys` had a p99 near 1 s
+during a checkpoint. The report's `restart_usage` was added to find out why:
+
+| Restart | Disk bytes per user byte | Disk requests | Server CPU, s | Client CPU, s |
+|---|---|---|---|---|
+| `blocks` | 1.05 | 2,900 | 1.3 | 1.8 |
+| `tiles` | 2.45 | 35,800 | 5.2 | 4.2 |
+| `scatter` | 2.4 | 16,500 | 4.4 | 0.8 |
+| `keys` | 6.7 | 61,000 | 27 | 3.8 |
+
+A `tiles` record is about 8 x 19 x 53 elements. One level of it is smaller than a checksummed piece,
+so every box that cuts it reads all of it, and 2.2 boxes do, each from a random replica. A `scatter`
+read overlaid the records of 2,000 ranks in three epochs. Random replicas also made three caches
+load every index block and page.
+
+## Each change by itself
+
+Each row compares a build with the one before it, in one or two runs.
+
+| Change | Gain |
+|---|---|
+| One preferred replica per group, by a greedy assignment that all clients compute alike | `keys`: disk 2.15 to 1.57 GB, restart 83 to 108 MB/s, p99 740 to 480 ms. `scatter`: disk 713 to 610 MB, p99 580 to 470 ms. `tiles`: none, having no cache yet. |
+| Overlay without allocations per version; run lists before the bitmap; hash table in the cache | none measurable |
+| Cache for partly used extents, together with looking up the newest epoch first | `tiles`: disk 2.44 to 1.14 GB, restart 770 to 1,040 MB/s, median read 15 to 9 ms. `keys`, which has no extents: server CPU 20 to 15 s. |
+| Write connections in 2 ms slices of the event loop | within the noise: `keys` p99 520 to 450 ms, `scatter` 525 to 470. The long steps were elsewhere (below). |
+| One lookup for a request's keys in a group | `keys`: server CPU 13.7 to 11.6 s. A request has only three keys per group. |
+| The pool's first 2 MiB in small pages | `tiles` p99 57-200 to 48-59 ms; this undid a regression |
+| Chunk images: one overlay for all readers of a chunk with many small records | `scatter`: server CPU 4.8 to 3.9 s, disk requests 17,700 to 11,600, restart 405 to 495 MB/s |
+| Aggregation's scans yield to a stream of reads | `scatter`: server CPU 3.9 to 3.1 s, restart 495 to 595 MB/s. The work is postponed, not saved. |
+| No bytes for an unwritten region | `tiles`, a third of which is land: CPU 9.3 to 8.7 s, one run each |
+| Prefetching small indexes at a commit | p99 with a slow server 102, 107, 99 to 108, 82, 65 ms |
+
+An extent is dropped as soon as each of its bytes was used once, so the cache holds only records that
+some neighbour has yet to read. The gain needs neighbours to read within 64 MB per server of each
+other. Otherwise each box reads the record again, as before.
+
+## What failed
+
+- **Avoiding every late server.** In a burst all are late. A server is now avoided only after another
+  one answered its hedge first. The suspicion that this rule caused the disk bytes of `keys` was wrong:
+  they did not change.
+- **An initial budget of ten hedges** made a client's first read take 225 ms instead of 150 (on a loaded
+  32-core machine), since the hedges went to cold replicas. It is one again.
+- **Affinity for small `get_many` calls** took 9 requests for 16 keys, above a test's limit of 8. Up to 32
+  keys share requests instead.
+- **Blaming the servers for a doubled `tiles` p99.** A trace showed them answering within 41 ms while
+  clients saw 142. With huge pages disabled the p99 was 45 ms: 30 readers' first responses, 1.7% of
+  the reads, each faulted in a huge page.
+- **Blaming write frames for the stalls.** Samples inside loop iterations above 40 ms showed index
+  encoding and batch packing, which now yield, and first touches of memory, at about 3 s/GB in this VM.
+- **Blaming the reads for the restart's CPU.** The first analysis after a server starts took about a fifth.
+
+The benchmark's restart was left as it is. Its 200 threads keep all cores busy, so asynchronous reads
+would add nothing here.
+
+## Result
+
+Median (range) of three seeds, alternating. "After" includes other work of the same period, mainly
+packed batches, which lowers the latencies of `scatter` and `keys` too.
+
+| | Restart, MB/s | Disk bytes per user byte | Server CPU of the restart, s | Read p99, ms |
+|---|---|---|---|---|
+| `tiles` before | 615 (584-619) | 2.54 | 6.3 | 82 (74-104) |
+| `tiles` after | 947 (875-1,040) | 1.17 | 4.5 | 70 (70-74) |
+| `scatter` before | 376 (266-383) | 2.4 | 5.1 | 756 (656-846) |
+| `scatter` after | 537 (485-552) | 1.7 | 3.4 | 206 (193-217) |
+| `keys` before | 64 (60-71) | 6.7 | 33 | 760 (656-926) |
+| `keys` after | 145 (145-174) | 3.3 | 12 | 343 (338-403) |
+| `blocks` before, after; one run | 1,647, 1,547 | 1.05, 1.04 | 1.7, 1.4 | 70, 59 |
+
+`tiles` with `--epochs 6 --skip-restart`; a fault's figures cover its interval only:
+
+| Reads during a checkpoint, ms | p99 before | p99 after | p99.9 before | p99.9 after |
+|---|---|---|---|---|
+| `--hot-positions 2` | 81 (66-106) | 47 (34-54) | 122 (91-130) | 79 (73-81) |
+| `--fault slow-server` (stopped 80 ms in 100) | 135 (134-142) | 82 (65-108) | 234 (189-262) | 160 (139-164) |
+| `--fault lose-server` (rebuild) | 98 (75-329) | 120 (81-150) | 142 (103-412) | 158 (117-296) |
+
+Reads during a rebuild did not improve.
+
+## Bounds on what is still missed
+
+- **`tiles` restart.** It reaches 61% of the rate of `blocks`, with all cores busy: 7.9 CPU s per GB
+  allow 1,010 MB/s on eight. That is 22,000 requests at 200 µs in the server and 155 µs in the client,
+  verification included; the largest items are wake-ups, copies and checksums. With enough cores the
+  bound is 1/1.15, or 87% of the disk: 4 KiB alignment of 58 KB records adds 7%, and the rest is indexes,
+  hedges and pages.
+- **`scatter` restart.** 14 CPU s per GB allow 560 MB/s on eight cores: a 64-byte run costs 0.7 µs in the
+  server. Its disk bytes cap it at 58% of the disk.
+- **`keys` restart.** One key in 16 was last written in an older epoch, and those touch nearly every
+  page of that epoch. The disk therefore supplies two epochs or more, which caps the rate at 50%;
+  reading such values singly would take 80,000 more requests. CPU is the tighter limit, at 9 µs per key
+  in the server and 3 µs in the client. In the profile, the kernel (disk requests, page faults of the
+  growing cache, sockets) has about half, and `malloc` a sixth.
+- **p99 of `tiles`.** One disk read waits 8 ms in the median and 28 ms at p99 behind the writes of all 12
+  servers, which share one device queue. Only fewer writes in flight would shorten that; it was not tried.
+- **p99 of `keys`.** A read waits for the slowest of 12 servers, each of which spends a fifth of its time
+  in iterations above 15 ms, over half of that waiting for a core. The slowest 1% are mostly each
+  reader's first read, with 12 new connections and cold caches.
