@@ -80,6 +80,7 @@ packed batches, which lowers the latencies of `scatter` and `keys` too.
 | `scatter` after | 537 (485-552) | 1.7 | 3.4 | 206 (193-217) |
 | `keys` before | 64 (60-71) | 6.7 | 33 | 760 (656-926) |
 | `keys` after | 145 (145-174) | 3.3 | 12 | 343 (338-403) |
+| `tiles` of 200 ranks before, after; two runs | 865-933, 1,467-1,488 | 1.7-1.9, 1.09 | 3.2-3.6, 2.3 | 98-109, 63-73 |
 | `blocks` before, after; one run | 1,647, 1,547 | 1.05, 1.04 | 1.7, 1.4 | 70, 59 |
 
 `tiles` with `--epochs 6 --skip-restart`; a fault's figures cover its interval only:
@@ -97,15 +98,16 @@ Reads during a rebuild did not improve.
 - **`tiles` restart.** It reaches 61% of the rate of `blocks`, with all cores busy: 7.9 CPU s per GB
   allow 1,010 MB/s on eight. That is 22,000 requests at 200 µs in the server and 155 µs in the client,
   verification included; the largest items are wake-ups, copies and checksums. With enough cores the
-  bound is 1/1.15, or 87% of the disk: 4 KiB alignment of 58 KB records adds 7%, and the rest is indexes,
-  hedges and pages.
+  11 event loops allow 2.4 GB/s, and the disk 1/1.15, or 87%, of its bandwidth. Of that excess, the 4 KiB
+  alignment of 58 KB records explains 7 points; indexes, hedges and pages were not counted separately.
 - **`scatter` restart.** 14 CPU s per GB allow 560 MB/s on eight cores: a 64-byte run costs 0.7 µs in the
   server. Its disk bytes cap it at 58% of the disk.
 - **`keys` restart.** One key in 16 was last written in an older epoch, and those touch nearly every
   page of that epoch. The disk therefore supplies two epochs or more, which caps the rate at 50%;
   reading such values singly would take 80,000 more requests. CPU is the tighter limit, at 9 µs per key
   in the server and 3 µs in the client. In the profile, the kernel (disk requests, page faults of the
-  growing cache, sockets) has about half, and `malloc` a sixth.
+  growing cache, sockets) has about half, and `malloc` a sixth. `records`, with 6 million keys in 30
+  epochs, also costs the server 10 µs per key.
 - **p99 of `tiles`.** One disk read waits 8 ms in the median and 28 ms at p99 behind the writes of all 12
   servers, which share one device queue. Only fewer writes in flight would shorten that; it was not tried.
 - **p99 of `keys`.** A read waits for the slowest of 12 servers, each of which spends a fifth of its time
