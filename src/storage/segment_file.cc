@@ -119,10 +119,8 @@ Task<> SegmentFile::create_file(SparePolicy spare_policy) {
   if (spare_policy == SparePolicy::kCreate || context_.spare_files.empty()) {
     record_result(co_await context_.disk.create_file(segment_->get_name()));
   } else {
-    // An epoch's last segment is its smallest, and trimming a large spare would discard its blocks.
-    const auto largest = std::ranges::max_element(context_.spare_files, {}, &FileInfo::size);
-    const FileInfo spare = std::move(*largest);
-    context_.spare_files.erase(largest);
+    const FileInfo spare = std::move(context_.spare_files.back());
+    context_.spare_files.pop_back();
     write_limit_ = spare.size;
     has_preallocated_ = true;
     record_result(co_await context_.disk.rename_file(spare.name, segment_->get_name()));
