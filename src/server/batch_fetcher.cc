@@ -29,7 +29,8 @@ Task<BatchFetcher::Outcome> BatchFetcher::fetch_missing_batches(ReplicaId replic
   std::ranges::set_difference(*source_keys, context_.store.list_batches(replica, epoch),
                               std::back_inserter(missing_keys));
   // Batches with close sequences share segments at the source.
-  std::ranges::stable_sort(missing_keys, {}, &BatchKey::sequence);
+  std::ranges::sort(missing_keys, {},
+                    [](const BatchKey& key) { return std::pair(key.sequence, key); });
   for (std::span<const BatchKey> keys = missing_keys; !keys.empty();) {
     const auto permit = co_await fetches_.acquire_permit();
     // Twice the clients' budget, so that the next epoch's writes cannot starve a repair.
