@@ -17,14 +17,88 @@ A tombstone is dropped only when nothing that it hides exists on disk. Dropping 
 retained epoch is the usual rule, but here dead records stay in partly live segments, and would
 reappear.
 
-## Two thresholds
+## The space limit
 
-The two targets conflict. Under uniformly random overwrites, holding 10% dead space means cleaning
-segments that are about 80% live, which writes each byte about five times (calculated, not measured).
-So compaction tolerates 50% dead space while clients write, and 10% once they have paused for 3 s.
-`AggregationTest.CompactsPartialOverwrites` meets both targets with 96 epochs half a second apart. With
-epochs minutes apart, the strict limit applies after each, and write amplification will be higher.
-Punching holes in place of copying would avoid the conflict, and was not tried.
+Copying and space trade against each other, so compaction tolerates twice the compacted size while
+clients write, and a strict limit after a pause of 3 s. Real epochs are minutes apart, so the strict
+limit applies after each. It was 10% of dead space, which counted framing as dead and overshot. It is
+now 1.19 times the live user bytes, and compaction stops 1% below that.
+
+Write amplification of `partial` with 100 MB, 96 epochs and `--epoch-interval-seconds 4`, one run each:
+
+| Policy | Four holding readers | None |
+|---|---|---|
+| 10% dead (space amplification 1.09 and 1.11) | 2.18 | 4.65 |
+| 1.19 times the user bytes (1.17 and 1.17) | 1.57 | 3.36 |
+
+Without a held snapshot the target of 2 is missed, and copying cannot meet it. With 84% of the space
+live and uniform overwrites, the emptiest segment is about 70% live, so each byte is written
+1 / (1 - 0.7) = 3.3 times.
+
+- **Cost-benefit order failed.** Weighting the dead fraction by age to the power 0, 0.5 and 1 gave 1.54,
+  1.56 and 1.57 with holders, and 3.48, 3.42 and 3.52 without (40 MB, 3 servers). Greedy stays.
+- **A wrong measurement.** A first version of that experiment gave 1.3 and 1.6. Its pauses were so short
+  that compaction fell behind, which its peak space of 2.8 showed.
+- **A wrong estimate.** The compacted size first ignored that a chunk's records merge, so `scatter` with
+  one 64-byte run per record stayed at a space amplification of 1.48.
+
+## Holes
+
+With whole 100 KB chunks overwritten at random and idle time between epochs (`HoleTest`), holes lower
+write amplification from 2.09 to 1.02. They do nothing for the benchmark's `partial`, whose dead parts
+are rows of 400 bytes inside live records.
+
+A segment with more holes is a new object over the same file, and the old object's destruction starts
+the punching. That reuses the rule that protects readers from deletions. A list of ranges in the manifest
+was rejected for its size; a bitmap takes at most 256 bytes.
+
+The first policy punched whenever that freed 1/64 of a segment. For `keys`, segments that were 99% dead
+then got many small holes each, which delayed the deletions queued behind them on ext4 with `discard`:
+peak space amplification rose from 3.9 to 10, and the drain from 3 s to 17 s. We first blamed the
+recycling threshold, and lowering it changed nothing. A hole now counts as much as copying 1/1024 of a full
+segment, and the peak is 3.8 again.
+
+## Growth with age
+
+`append` had three causes.
+
+1. Merging eight small segments at a time copied each byte once. Waiting for 128 lowers write
+   amplification over 96 epochs from 2.04 to 1.01. Over 400 epochs of 2.5 MB per server it is 1.80, and
+   the checkpoint ratio 1.7: with no merge at all, a year's manifest would be larger than an epoch.
+2. An analysis followed almost every commit, and did not yield between small replicas. It now follows an
+   estimate of what can have died. The estimate only schedules; every removal rests on a full scan.
+   An exact incremental analysis was only reasoned about: an error in its deltas would delete live data.
+3. The benchmark's read has 64 KiB at every epoch but spans all steps, so it needs 96 disk reads at
+   epoch 96 and 5 at epoch 5. Only a rewrite could avoid that. `--series-steps 3` compares like with like.
+
+With it, the checkpoint ratio fell from 1.83 (1.36-1.90) to 1.02 (0.99-1.12) by the first two together.
+
+Two attempts failed. Analyzing whenever the limit might be exceeded made analyses ever more frequent as a
+container approached it, so a quarter must now be at stake while clients write. Sleeping 2 ms between the
+slices of a scan gave no clear gain in the ratios, and raised the peak space of `keys` from 3.8 to 5.2.
+
+At commit b9a676c, on an idle 8-core VM: 12 servers, 200 ranks, 96 epochs, four holding readers, 100 reads
+per second and reader, and a server killed during aggregation. Ratios are epochs 92-96 over 3-7, as the
+median (range) of three seeds. No run had a violation. Equal runs differ by more than 10%.
+
+| Pattern, MB per epoch | Write amp. | Space amp. | Checkpoint ratio | Read p99 ratio |
+|---|---|---|---|---|
+| `tiles`, 300 | 1.01 | 1.01 | 0.77 (0.73-1.01) | 0.73 (0.70-1.24) |
+| `keys`, 150 | 1.02 | 1.03 | 0.92 (0.87-0.95) | 1.06 (0.75-1.06) |
+| `keys`, 30 | 1.03 | 1.04 | 1.22 (1.05-1.33) | 1.14 (1.08-1.16) |
+| `append`, 50, `--series-steps 3` | 1.01 | 1.01 | 0.95 (0.69-1.06) | 0.72 (0.69-1.33) |
+| `append`, 10, `--series-steps 3` | 1.01 | 1.01 | 1.10 (0.99-1.82) | 0.88 (0.78-1.19) |
+| `append`, 10, whole series | 1.01 | 1.01 | 1.34 (0.97-1.41) | 1.44 (1.17-1.44) |
+| `partial`, 1,000 | 1.11 | 1.18 | 1.35 (1.04-1.56) | 1.01 (0.68-1.06) |
+| `partial`, 200 | 1.11 | 1.18 | 1.92 (1.57-2.19) | 1.74 (1.38-2.37) |
+| `partial`, 200, 10 reads per second | 1.12 | 1.18 | 1.20 (1.17-1.43) | 0.67 (0.57-0.83) |
+
+`partial` still grows. A chunk at epoch 96 has visible rows of most earlier epochs, so each read overlays
+and fetches many records, on the cores that the writers use; the benchmark's own verification grows too.
+The earlier policy, which merged eight segments at a time, had checkpoint ratios of 1.21 and 1.33 at
+200 MB, with a write amplification of 1.34, when other code differed too. Rewriting chunks that are both
+fragmented and often read is the next thing to try. `keys` with 30 MB compares epochs before the first
+compaction with epochs beside one. With 4 s between its epochs, its write amplification is 1.055.
 
 ## A wrong guess: merging a subset
 
@@ -45,6 +119,10 @@ Shares of the whole benchmark's samples, one run each on a shared, loaded machin
 | a bitmap with one callback per word | 10.6% |
 | scan and fill whole words | 4.8% |
 | also skip a region that a newer record repeats (a larger run: 6 servers, 1 GB) | 3.2% |
+
+An analysis now skips the overlay where each epoch replaces a key as a whole: a value, or a chunk whose
+disjoint regions repeat. A cache of hashes remembers which region lists are disjoint. Its gain was not
+measured alone; the overlay had taken a tenth of the servers' samples for `tiles`.
 
 ## Checks
 

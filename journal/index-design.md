@@ -59,3 +59,35 @@ as indexes.
 
 At 75 million, aggregation read 36 GB before payloads were inline and 9.2 GB after, with half the
 memory budget. The process still peaks 37 MB above the store's budget.
+
+## Fewer passes, and merges by group
+
+A's weaknesses were then reduced without B's pointers between segments. A compaction step may write 64
+bytes per index entry of the container, so one step replaces several that each scanned everything. Its
+outputs inherit the live sizes of its inputs, which spares the next analysis. A step writes one group
+after another, so each replica ends with few segments; 32 segments that are mostly index are merged for
+that reason alone. For inline payloads that is a merge of indexes only.
+
+75 million records on an idle 8-core VM, one run each:
+
+| | 906c9fb | 9871701, these changes alone | b9a676c, with smaller entries and holes |
+|---|---|---|---|
+| entries examined, for 82.5 million stored | 320 million | 165 million | 165 million |
+| aggregation until idle, s | 285 | 197 | 154 |
+| aggregation, GB read / written | 9.2 / 1.5 | 5.1 / 1.8 | 4.1 / 1.6 |
+| first get after a restart, MB read | 20.5 | 2.6 | 2.1 |
+| second pass of gets: CPU µs each | 148 | 61 | 107 |
+| second pass of gets: disk requests each | 1.16 | 0.98 | 0.97 |
+
+The floor is one pass, and one disk request per get, since the second pass reads other keys and the
+index is eight times the cache. CPU times on that VM vary by up to 50% between equal runs; whether that
+explains 61 against 107 µs was not established. Containers of larger values keep a lookup cost proportional to their
+segment count, which only B would remove.
+
+The first rule for that merge chose segments with at least 8 groups. On a server with hundreds of groups
+its outputs would have qualified again, for ever. It now requires a quarter of the groups.
+
+**A loser tree failed.** Commit 1b76d8c merges the indexes with a loser tree whose nodes remember shared
+prefix lengths. In three alternating pairs, an analysis of 4 million entries took 1.29 (1.19-1.50) CPU s
+against the heap's 1.43 (1.16-1.60) for 3 epochs, and 2.32 (1.40-2.34) against 2.18 (1.57-2.51) for 100. The
+heap is less code, and stays.
