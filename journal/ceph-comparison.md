@@ -48,3 +48,23 @@ BlueStore a whole block; real users would put MPI-IO's collective buffering in f
 - **`pause-writer` aborted every retry at full size.** The resumed process dropped the commit futures
   of its finished ranks, so their later epochs depended on the aborted one. The small test had passed
   because there the abort arrived only after the last write.
+
+## Sustained runs
+
+The first comparisons lasted 5 to 10 s. Each run now writes for at least 30 s, with as many epochs as
+the system manages.
+
+- **Ceph filled its OSDs.** At 443 MB/s on 6 OSDs, `blocks` reached 88% use after 14 epochs and
+  stopped: removed snapshots were trimmed more slowly than checkpoints arrived. With
+  `osd_snap_trim_priority = 63`, `osd_max_trimming_pgs = 16` and no sleep, use stays at 35%. Pausing
+  between epochs was rejected, since it would hide work that EpochStore does during its checkpoints.
+  The priority does not cost Ceph: three runs each on 12 OSDs gave 358 (346-425) MB/s with it and
+  270 (241-278) with the default of 5, on a contended host.
+- **Short runs had flattered Ceph:** `blocks` fell from 541 to 358 MB/s, and `interleaved` from 367 to
+  172, on different VMs. `keys` took 1.0 s for its first epoch and 10 s for its sixth.
+- **`scatter` does not depend on the object size.** With 2,000 ranks, objects of 8 KiB, 64 KiB,
+  256 KiB and 1 MiB cost 24,600, 24,200, 25,000 and 20,300 OSD CPU s/GB (one run each, 8 MB epochs,
+  20 MB for the last), and wrote 0.38, 0.56, 0.50 and 0.45 MB/s. 64 KiB is used. The epochs are
+  only 10 MB, so the figure gives an order of magnitude.
+- **The roofline was still too low** after it was sustained: the store wrote up to 183% of it. Its
+  buffers lacked huge pages; [data-path.md](data-path.md) has the cause.
