@@ -11,7 +11,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
-from deployment import NODE_ROLES, Deployment, Process
+from deployment import NODE_ROLES, Deployment, HarnessError, Process
 
 
 class Fault(NamedTuple):
