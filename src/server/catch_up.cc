@@ -8,12 +8,15 @@ namespace epochstore::server {
 namespace {
 
 constexpr size_t kMaxBackgroundTransferCount = 4;
-// The other slots are reserved for transfers that block a commit.
+// The other slots are reserved for urgent transfers.
 constexpr size_t kMaxTransferCount = 8;
 constexpr size_t kPipelineDepth = 3;
 // While clients write, background transfers move one part at a time and then pause for this
 // multiple of its duration. Unlike a byte rate, that needs no estimate of the disk's bandwidth.
 constexpr int kThrottlePauseFactor = 15;
+// A replica that is still behind after this many transfers gains nothing on the commits at the
+// throttled rate.
+constexpr uint32_t kMaxThrottledTransferCount = 2;
 
 wire::Message make_part_request(uint64_t transfer_id, uint64_t part_index) {
   wire::Message message;
@@ -33,13 +36,15 @@ void CatchUp::request_transfer(ReplicaId replica, EpochNumber min_through_epoch)
   if (is_transferring(replica)) return;
   const auto [entry, is_new] = jobs_.try_emplace(replica);
   entry->second.min_through_epoch = min_through_epoch;
-  if (!is_new && entry->second.is_blocking == is_blocking_commit(replica)) return;
+  if (!is_new && entry->second.is_urgent == is_urgent(replica)) return;
   needs_ranking_ = true;
   schedule_start();
 }
 
 void CatchUp::cancel_transfer(ReplicaId replica) {
-  if (!is_transferring(replica)) jobs_.erase(replica);
+  if (is_transferring(replica)) return;
+  jobs_.erase(replica);
+  finished_transfer_counts_.erase(replica);
 }
 
 bool CatchUp::have_clients_written() const {
@@ -90,12 +95,14 @@ void CatchUp::rank_jobs() {
   std::erase_if(jobs_, [&](const auto& entry) {
     return !is_transferring(entry.first) && !context_.cluster.is_assigned(entry.first);
   });
+  std::erase_if(finished_transfer_counts_,
+                [&](const auto& entry) { return !context_.cluster.is_assigned(entry.first); });
   const Time now = context_.runtime.get_time();
   std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> ranks;
   for (auto& [replica, job] : jobs_) {
-    job.is_blocking = is_blocking_commit(replica);
+    job.is_urgent = is_urgent(replica);
     if (is_transferring(replica) || job.retry_time > now) continue;
-    ranks.emplace_back(!job.is_blocking, count_healthy_peers(replica.group), job.failure_count,
+    ranks.emplace_back(!job.is_urgent, count_healthy_peers(replica.group), job.failure_count,
                        replica);
   }
   std::ranges::sort(ranks, std::greater());
@@ -109,13 +116,14 @@ void CatchUp::start_transfers() {
     const ReplicaId replica = ranked_jobs_.back();
     const auto job = jobs_.find(replica);
     if (job == jobs_.end() || !context_.cluster.is_assigned(replica)) continue;
-    const bool is_blocking = job->second.is_blocking;
-    if (running_jobs_.size() >= (is_blocking ? kMaxTransferCount : kMaxBackgroundTransferCount)) {
+    const bool is_urgent_job = job->second.is_urgent;
+    if (running_jobs_.size() >= (is_urgent_job ? kMaxTransferCount : kMaxBackgroundTransferCount)) {
       return;
     }
     // Throttled transfers share one rate. Each keeps segments alive on both servers while it runs,
     // so large ones run one after another.
-    if (!is_blocking && is_throttled() && estimate_running_bytes() >= context_.limits.part_bytes) {
+    if (!is_urgent_job && is_throttled() &&
+        estimate_running_bytes() >= context_.limits.part_bytes) {
       return;
     }
     tasks_.spawn(run_job(replica));
@@ -132,6 +140,13 @@ void CatchUp::observe_seals() {
     const bool is_known = previous != previous_seals.end() && previous->second.epoch == seal.epoch;
     lowest_seals_[id] = is_known ? previous->second : seal;
   }
+}
+
+bool CatchUp::is_urgent(ReplicaId replica) const {
+  const auto count = finished_transfer_counts_.find(replica);
+  return (count != finished_transfer_counts_.end() &&
+          count->second >= kMaxThrottledTransferCount) ||
+         is_blocking_commit(replica);
 }
 
 // Two healthy peers normally certify without this replica, and then a transfer at full speed only
@@ -188,7 +203,10 @@ Task<> CatchUp::run_job(ReplicaId replica) {
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
-  if (has_succeeded) jobs_.erase(replica);
+  if (has_succeeded) {
+    jobs_.erase(replica);
+    ++finished_transfer_counts_[replica];
+  }
   running_jobs_.erase(replica);
   schedule_start();
   on_finish_(replica);
@@ -242,7 +260,7 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
   size_t expected_bytes = running_jobs_.at(replica).value_or(max_part_bytes);
   while (context_.cluster.is_assigned(replica)) {
     std::optional<Semaphore::Permit> throttle;
-    const auto should_throttle = [&] { return is_throttled() && !is_blocking_commit(replica); };
+    const auto should_throttle = [&] { return is_throttled() && !is_urgent(replica); };
     if (should_throttle()) throttle.emplace(co_await throttle_.acquire_permit(expected_bytes));
     const Time start_time = runtime.get_time();
     while (calls.size() < (throttle ? 1 : kPipelineDepth)) {

@@ -36,7 +36,7 @@ class CatchUp {
  private:
   struct Job {
     EpochNumber min_through_epoch = 0;
-    bool is_blocking = false;  // When the job was last ranked.
+    bool is_urgent = false;  // When the job was last ranked.
     uint32_t failure_count = 0;
     Time retry_time;
   };
@@ -53,6 +53,8 @@ class CatchUp {
   uint64_t estimate_job_bytes() const;
   uint64_t estimate_running_bytes() const;
   void observe_seals();
+  // An urgent transfer goes first and is not throttled.
+  bool is_urgent(ReplicaId replica) const;
   bool is_blocking_commit(ReplicaId replica) const;
   size_t count_healthy_peers(GroupId group) const;
   std::vector<ServerId> list_sources(GroupId group);
@@ -70,6 +72,7 @@ class CatchUp {
   PeerClient& peers_;
   Callback<ReplicaId> on_finish_;
   std::map<ReplicaId, Job> jobs_;
+  std::map<ReplicaId, uint32_t> finished_transfer_counts_;  // Since the replica was last current.
   // The remaining bytes of each running job; known while its transfer is open.
   std::map<ReplicaId, std::optional<uint64_t>> running_jobs_;
   std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.

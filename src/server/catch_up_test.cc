@@ -271,6 +271,41 @@ TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {
   EXPECT_EQ(rebuild_during_writes(), 0);
 }
 
+TEST_F(CatchUpTest, ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled) {
+  for (const uint32_t server : {0, 1}) {
+    auto& disk_options = get_node(server).get_disk().get_options();
+    disk_options.min_latency = disk_options.max_latency = 20ms;
+  }
+  const auto count_transfers = [&] {
+    return get_metric(2, "full_transfers_total") + get_metric(2, "incremental_transfers_total");
+  };
+  const auto write_epoch = [&](EpochNumber epoch) {
+    for (size_t index = 0; index < kKeyCount; ++index) {
+      write_to_servers({0, 1}, make_put(epoch, std::to_string(index), make_value(index)));
+    }
+  };
+  for (EpochNumber epoch = 1; epoch <= 4; ++epoch) write_epoch(epoch);
+  commit_put(1, "key", "value", {0, 1});
+  std::vector<bool> was_throttled;
+  // Each transfer misses the epoch that commits while it runs.
+  for (EpochNumber epoch = 2; epoch <= 4; ++epoch) {
+    const double initial_count = count_transfers();
+    const double initial_bytes = get_metric(2, "transferred_bytes_total");
+    bool has_committed = false;
+    while (count_transfers() == initial_count) {
+      write_to_servers({2}, make_put(9, "key", std::string(2000, 'x')));
+      simulation.run_for(5ms);
+      if (has_committed || get_metric(2, "transferred_bytes_total") == initial_bytes) continue;
+      commit_epoch(epoch);
+      has_committed = true;
+    }
+    Metrics& metrics = get_node(2).get_metrics();
+    was_throttled.push_back(std::exchange(metrics.get_series("throttled_transfer_parts_total"), 0) >
+                            0);
+  }
+  EXPECT_EQ(was_throttled, std::vector({true, true, false}));
+}
+
 // Any server that answers gives the value of the last commit, and all of them converge.
 TEST(CatchUpPropertyTest, RandomFaultsNeverChangeACommittedValue) {
   EXPECT_TRUE(rc::check([] {
