@@ -119,6 +119,18 @@ TEST_F(PendingBatchesTest, ReadIgnoresSegmentThatOpensDuringItsFlush) {
   EXPECT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
 }
 
+TEST_F(PendingBatchesTest, ReindexedBatchesSurviveSecondCrashOnFullDisk) {
+  std::vector<Batch> batches = append_batches(5, 0, 1, 9000);
+  simulation_.run_for(1s);
+  crash_and_restart(CrashKind::kProcess);
+  batches.pop_back();  // The last partial disk block was not written.
+  ASSERT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
+  // No manifest lists the segment yet.
+  store_.get_disk().get_options().capacity_bytes = store_.get_disk().get_used_bytes();
+  crash_and_restart(CrashKind::kPowerLoss);
+  expect_durable_batches(batches);
+}
+
 TEST_F(PendingBatchesTest, BatchesSurviveProcessCrashSoonAfterWritesEnd) {
   // The first window is too small to be packed; the second is packed.
   std::vector<Batch> batches = append_batches(20, 0, 1, 300);

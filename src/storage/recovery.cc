@@ -1,6 +1,7 @@
 #include "storage/recovery.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/error.h"
 #include "protocol/placement.h"
@@ -155,15 +156,25 @@ Task<Status> recover_listed_segment(Recovery& recovery, std::shared_ptr<Segment>
   co_return co_await register_batches(recovery, segment, std::move(scan->table));
 }
 
-// Makes an index of the scanned batches durable. In format version 3 it directly follows them.
+// Makes an index of the scanned batches durable. One that the file already has needs no space, so a
+// full disk cannot lose batches that were reported as durable. In format version 3 it directly
+// follows them; one that an earlier restart appended ends the file.
 Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& scan) {
-  const std::string index =
-      IndexEncoder(scan.index, IndexVersion::k3).finish(scan.end_offset, segment.info);
-  const Result<Buffer> stored_index =
-      co_await context.disk.read_file(segment.get_name(), scan.end_offset, index.size());
-  CO_RETURN_IF_ERROR(stored_index);
-  if (stored_index->view() != index) co_return co_await append_index(context, segment, scan.index);
-  co_return co_await context.disk.sync_file(segment.get_name());
+  const uint64_t appended_bytes =
+      round_up(scan.index.encode_index(scan.end_offset, segment.info).size(), kDiskBlockBytes);
+  const uint64_t appended_offset =
+      std::max(segment.get_size(), scan.end_offset + appended_bytes) - appended_bytes;
+  const std::array candidates{std::pair(IndexVersion::k3, scan.end_offset),
+                              std::pair(IndexVersion::k4, appended_offset)};
+  for (const auto& [version, offset] : candidates) {
+    const std::string index = IndexEncoder(scan.index, version).finish(offset, segment.info);
+    const Result<Buffer> stored_index =
+        co_await context.disk.read_file(segment.get_name(), offset, index.size());
+    CO_RETURN_IF_ERROR(stored_index);
+    if (stored_index->view() == index)
+      co_return co_await context.disk.sync_file(segment.get_name());
+  }
+  co_return co_await append_index(context, segment, scan.index);
 }
 
 // Recovers a segment of batches that the manifest does not list.
