@@ -13,7 +13,8 @@ constexpr size_t kMaxTransferCount = 8;
 constexpr size_t kPipelineDepth = 3;
 // While clients write, background transfers move one part at a time and then pause for this
 // multiple of its duration. Unlike a byte rate, that needs no estimate of the disk's bandwidth.
-constexpr int kThrottlePauseFactor = 15;
+constexpr uint64_t kThrottlePauseFactor = 15;
+constexpr int64_t kMaxPauseHalvingCount = 3;  // The writers keep half of the time.
 // A replica that is still behind after this many transfers gains nothing on the commits at the
 // throttled rate.
 constexpr uint32_t kMaxThrottledTransferCount = 2;
@@ -56,7 +57,16 @@ bool CatchUp::is_throttled() const {
   return have_clients_written() || context_.runtime.get_time() < throttle_end_time_;
 }
 
+// Writers that never pause must not keep groups at two copies for long, so the factor halves for
+// each rebuild_delay in which transfers have been throttled without a break.
+uint64_t CatchUp::get_pause_factor() const {
+  const int64_t period_count = (context_.runtime.get_time() - throttle_start_time_) /
+                               std::max<Duration>(context_.settings.rebuild_delay, Duration(1));
+  return kThrottlePauseFactor >> std::min<int64_t>(period_count, kMaxPauseHalvingCount);
+}
+
 void CatchUp::handle_tick() {
+  if (jobs_.empty() || !is_throttled()) throttle_start_time_ = context_.runtime.get_time();
   if (have_clients_written()) {
     throttle_end_time_ = context_.runtime.get_time() + 3 * context_.settings.heartbeat_interval;
   }
@@ -275,8 +285,8 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
     if (throttle && should_throttle()) {
       context_.increment_metric("throttled_transfer_parts_total");
       // A small part's duration is mostly latency, which takes no bandwidth from the writers.
-      const uint64_t factor = std::clamp<uint64_t>(
-          (kThrottlePauseFactor + 1) * *part_bytes / max_part_bytes, 0, kThrottlePauseFactor);
+      const uint64_t max_factor = get_pause_factor();
+      const uint64_t factor = std::min((max_factor + 1) * *part_bytes / max_part_bytes, max_factor);
       co_await runtime.sleep_for(std::min<Duration>(factor * (runtime.get_time() - start_time),
                                                     context_.settings.suspect_timeout));
     }

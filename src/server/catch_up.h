@@ -50,6 +50,7 @@ class CatchUp {
   void start_transfers();
   bool have_clients_written() const;  // Since the last tick.
   bool is_throttled() const;
+  uint64_t get_pause_factor() const;
   uint64_t estimate_job_bytes() const;
   uint64_t estimate_running_bytes() const;
   void observe_seals();
@@ -82,6 +83,7 @@ class CatchUp {
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;
   uint64_t client_write_bytes_at_tick_ = 0;
+  Time throttle_start_time_ = context_.runtime.get_time();
   Time throttle_end_time_;
   Semaphore throttle_;  // Of the bytes in flight.
   std::unique_ptr<Timer> start_timer_;

@@ -306,6 +306,28 @@ TEST_F(CatchUpTest, ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled) {
   EXPECT_EQ(was_throttled, std::vector({true, true, false}));
 }
 
+TEST_F(CatchUpTest, ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites) {
+  commit_large_epoch(1, kMembers);
+  for (const uint32_t server : kMembers) {
+    auto& disk_options = get_node(server).get_disk().get_options();
+    disk_options.min_latency = disk_options.max_latency = 20ms;
+  }
+  const auto measure_rebuild = [&](std::chrono::milliseconds rebuild_delay) {
+    settings.rebuild_delay = rebuild_delay;
+    crash_server(2);
+    get_node(2).get_disk().restore_image({});
+    start_server(2);
+    const Time start_time = get_node(2).get_time();
+    const double initial_count = get_metric(2, "full_transfers_total");
+    while (get_metric(2, "full_transfers_total") == initial_count) {
+      write_to_servers({2}, make_put(2, "key", std::string(2000, 'x')));
+      simulation.run_for(20ms);
+    }
+    return get_node(2).get_time() - start_time;
+  };
+  EXPECT_LT(2 * measure_rebuild(200ms), measure_rebuild(300s));
+}
+
 // Any server that answers gives the value of the last commit, and all of them converge.
 TEST(CatchUpPropertyTest, RandomFaultsNeverChangeACommittedValue) {
   EXPECT_TRUE(rc::check([] {
