@@ -18,9 +18,9 @@ size, which cut off the current manifest before the new one was durable. A crash
 at that point restarted the server from an older manifest, or from none.
 
 The recorded size now follows the write. `PreallocationKeepsManifestThatExtendedItsFileOnFullDisk`
-loaded the older manifest before the fix. The other caller of `resize_file()`, `SegmentWriter`, does
-not have the fault: it keeps every write below the last size that it requested, even if that request
-failed.
+loaded the older manifest before the fix. The segment writer, which the review judged free of the fault,
+acquired it later ([promise-check.md](promise-check.md#second-round)). Fixing the caller had been too
+little: preallocation is now `Disk::allocate_file()`, which cannot shrink a file.
 
 **A file that exists at start-up is not necessarily durable.** Both reviews missed this, and real power
 loss found it: see [promise-check.md](promise-check.md#second-round).
@@ -91,7 +91,7 @@ declarations that only tests use.
 | protocol logic without I/O | Only the coordinator's state machine and the Raft core are pure. The rest are coroutines over `Runtime` and `Disk`, which serves the same purpose: the simulator runs them unchanged. |
 | duplication | No two places share six identical lines. Two benchmarks had the same loop to run one task, which is now shared. |
 | dead code | `unite_runs()` had lost its last caller. `concatenate_buffers()` and `get_task_count()` serve only the simulator and tests, and stay beside their types. |
-| one job per file | No source file exceeds 500 lines. `pending_batches.cc` is the one that mixes jobs: windows, recovery and reads for repair. |
+| one job per file | No source file exceeds 500 lines. `pending_batches.cc` mixed windows, recovery and reads for repair; the last two moved out. |
 | names | Functions have a verb and a noun. "Victim" in the benchmark and the cache was replaced. |
 
 ## The README in a minimal root

@@ -42,3 +42,49 @@ The harness had one defect. Its initial kill of all nodes waited for each exit b
 next signal, which took minutes with 405 nodes and made it a rolling failure. It now signals all
 nodes first, as the episodes do. A second developer checked that the change alters no limit, seed or
 workload.
+
+## Second round
+
+A second checker, again before reading the product, compared the harness with the manual.
+
+| Documented, but never exercised on real processes | Added |
+|---|---|
+| chunks and values of several MiB, partly overwritten under old pins | the array `bulk`, and 3 MB values |
+| `resize`, strides, index-list reads, automatic chunk shapes, attributes | `series`, `tiles`, steps in boxes |
+| `put_many` and `delete_keys` of tiny records | `records` |
+| `borrow_snapshot` of an epoch that is being aggregated | unpinned reads |
+| `node add`, `drain` and `remove`; SIGTERM; a corrupted replica | fault kinds |
+| a leader that reaches its peers but no server | `--separate-coordinators` |
+| equal replicas | `epochstore verify` after the audit |
+
+Still left to the simulator and the integration tests: clock jumps, full and failing disks, torn
+blocks, pins with a time to live, operator aborts and credentials.
+
+The additions found four faults. None gave a reader wrong bytes, but the first lost committed data.
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A preallocation truncated a segment.** The zero-copy append started its writes before it updated the size, so the next preallocation asked for less than had been written. All replicas could do the same, and the digest, which is computed in memory, still matched. Present from `53956ac` to `4b240ff`; never released. | Seeds 3121 and 3125, 2 of 12 runs at `1a98733`. In the first, every replica of a 3 MiB chunk had 0.4 to 1.4 MB of zeros, starting at eight times the previous file size. | `Disk::allocate_file()` cannot shrink. `FileEqualsTheAppendedBytes` |
+| **A restored directory was not durable.** A node started on a `cp` of its directory became healthy, lost power a minute later, and had empty `IDENTITY` files. | the rehearsal on separate machines | A node syncs its files at start, for about 0.15 ms each. `OpeningSyncsFilesThatWereCopiedIntoTheDirectory` |
+| **Catch-up never ended for a hot group.** The history keeps eight digests. A throttled transfer outlasted eight commits, and so did each later one. | Seeds 3303, 3304 and 3313, 3 of 13 runs after `4b240ff`: not healthy in 180 s, with one or two groups left and 3.8 GB transferred to one server. | The third consecutive transfer is not throttled. Five reruns of 3303 and 3313 passed, with waits of at most 37 s. `ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled` |
+| **The throttle starved a rebuild** under writes that never pause. | Seed 3304 with `server_memory_bytes` of 32 MiB, after the previous fix: converging at 4 to 5 MB/s per server, and not healthy in 180 s. | The pause halves for each `rebuild_delay`. Two reruns passed, in 128 and 171 s as a whole. `ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites` |
+
+Wrong guesses and lessons:
+
+- The truncation was first blamed on hole punching, which had landed minutes earlier. Two of the three
+  files had no hole.
+- Four earlier runs with the faulty code had passed. A repair from a peer hides a replica that damages
+  itself, so a run now fails if a server logs damage that was not injected. The simulator's payloads
+  are too small to span several writes.
+- The unsynced `cp` looked like a defect of the test. But the sequence is within the documented fault
+  model, so the product was changed, and the later runs still restore without `sync`.
+- Keeping more digests would remove the cause of the endless catch-up, but enlarges every directive
+  and keeps pending batches alive. It was not built. A group whose unthrottled transfer outlasts eight
+  commits can therefore still stay behind until the commits slow down.
+
+Two changes to the simulator's checks were reviewed. An abort that names unreachable servers is allowed
+only after two server outages in that epoch, which matches the documented behaviour.
+`CongestedLinksEndNoSession` had never unblocked its links, and is stricter now.
+
+A first final run at `6e7fd2c` was stopped after six minutes, without a failure, because two more fixes
+landed. No limit, seed or workload was changed to make a run pass.
