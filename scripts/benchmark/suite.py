@@ -30,7 +30,7 @@ FREQUENT_READS = "--reads-per-second 100"
 # The other ranks must finish two epochs before the abort.
 WRITER_FAULT = "--ready-successor --writer-timeout-ms 5000 --epoch-bytes 500000000"
 FAULTS = Suite(
-    f"{STANDARD_SHAPE} --pattern tiles --epochs 7 --epoch-bytes 1000000000 --timeout-seconds 120",
+    f"{STANDARD_SHAPE} --pattern tiles --epochs 9 --epoch-bytes 1000000000 --timeout-seconds 120",
     {
         "idle-rebuild": "--measure-rebuild",
         "kill-server": "--fault kill-server",
@@ -39,7 +39,7 @@ FAULTS = Suite(
         "kill-leader": "--fault kill-leader",
         "pause-writer": f"--fault pause-writer {WRITER_FAULT}",
         "kill-writer": f"--fault kill-writer {WRITER_FAULT}",
-        "lose-server": "--fault lose-server",
+        "lose-server": "--fault lose-server --epochs 15",
         "tail-zipf": FREQUENT_READS,
         "tail-hot": f"{FREQUENT_READS} --hot-positions 4",
         "tail-slow-server": f"{FREQUENT_READS} --fault slow-server",

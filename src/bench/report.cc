@@ -184,8 +184,12 @@ void add_fault_fields(Json& report, const CheckpointOptions& options,
   if (options.fault == Fault::kNone || fault_step >= measurements.steps.size()) return;
   Json& fault = report["fault"];
   const std::span steps(measurements.steps);
-  // A slow server affects every remaining step; the other faults affect one.
-  const size_t step_count = options.fault == Fault::kSlowServer ? steps.size() - fault_step : 1;
+  // A slow server or a rebuild lasts for several steps.
+  const double end_time = fault.value("end_time", 0.0);
+  const size_t step_count =
+      1 + std::ranges::count_if(steps.subspan(fault_step + 1), [&](const StepMeasurement& step) {
+        return step.start_time < end_time;
+      });
   const double fault_seconds =
       find_median_seconds(steps.subspan(fault_step, step_count)).value_or(0);
   fault["checkpoint_seconds"] = fault_seconds;
