@@ -35,3 +35,18 @@ second effect shrinks with the square root of the chunk count, and is under 1% a
 | 1 MiB chunks, 100 machines, one run | The busiest server's excess fell from 18 to 10%, and the write rate did not rise (2.3 against 2.6 to 2.9 GB/s). Not taken. |
 | returning unused credit, and skipping silent servers later | See [failure detection](failure-detection.md#writers). Taken. |
 | placement weighted by measured speed | Only reasoned about. A slow machine's own ranks must still send through its link, and speeds drifted by 20% between runs. |
+
+## 400 machines: not solved
+
+On 400 two-core machines, one run of four 30 GB epochs each:
+
+| Version and timeouts | Write rate, GB/s | Commit time, s |
+|---|---|---|
+| 0.1.0, default | 2.8 | 1.2 to 2.7 |
+| 606f9ef, default | 3.6 (2.4 and 4.4 in two earlier runs) | 1.3 to 4.0 (up to 9.6 in those) |
+| 606f9ef, longer | 5.2 | 0.27 to 0.55 |
+
+Returning credit and skipping later therefore show no gain beyond the noise at this size, and the longer timeouts are still
+better. The slowest machines received under 30 MB/s. Whether the remaining repairs come from the writers' silence rule or
+from the coordinator's suspicion was not measured. Nor was the cause of the 8 to 12 s commits in the run with three
+server faults; the cut of a server from only some hosts is the first thing to repeat alone.

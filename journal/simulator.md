@@ -55,6 +55,8 @@ Five of the first 335,000 seeds aborted an epoch after one server failure while 
 | `60d988f` | membership | about 99,000 | 11: a full group that could not shed a member, fixed since |
 | `1b76d8c` | general | 200,001 to 300,000 | 0 |
 | `1b76d8c` | membership | 1 to 100,000; 200,001 to 220,000 | 1: seed 67811 |
+| `606f9ef` | general | 1 to 200,000 | 0 |
+| `606f9ef` | membership | 1 to 100,000 | 0 |
 
 In seed 67811 one holder of a batch lost power, and the operator removed the other while it was isolated. That abort is
 documented, but the history counted a removed server as lost only once it stopped. It now accepts an abort that names
