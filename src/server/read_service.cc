@@ -4,6 +4,7 @@
 #include <numeric>
 #include <optional>
 
+#include "common/radix_sort.h"
 #include "epochstore/limits.h"
 
 namespace epochstore::server {
@@ -182,13 +183,16 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
 
 Task<> ReadService::read_window(const wire::ReadRequest& request, int first_index,
                                 const ReadScope& scope, std::vector<Result<Buffer>>& results) {
-  const auto get_batch_id = [&](int index) {
-    const auto& item = request.items(index);
-    return item.region().empty() ? int64_t{item.group()} : -1 - int64_t{index};
-  };
+  // The values of one group form a batch, and each chunk is one by itself.
+  std::vector<uint64_t> batch_ids(results.size());
+  for (int index = first_index; uint64_t& id : batch_ids) {
+    const auto& item = request.items(index++);
+    id = item.region().empty() ? item.group() : static_cast<uint64_t>(index) << 32;
+  }
+  const auto get_batch_id = [&](int index) { return batch_ids[index - first_index]; };
   std::vector<int> indexes(results.size());
   std::iota(indexes.begin(), indexes.end(), first_index);
-  std::ranges::sort(indexes, {}, [&](int index) { return std::pair(get_batch_id(index), index); });
+  sort_by_integer_key(indexes, get_batch_id);
   std::vector<Task<>> reads;
   for (auto begin = indexes.begin(); begin != indexes.end();) {
     const auto end =

@@ -87,17 +87,17 @@ class SectionReader {
   Task<Result<BufferList>> read_group_blocks() {
     const auto directory = co_await reader_.load_directory(segment_);
     CO_RETURN_IF_ERROR(directory);
-    const auto& blocks = (*directory)->blocks();
+    const std::span blocks = (*directory)->get_blocks();
     const std::string prefix = make_group_prefix(group_);
     const auto [first, end] =
-        std::ranges::equal_range(blocks, prefix, {}, [](const disk::Directory::Block& block) {
-          return std::string_view(block.last_key()).substr(0, kGroupPrefixBytes);
+        std::ranges::equal_range(blocks, prefix, {}, [](const IndexDirectory::Block& block) {
+          return block.last_key.substr(0, kGroupPrefixBytes);
         });
     if (first == blocks.end()) co_return report_mismatch();
     // The group's last entries can be in a block that ends with a later group.
     co_return co_await reader_.read_blocks(
         segment_, **directory, static_cast<int>(first - blocks.begin()),
-        std::min(static_cast<int>(end - blocks.begin()) + 1, blocks.size()));
+        std::min(static_cast<int>(end - blocks.begin()) + 1, (*directory)->get_block_count()));
   }
 
   // Returns the group's entries at `positions`.

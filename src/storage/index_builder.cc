@@ -123,20 +123,6 @@ class IndexEncoder::BlockEncoder {
   EntryContext context_;
 };
 
-uint64_t get_key_word(std::string_view key, size_t offset) {
-  constexpr size_t kWordBytes = sizeof(uint64_t);
-  if (offset >= key.size()) return 0;
-  uint64_t word = 0;
-  if (key.size() < kWordBytes) {
-    for (const char byte : key.substr(offset)) word = word << 8 | static_cast<uint8_t>(byte);
-    return word << 8 * (kWordBytes - (key.size() - offset));
-  }
-  // A copy of constant size is one instruction, so the last word overlaps the one before it.
-  const size_t start = std::min(offset, key.size() - kWordBytes);
-  std::memcpy(&word, key.data() + start, kWordBytes);
-  return __builtin_bswap64(word) << 8 * (offset - start);
-}
-
 char* IndexBuilder::reserve_bytes(size_t max_bytes) {
   if (arena_.empty() || last_buffer_used_bytes_ + max_bytes > arena_.back().size()) {
     arena_.push_back(Buffer::allocate(

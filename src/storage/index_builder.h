@@ -11,9 +11,6 @@
 
 namespace epochstore::storage {
 
-// Eight bytes of `key`, from `offset`, as a big-endian number that is padded with zeros.
-uint64_t get_key_word(std::string_view key, size_t offset);
-
 // Collects a segment's entries in any order.
 class IndexBuilder {
  public:

@@ -30,6 +30,21 @@ void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& objec
 std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key = {});
 ObjectId get_sort_key_object(std::string_view sort_key);
 
+// Eight bytes of `key`, from `offset`, as a big-endian number that is padded with zeros.
+inline uint64_t get_key_word(std::string_view key, size_t offset) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  if (offset >= key.size()) return 0;
+  uint64_t word = 0;
+  if (key.size() < kWordBytes) {
+    for (const char byte : key.substr(offset)) word = word << 8 | static_cast<uint8_t>(byte);
+    return word << 8 * (kWordBytes - (key.size() - offset));
+  }
+  // A copy of constant size is one instruction, so the last word overlaps the one before it.
+  const size_t start = std::min(offset, key.size() - kWordBytes);
+  std::memcpy(&word, key.data() + start, kWordBytes);
+  return __builtin_bswap64(word) << 8 * (offset - start);
+}
+
 // One version of a key. The views point into an index block.
 struct Entry {
   RecordKind kind = RecordKind::kWrite;
@@ -78,7 +93,7 @@ inline uint64_t get_checksum_bytes(uint64_t payload_bytes) {
 }
 uint32_t compute_piece_checksum(std::string_view piece);
 std::string make_filter(std::span<const uint64_t> key_hashes);
-bool may_contain_key(const disk::Directory::Block& block, uint64_t key_hash);
+bool may_contain_key(std::string_view filter, uint64_t key_hash);
 
 class BlockDecoder {
  public:

@@ -33,7 +33,7 @@ RC_GTEST_PROP(IndexFormatTest, SeekFindsFirstKeyNotBelowStart, ()) {
   for (const disk::Directory::Block& block : directory.blocks()) {
     BlockDecoder decoder(std::string_view(index).substr(block.offset(), block.size()), start_key);
     while (decoder.read_next()) {
-      RC_ASSERT(may_contain_key(block, compute_hash64(decoder.get_key())));
+      RC_ASSERT(may_contain_key(block.filter(), compute_hash64(decoder.get_key())));
       if (decoder.get_key() >= start_key) decoded_keys.push_back(decoder.get_key());
     }
     RC_ASSERT(!decoder.has_failed());
@@ -69,7 +69,7 @@ RC_GTEST_PROP(IndexFormatTest, PositionsIdentifyEntriesWithinTheirGroup, ()) {
       const std::string& key = decoded_keys.emplace_back(decoder.get_key());
       const uint64_t record_index = decoder.get_entry().order.sequence;
       RC_ASSERT(key == sort_keys.at(record_index));
-      RC_ASSERT(may_contain_key(block, compute_hash64(key)));
+      RC_ASSERT(may_contain_key(block.filter(), compute_hash64(key)));
       const uint32_t expected_position = group_entry_counts[key.substr(0, kGroupPrefixBytes)]++;
       RC_ASSERT(encoder.get_positions()[record_index] == expected_position);
     }

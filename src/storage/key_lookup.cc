@@ -14,13 +14,13 @@ constexpr int kMaxSkippedEntryCount = 16;
 
 struct SegmentIndex {
   const Segment* segment = nullptr;
-  std::shared_ptr<const disk::Directory> directory;
+  std::shared_ptr<const IndexDirectory> directory;
 };
 
 // An index block whose filter matches the keys of `Lookup::probes_` up to `probe_end`.
 struct BlockVisit {
   const Segment* segment = nullptr;
-  const disk::Directory::Block* block = nullptr;
+  const IndexDirectory::Block* block = nullptr;
   size_t probe_end = 0;
   Buffer bytes;
 };
@@ -54,19 +54,19 @@ class Lookup {
   std::span<BlockVisit> get_visits() { return {visits_.data(), visits_.size()}; }
 
   void select_blocks(const SegmentIndex& index) {
-    const auto& blocks = index.directory->blocks();
+    const IndexDirectory& directory = *index.directory;
     int block_index = -1;
     for (size_t first_key = 0; first_key < keys_.size();) {
-      block_index = find_block(*index.directory, keys_[first_key]->sort_key, block_index + 1);
-      if (block_index == blocks.size()) return;
-      const disk::Directory::Block& block = blocks[block_index];
+      block_index = directory.find_block(keys_[first_key]->sort_key, block_index + 1);
+      if (block_index == directory.get_block_count()) return;
+      const IndexDirectory::Block& block = directory.get_block(block_index);
       const size_t initial_probe_count = probes_.size();
       for (size_t key = first_key; key < keys_.size(); ++key) {
-        const int comparison = keys_[key]->sort_key.compare(block.last_key());
+        const int comparison = keys_[key]->sort_key.compare(block.last_key);
         if (comparison > 0) break;
         // The versions of a block's last key can continue in the next block.
         if (comparison < 0) first_key = key + 1;
-        if (may_contain_key(block, key_hashes_[key])) probes_.push_back(keys_[key]);
+        if (may_contain_key(block.filter, key_hashes_[key])) probes_.push_back(keys_[key]);
       }
       if (probes_.size() == initial_probe_count) continue;
       visits_.push_back({index.segment, &block, probes_.size()});

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
-#include <unordered_map>
 
 #include "common/buffer.h"
 #include "storage/chunk_image.h"
-#include "storage/storage.pb.h"
+#include "storage/index_directory.h"
 
 namespace epochstore::storage {
 
@@ -33,7 +33,7 @@ struct CacheKey {
 };
 
 struct CacheValue {
-  std::shared_ptr<const disk::Directory> directory;
+  std::shared_ptr<const IndexDirectory> directory;
   std::shared_ptr<const ChunkImage> image;
   Buffer bytes;  // Of the other kinds.
 };
@@ -82,7 +82,7 @@ class SegmentCache {
   Queue index_blocks_;
   Queue pages_;
   Queue extents_;  // And images.
-  std::unordered_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
+  boost::unordered_flat_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
 };
 
 }  // namespace epochstore::storage

@@ -16,9 +16,9 @@ CacheKey get_directory_key(const Segment& segment) {
   return {info.id(), CacheKind::kDirectory, info.directory_offset(), info.directory_size()};
 }
 
-CacheKey get_block_key(const Segment& segment, const disk::Directory::Block& block) {
-  return {segment.info.id(), CacheKind::kIndexBlock, segment.info.index_offset() + block.offset(),
-          block.size()};
+CacheKey get_block_key(const Segment& segment, const IndexDirectory::Block& block) {
+  return {segment.info.id(), CacheKind::kIndexBlock, segment.info.index_offset() + block.offset,
+          block.size};
 }
 
 // Verifies the pieces that `range` touches. `data` starts at byte `data_offset` of the file.
@@ -84,22 +84,19 @@ Task<Result<CacheValue>> SegmentReader::read_value(std::shared_ptr<const Segment
   if (key.kind != CacheKind::kDirectory) {
     co_return CacheValue{.bytes = Buffer::copy_from(data->view())};
   }
-  auto directory = std::make_shared<disk::Directory>();
-  if (!directory->ParseFromArray(data->data(), static_cast<int>(data->size()))) {
-    co_return report_corruption(*segment, key.offset, "malformed directory");
-  }
+  auto directory = IndexDirectory::decode(data->view());
+  if (!directory) co_return report_corruption(*segment, key.offset, "malformed directory");
   co_return CacheValue{.directory = std::move(directory)};
 }
 
 Task<> SegmentReader::fill_cache(CacheKey key, size_t memory_bytes,
                                  Task<Result<CacheValue>> loader) {
-  constexpr size_t kDirectoryBytesPerBlock = 192;
   loading_bytes_ += memory_bytes;
   const Result<CacheValue> value = co_await loader;
   loading_bytes_ -= memory_bytes;
   if (value.is_ok()) {
-    const size_t block_count = value->directory ? value->directory->blocks_size() : 0;
-    cache_.insert_value(key, *value, memory_bytes + block_count * kDirectoryBytesPerBlock);
+    cache_.insert_value(key, *value,
+                        value->directory ? value->directory->get_memory_bytes() : memory_bytes);
   }
   auto waiters = waiters_.extract(key);
   for (Callback<Result<CacheValue>>& waiter : waiters.mapped()) waiter(value);
@@ -123,13 +120,12 @@ Task<Result<CacheValue>> SegmentReader::load_range(const Segment& segment, Cache
                     read_value(segment.shared_from_this(), request));
 }
 
-std::shared_ptr<const disk::Directory> SegmentReader::find_cached_directory(
-    const Segment& segment) {
+std::shared_ptr<const IndexDirectory> SegmentReader::find_cached_directory(const Segment& segment) {
   const CacheValue* const value = cache_.find_value(get_directory_key(segment));
   return value != nullptr ? value->directory : nullptr;
 }
 
-Task<Result<std::shared_ptr<const disk::Directory>>> SegmentReader::load_directory(
+Task<Result<std::shared_ptr<const IndexDirectory>>> SegmentReader::load_directory(
     const Segment& segment) {
   const Result<CacheValue> value =
       co_await load_range(segment, {get_directory_key(segment), segment.info.directory_checksum()});
@@ -144,12 +140,12 @@ Task<Result<Buffer>> SegmentReader::load_bytes(const Segment& segment, CacheRequ
 }
 
 Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
-                                               const disk::Directory::Block& block) {
-  return load_bytes(segment, {get_block_key(segment, block), block.checksum()});
+                                               const IndexDirectory::Block& block) {
+  return load_bytes(segment, {get_block_key(segment, block), block.checksum});
 }
 
 const Buffer* SegmentReader::find_cached_block(const Segment& segment,
-                                               const disk::Directory::Block& block) {
+                                               const IndexDirectory::Block& block) {
   const CacheValue* const value = cache_.find_value(get_block_key(segment, block));
   return value != nullptr ? &value->bytes : nullptr;
 }
@@ -166,23 +162,23 @@ Task<> SegmentReader::load_index(std::shared_ptr<const Segment> segment) {
     co_return;
   }
   std::vector<Task<Result<Buffer>>> loads;
-  for (const auto& block : (*directory)->blocks()) loads.push_back(load_block(*segment, block));
+  for (const auto& block : (*directory)->get_blocks()) loads.push_back(load_block(*segment, block));
   std::ignore = co_await wait_for_all(std::move(loads));
 }
 
 Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
-                                                    const disk::Directory& directory,
+                                                    const IndexDirectory& directory,
                                                     int first_index, int end_index) {
-  const uint64_t offset = segment.info.index_offset() + directory.blocks(first_index).offset();
+  const uint64_t offset = segment.info.index_offset() + directory.get_block(first_index).offset;
   size_t size = 0;
-  for (int index = first_index; index < end_index; ++index) size += directory.blocks(index).size();
+  for (int index = first_index; index < end_index; ++index) size += directory.get_block(index).size;
   const Result<Buffer> data = co_await read_exactly(segment, offset, size);
   CO_RETURN_IF_ERROR(data);
   BufferList blocks;
   size_t block_offset = 0;
   for (int index = first_index; index < end_index; ++index) {
-    blocks.push_back(data->slice(block_offset, directory.blocks(index).size()));
-    if (compute_hash64(blocks.back().view()) != directory.blocks(index).checksum()) {
+    blocks.push_back(data->slice(block_offset, directory.get_block(index).size));
+    if (compute_hash64(blocks.back().view()) != directory.get_block(index).checksum) {
       co_return report_corruption(segment, offset + block_offset, "index checksum mismatch");
     }
     block_offset += blocks.back().size();

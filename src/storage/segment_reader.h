@@ -19,13 +19,13 @@ class SegmentReader {
 
   explicit SegmentReader(StoreContext& context);
 
-  std::shared_ptr<const disk::Directory> find_cached_directory(const Segment& segment);
-  Task<Result<std::shared_ptr<const disk::Directory>>> load_directory(const Segment& segment);
+  std::shared_ptr<const IndexDirectory> find_cached_directory(const Segment& segment);
+  Task<Result<std::shared_ptr<const IndexDirectory>>> load_directory(const Segment& segment);
   // The result is null for a miss, and valid until the next load.
-  const Buffer* find_cached_block(const Segment& segment, const disk::Directory::Block& block);
-  Task<Result<Buffer>> load_block(const Segment& segment, const disk::Directory::Block& block);
+  const Buffer* find_cached_block(const Segment& segment, const IndexDirectory::Block& block);
+  Task<Result<Buffer>> load_block(const Segment& segment, const IndexDirectory::Block& block);
   // Reads the blocks [first_index, end_index) with one request, past the cache.
-  Task<Result<BufferList>> read_blocks(const Segment& segment, const disk::Directory& directory,
+  Task<Result<BufferList>> read_blocks(const Segment& segment, const IndexDirectory& directory,
                                        int first_index, int end_index);
   // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
   // concurrently.

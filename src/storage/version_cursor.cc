@@ -12,14 +12,6 @@ constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
 
 }  // namespace
 
-int find_block(const disk::Directory& directory, std::string_view key, int first_index) {
-  const auto& blocks = directory.blocks();
-  const auto block = std::partition_point(
-      blocks.begin() + first_index, blocks.end(),
-      [key](const disk::Directory::Block& other) { return other.last_key() < key; });
-  return static_cast<int>(block - blocks.begin());
-}
-
 // A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
 void sort_versions(std::span<Entry> entries) {
   const auto get_precedence = [](const Entry& entry) {
@@ -41,21 +33,21 @@ VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments,
 }
 
 bool VersionCursor::select_first_block(Source& source) const {
-  source.next_block_index = find_block(*source.directory, range_.start_key);
-  return source.next_block_index != source.directory->blocks_size();
+  source.next_block_index = source.directory->find_block(range_.start_key);
+  return source.next_block_index != source.directory->get_block_count();
 }
 
 // A scan still takes its first and last block from the cache: the scans of other groups share them.
 Task<Status> VersionCursor::load_next_block(Source& source) {
-  const disk::Directory& directory = *source.directory;
+  const IndexDirectory& directory = *source.directory;
   const int block_index = source.next_block_index++;
   if (range_.pattern == AccessPattern::kScan && !source.block.empty() &&
       source.prefetched_blocks.empty()) {
     const size_t max_bytes = std::min(kMaxReadAheadBytes, kTotalReadAheadBytes / sources_.size());
     int end_index = block_index;
-    for (size_t bytes = 0; bytes < max_bytes && end_index < directory.blocks_size() &&
-                           is_in_range(directory.blocks(end_index).last_key());) {
-      bytes += directory.blocks(end_index++).size();
+    for (size_t bytes = 0; bytes < max_bytes && end_index < directory.get_block_count() &&
+                           is_in_range(directory.get_block(end_index).last_key);) {
+      bytes += directory.get_block(end_index++).size;
     }
     if (end_index != block_index) {
       const Result<BufferList> blocks =
@@ -66,7 +58,7 @@ Task<Status> VersionCursor::load_next_block(Source& source) {
   }
   if (source.prefetched_blocks.empty()) {
     Result<Buffer> block =
-        co_await reader_.load_block(*source.segment, directory.blocks(block_index));
+        co_await reader_.load_block(*source.segment, directory.get_block(block_index));
     CO_RETURN_IF_ERROR(block);
     source.block = *std::move(block);
   } else {
@@ -87,7 +79,7 @@ Task<Result<bool>> VersionCursor::advance_source(Source& source) {
       co_return make_error(ErrorCode::kCorruption, "{} has a malformed index block",
                            source.segment->get_name());
     }
-    if (source.next_block_index == source.directory->blocks_size()) co_return false;
+    if (source.next_block_index == source.directory->get_block_count()) co_return false;
     CO_RETURN_IF_ERROR(co_await load_next_block(source));
   }
 }

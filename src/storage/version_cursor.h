@@ -57,7 +57,7 @@ class VersionCursor {
  private:
   struct Source {
     const Segment* segment = nullptr;
-    std::shared_ptr<const disk::Directory> directory;
+    std::shared_ptr<const IndexDirectory> directory;
     int next_block_index = 0;
     Buffer block;
     BufferList prefetched_blocks;  // In reverse order.
@@ -83,9 +83,6 @@ class VersionCursor {
   std::vector<Source*> heap_;  // The sources that have an entry, lowest key on top.
 };
 
-// Returns the first block from `first_index` on that has a key at or above `key`, or the block
-// count.
-int find_block(const disk::Directory& directory, std::string_view key, int first_index = 0);
 // Orders the versions of one key as KeyVersions requires.
 void sort_versions(std::span<Entry> entries);
 
