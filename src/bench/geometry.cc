@@ -45,6 +45,17 @@ Grid::Grid(uint64_t min_cell_count, double cell_height, double cell_width, uint6
       rows(make_axis(divide_rounding_up(min_cell_count, columns.get_part_count()), cell_height,
                      hash_numbers(seed, 1))) {}
 
+std::vector<uint64_t> Grid::list_cells(Range row_range, Range column_range) const {
+  std::vector<uint64_t> cells;
+  for (uint64_t row = row_range.begin; row < row_range.end; row = get_rows(cells.back()).end) {
+    for (uint64_t column = column_range.begin; column < column_range.end;
+         column = get_columns(cells.back()).end) {
+      cells.push_back(find_cell(row, column));
+    }
+  }
+  return cells;
+}
+
 Hyperslab make_box(const std::vector<Range>& ranges) {
   Hyperslab box;
   for (const Range& range : ranges) {

@@ -13,6 +13,7 @@ struct Range {
 
   uint64_t get_length() const { return end - begin; }
   bool contains(uint64_t index) const { return begin <= index && index < end; }
+  bool overlaps(Range other) const { return begin < other.end && other.begin < end; }
 };
 
 inline uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
@@ -48,6 +49,8 @@ struct Grid {
   uint64_t find_cell(uint64_t row, uint64_t column) const {
     return rows.find_part(row) * columns.get_part_count() + columns.find_part(column);
   }
+  // The cells that overlap a rectangle, which is not empty.
+  std::vector<uint64_t> list_cells(Range row_range, Range column_range) const;
 
   Partition columns;
   Partition rows;

@@ -325,21 +325,26 @@ class PartialWorkload final : public Workload {
   void fill_expected_row(History history, uint32_t array, uint64_t first_index,
                          std::span<uint64_t> elements) const override {
     Workload::fill_expected_row(history.first(1), array, first_index, elements);
-    const auto apply_windows = [&](uint64_t cell, uint64_t row, Range columns, auto part) {
+  }
+
+  // Once per read: replaying the history for each row would take the writers' cores.
+  std::vector<Overwrite> list_overwrites(History history, const ArrayAccess& read) const override {
+    const auto& box = std::get<Hyperslab>(read.selection);
+    const Range rows{box.start[0], box.start[0] + box.count[0]};
+    const Range columns{box.start[1], box.start[1] + box.count[1]};
+    std::vector<Overwrite> overwrites;
+    for (const uint64_t cell : grid_.list_cells(rows, columns)) {
       for (uint32_t step = 1; step < history.size(); ++step) {
-        std::array<Window, 2> windows = get_windows(step, array, cell);
+        std::array<Window, 2> windows = get_windows(step, read.array, cell);
         if (windows[0].rank > windows[1].rank) std::swap(windows[0], windows[1]);
         for (const Window& window : windows) {
-          const uint64_t begin = std::max(columns.begin, window.columns.begin);
-          const uint64_t end = std::min(columns.end, window.columns.end);
-          if (!window.rows.contains(row) || begin >= end) continue;
-          fill_payload(get_stream(history[step], array, get_variant(window.rank)),
-                       row * grid_.columns.get_length() + begin,
-                       part.subspan(begin - columns.begin, end - begin));
+          if (!window.rows.overlaps(rows) || !window.columns.overlaps(columns)) continue;
+          overwrites.push_back({window.rows, window.columns,
+                                get_stream(history[step], read.array, get_variant(window.rank))});
         }
       }
-    };
-    visit_cells(grid_, first_index, elements, apply_windows);
+    }
+    return overwrites;
   }
 
   // Counts the elements of one cell that a window of one of `steps` covers.

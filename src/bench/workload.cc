@@ -6,6 +6,24 @@
 #include <cstring>
 
 namespace epochstore::bench {
+namespace {
+
+// `elements` lie within one row.
+void apply_overwrites(std::span<const Overwrite> overwrites, uint64_t row_length,
+                      uint64_t first_index, std::span<uint64_t> elements) {
+  if (overwrites.empty()) return;
+  const uint64_t row = first_index / row_length;
+  const uint64_t first_column = first_index % row_length;
+  for (const Overwrite& overwrite : overwrites) {
+    const uint64_t begin = std::max(first_column, overwrite.columns.begin);
+    const uint64_t end = std::min(first_column + elements.size(), overwrite.columns.end);
+    if (!overwrite.rows.contains(row) || begin >= end) continue;
+    fill_payload(overwrite.stream, row * row_length + begin,
+                 elements.subspan(begin - first_column, end - begin));
+  }
+}
+
+}  // namespace
 
 Workload::Workload(const WorkloadOptions& options, const KeySpace::Options& key_options)
     : options_(options), key_space_([&] {
@@ -79,6 +97,7 @@ std::optional<Mismatch> Workload::find_mismatch(History history, const ArrayAcce
                                                 const Shape& shape,
                                                 std::span<const uint64_t> elements) const {
   std::array<uint64_t, 1024> buffer;  // Stays in the first-level cache.
+  const std::vector<Overwrite> overwrites = list_overwrites(history, read);
   std::optional<Mismatch> mismatch;
   uint64_t offset = 0;
   visit_runs(read.selection, shape, [&](uint64_t first_index, uint64_t length) {
@@ -86,6 +105,7 @@ std::optional<Mismatch> Workload::find_mismatch(History history, const ArrayAcce
       const std::span expected(buffer.data(), std::min(length - begin, buffer.size()));
       const std::span actual = elements.subspan(offset, expected.size());
       fill_expected_row(history, read.array, first_index + begin, expected);
+      apply_overwrites(overwrites, shape.back(), first_index + begin, expected);
       if (std::memcmp(actual.data(), expected.data(), actual.size_bytes()) != 0) {
         const auto position = std::ranges::mismatch(expected, actual).in1;
         mismatch = Mismatch{offset + (position - expected.begin()), *position};

@@ -46,6 +46,13 @@ struct Mismatch {
   uint64_t expected_element = 0;
 };
 
+// A rectangle of a two-dimensional array that a later write replaces with elements of `stream`.
+struct Overwrite {
+  Range rows;
+  Range columns;
+  uint64_t stream = 0;
+};
+
 // What every rank writes in every step, and therefore what every read must return. Immutable.
 class Workload {
  public:
@@ -78,6 +85,10 @@ class Workload {
   // `elements` lie within one row. By default, every step overwrites every element.
   virtual void fill_expected_row(History history, uint32_t array, uint64_t first_index,
                                  std::span<uint64_t> elements) const;
+  // What replaces the results of fill_expected_row() in the selection of `read`, oldest first.
+  virtual std::vector<Overwrite> list_overwrites(History, const ArrayAccess& /*read*/) const {
+    return {};
+  }
   virtual uint64_t count_visible_elements(std::span<const uint32_t> steps) const;
 
   const WorkloadOptions& get_options() const { return options_; }
