@@ -2,29 +2,40 @@
 
 #include <algorithm>
 #include <bit>
-#include <utility>
 
 namespace epochstore::storage {
 namespace {
 
 constexpr uint64_t kAllBits = ~uint64_t{0};
-constexpr uint32_t kMaxListClaimCount = 16;
-constexpr size_t kMaxListLength = 1024;
+constexpr uint32_t kMaxUnitBytes = 64;
+// Building the bitmap costs about as much as kListPassCount merges with the list, and one more run
+// in a merge for each kSpanBytesPerRun that it spans.
+constexpr size_t kListPassCount = 3;
+constexpr size_t kSpanBytesPerRun = 4096;
+
+// The lowest set bit of the result is the largest power of two that divides all boundaries.
+uint32_t combine_boundaries(const RunList& runs) {
+  uint32_t bits = 0;
+  for (const Run& run : runs) bits |= run.offset | run.length;
+  return bits;
+}
 
 }  // namespace
 
 UnclaimedBytes::UnclaimedBytes(const RunList& runs)
-    : begin_(runs.front().offset / 64 * 64),
+    : begin_(runs.front().offset),
       end_(runs.back().get_end()),
       remaining_bytes_(count_bytes(runs)),
       runs_(runs) {}
 
 void UnclaimedBytes::claim_runs(const RunList& runs, RunList& claimed) {
-  claimed.clear();
-  if (words_.empty() && list_claim_count_ < kMaxListClaimCount && runs_.size() <= kMaxListLength) {
-    ++list_claim_count_;
+  list_cost_ += runs_.size();
+  if (words_.empty() &&
+      list_cost_ <= kListPassCount * runs_.size() + (end_ - begin_) / kSpanBytesPerRun) {
     claim_from_list(runs, claimed);
   } else {
+    const int unit_shift = std::countr_zero(combine_boundaries(runs) | kMaxUnitBytes);
+    if (words_.empty() || unit_shift < unit_shift_) build_bitmap(unit_shift);
     claim_from_bitmap(runs, claimed);
   }
   remaining_bytes_ -= count_bytes(claimed);
@@ -37,41 +48,45 @@ void UnclaimedBytes::claim_from_list(const RunList& runs, RunList& claimed) {
   runs_.swap(spare_runs_);
 }
 
-void UnclaimedBytes::claim_from_bitmap(const RunList& runs, RunList& claimed) {
-  if (words_.empty()) {
-    words_.resize((end_ - begin_ + 63) / 64);
-    for (const Run& run : runs_) fill_bits(run.offset, run.get_end(), kAllBits);
-  }
-  for (const Run& run : runs) {
-    const uint32_t end = std::min(run.get_end(), end_);
-    for (uint32_t offset = std::max(run.offset, begin_);
-         (offset = skip_bits(offset, end, 0)) < end;) {
-      const uint32_t claimed_end = skip_bits(offset, end, kAllBits);
-      append_run(claimed, offset, claimed_end - offset);
-      fill_bits(offset, claimed_end, 0);
-      offset = claimed_end;
+void UnclaimedBytes::visit_words(const RunList& runs, auto visit) {
+  // Local copies stay in registers across the visitor's stores.
+  const int shift = unit_shift_;
+  uint64_t* const words = words_.data();
+  const Run span{begin_, end_ - begin_};
+  for (const Run run : runs) {
+    if (run.offset >= span.get_end()) break;
+    if (run.get_end() <= span.offset) continue;
+    const uint32_t first_bit = (std::max(run.offset, span.offset) - span.offset) >> shift;
+    const uint32_t last_bit = (std::min(run.get_end(), span.get_end()) - 1 - span.offset) >> shift;
+    uint64_t mask = kAllBits << first_bit % 64;
+    for (uint32_t index = first_bit / 64; index <= last_bit / 64; ++index, mask = kAllBits) {
+      if (index == last_bit / 64) mask &= kAllBits >> (63 - last_bit % 64);
+      visit(words[index], mask, span.offset + (64 * index << shift));
     }
   }
 }
 
-uint32_t UnclaimedBytes::skip_bits(uint32_t offset, uint32_t end, uint64_t pattern) const {
-  if (offset >= end) return end;
-  const size_t last_index = (end - 1 - begin_) / 64;
-  size_t index = (offset - begin_) / 64;
-  uint64_t bits = (words_[index] ^ pattern) & (kAllBits << offset % 64);
-  while (bits == 0 && index != last_index) bits = words_[++index] ^ pattern;
-  return std::min(end, begin_ + static_cast<uint32_t>(64 * index + std::countr_zero(bits)));
+void UnclaimedBytes::build_bitmap(int max_unit_shift) {
+  if (!words_.empty()) claim_from_bitmap({{begin_, end_ - begin_}}, runs_);
+  unit_shift_ =
+      std::min(max_unit_shift, std::countr_zero(combine_boundaries(runs_) | begin_ | end_));
+  words_.assign((((end_ - begin_) >> unit_shift_) + 63) / 64, 0);
+  visit_words(runs_, [](uint64_t& word, uint64_t mask, uint32_t) { word |= mask; });
 }
 
-void UnclaimedBytes::fill_bits(uint32_t offset, uint32_t end, uint64_t pattern) {
-  uint64_t* word = &words_[(offset - begin_) / 64];
-  uint64_t* const last_word = &words_[(end - 1 - begin_) / 64];
-  uint64_t mask = kAllBits << offset % 64;
-  if (word != last_word) {
-    *word ^= (*word ^ pattern) & std::exchange(mask, kAllBits);
-    std::fill(word + 1, last_word, pattern);
-  }
-  *last_word ^= (*last_word ^ pattern) & mask & (kAllBits >> (63 - (end - 1) % 64));
+void UnclaimedBytes::claim_from_bitmap(const RunList& runs, RunList& claimed) {
+  claimed.clear();
+  visit_words(runs,
+              [&claimed, shift = unit_shift_](uint64_t& word, uint64_t mask, uint32_t offset) {
+                uint64_t bits = word & mask;
+                word ^= bits;
+                while (bits != 0) {
+                  const auto first_bit = static_cast<uint32_t>(std::countr_zero(bits));
+                  const auto bit_count = static_cast<uint32_t>(std::countr_one(bits >> first_bit));
+                  append_run(claimed, offset + (first_bit << shift), bit_count << shift);
+                  bits &= bits + (uint64_t{1} << first_bit);  // The carry clears those bits.
+                }
+              });
 }
 
 }  // namespace epochstore::storage

@@ -25,18 +25,19 @@ class UnclaimedBytes {
  private:
   void claim_from_list(const RunList& runs, RunList& claimed);
   void claim_from_bitmap(const RunList& runs, RunList& claimed);
-  // Returns the first offset in [offset, end) whose bit differs from `pattern`, or `end`.
-  uint32_t skip_bits(uint32_t offset, uint32_t end, uint64_t pattern) const;
-  // The range is not empty.
-  void fill_bits(uint32_t offset, uint32_t end, uint64_t pattern);
+  // Also refines an existing bitmap.
+  void build_bitmap(int max_unit_shift);
+  // Calls visit(word, mask of the run's bits, chunk offset of the word) for the words of each run.
+  void visit_words(const RunList& runs, auto visit);
 
   const uint32_t begin_;
   const uint32_t end_;
   uint64_t remaining_bytes_;
-  uint32_t list_claim_count_ = 0;
+  size_t list_cost_ = 0;  // The runs that the merges have passed.
   RunList runs_;
   RunList spare_runs_;
   std::vector<uint64_t> words_;  // Empty while `runs_` is in use.
+  int unit_shift_ = 0;           // A bit stands for 2^unit_shift_ bytes, usually one array element.
 };
 
 }  // namespace epochstore::storage
