@@ -15,11 +15,13 @@ bool DisjointRegionCache::are_disjoint(const KeyVersions& versions, size_t write
   uint64_t& slot = hashes_[hash % slot_count_];
   if (slot == hash) return true;
 
-  const KeyVersions newest{versions.sort_key, {writes.begin(), writes.end()}};
-  const std::vector<VisiblePart> parts =
-      find_visible_parts(newest, {}, writes.front().order.epoch, get_enclosing_runs(newest));
-  const auto is_whole = [](const VisiblePart& part) { return part.runs == part.entry_runs; };
-  if (parts.size() != write_count || !std::ranges::all_of(parts, is_whole)) return false;
+  const RunList enclosing_runs = get_enclosing_runs(writes);
+  if (enclosing_runs.empty()) return false;
+  size_t whole_count = 0;
+  ChunkOverlay({}, writes.front().order.epoch, enclosing_runs)
+      .add_versions(versions.get_key(), writes,
+                    [&](const VisiblePart& part) { whole_count += part.is_whole() ? 1 : 0; });
+  if (whole_count != write_count) return false;
   slot = hash;
   return true;
 }
@@ -153,6 +155,33 @@ void LivenessScan::evaluate_replacements(size_t entry_count, LiveKey& key) {
   }
 }
 
+// Without punches and erasers, a view's new versions compete only with each other, and hide each
+// older byte that they cover. So each version is overlaid once, rather than once per later view.
+void LivenessScan::evaluate_writes(const RunList& enclosing_runs, LiveKey& key) {
+  UnclaimedBytes unwritten_bytes(enclosing_runs);
+  RunList first_written_runs;
+  std::span<const Entry> entries = versions_.entries;
+  for (const int view_index : list_changing_views()) {
+    const EpochNumber epoch = views_[view_index];
+    const auto is_later = [epoch](const Entry& entry) { return entry.order.epoch > epoch; };
+    const std::span new_entries(std::ranges::partition_point(entries, is_later), entries.end());
+    entries = entries.first(entries.size() - new_entries.size());
+    const auto add_part = [&](const VisiblePart& part) {
+      const uint64_t byte_count = count_bytes(part.runs);
+      key.versions.push_back(
+          {*part.entry, part.is_whole() ? RunList() : part.runs, byte_count, view_index});
+      first_written_runs.clear();
+      if (!unwritten_bytes.is_empty()) unwritten_bytes.claim_runs(part.runs, first_written_runs);
+      const uint64_t added_bytes = count_bytes(first_written_runs);
+      held_bytes_.back() += added_bytes;
+      if (added_bytes != byte_count) held_bytes_[view_index - 1] += byte_count - added_bytes;
+    };
+    ChunkOverlay(object_versions_, epoch, enclosing_runs)
+        .add_versions(versions_.get_key(), new_entries, add_part);
+  }
+  for (const Entry& entry : entries) key.versions.push_back({entry, {}, entry.payload_bytes, -1});
+}
+
 // Adds the versions that first appear in the view, and charges what it hides to the view before.
 void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key) {
   const EpochNumber epoch = views_[view_index];
@@ -172,7 +201,7 @@ void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, 
   for (const VisiblePart& part :
        find_visible_parts(versions_, object_versions_, epoch, enclosing_runs)) {
     add_visible(*part.entry, part.entry->kind == RecordKind::kWrite ? count_bytes(part.runs) : 0,
-                part.runs, part.runs == part.entry_runs);
+                part.runs, part.is_whole());
   }
   for (size_t index = 0; index < previous_visible_bytes_.size(); ++index) {
     if (previous_visible_bytes_[index] == 0) continue;
@@ -188,6 +217,12 @@ void LivenessScan::evaluate_key(LiveKey& key) {
 
   if (const size_t entry_count = count_entries_per_replacement(); entry_count != 0) {
     return evaluate_replacements(entry_count, key);
+  }
+  const RunList enclosing_runs = get_enclosing_runs(entries);
+  const auto is_write = [](const Entry& entry) { return entry.kind == RecordKind::kWrite; };
+  if (object_versions_.entries.empty() && !enclosing_runs.empty() &&
+      std::ranges::all_of(entries, is_write)) {
+    return evaluate_writes(enclosing_runs, key);
   }
 
   const auto affects_any_version = [&](const Entry& eraser) {
@@ -211,7 +246,6 @@ void LivenessScan::evaluate_key(LiveKey& key) {
 
   const std::vector<int> view_indexes = list_changing_views();
   if (view_indexes.empty()) return;
-  const RunList enclosing_runs = get_enclosing_runs(versions_);
   visible_bytes_.clear();
   for (const int view_index : view_indexes) evaluate_view(view_index, enclosing_runs, key);
   for (const uint64_t byte_count : visible_bytes_) held_bytes_.back() += byte_count;

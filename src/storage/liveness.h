@@ -76,6 +76,7 @@ class LivenessScan {
   void evaluate_key(LiveKey& key);
   size_t count_entries_per_replacement() const;
   void evaluate_replacements(size_t entry_count, LiveKey& key);
+  void evaluate_writes(const RunList& enclosing_runs, LiveKey& key);
   void add_visible_version(LiveVersion version, const Entry& entry, const RunList& runs,
                            LiveKey& key);
   void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);

@@ -113,7 +113,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                         kMaxImageAmplification * count_bytes(runs)});
     uint32_t size = runs.back().get_end();
     if (size > max_size) return 0;
-    for (const Run& run : get_enclosing_runs(newest_versions)) size = std::max(size, run.get_end());
+    for (const Run& run : get_enclosing_runs(newest_versions.entries))
+      size = std::max(size, run.get_end());
     return size <= max_size && source_.reader.can_load(size) ? size : 0;
   }
 
@@ -286,7 +287,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Status> add_chunk(const KeyVersions& versions, const KeyVersions& object_versions,
                          ViewSummary& summary) {
     const std::vector<VisiblePart> parts =
-        find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions));
+        find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions.entries));
     const RunList runs = unite_written_runs(parts);
     if (runs.empty()) co_return Status();
     const Buffer data = Buffer::allocate(count_bytes(runs));

@@ -55,19 +55,20 @@ const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions&
   return nullptr;
 }
 
-void ChunkOverlay::add_versions(const KeyVersions& versions, PartVisitor visit) {
-  for (const Entry& entry : versions.entries) {
+void ChunkOverlay::add_versions(std::string_view key, std::span<const Entry> versions,
+                                PartVisitor visit) {
+  for (const Entry& entry : versions) {
     if (is_complete()) return;
     if (entry.order.epoch > epoch_ || !is_chunk_update(entry)) continue;
     const bool is_remembered = entry.payload_bytes >= kMinRememberedPayloadBytes;
-    if ((is_remembered && claimed_regions_.contains(entry.region)) ||
-        (is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
+    if ((is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
+        (is_remembered && claimed_regions_.contains(entry.region)) ||
         is_erased(entry, object_versions_, RecordKind::kEraseObject, epoch_) ||
         !decode_region(entry.region, part_.entry_runs)) {
       continue;
     }
     part_.entry = &entry;
-    const std::optional<RunList> kept_runs = apply_truncations(versions.get_key());
+    const std::optional<RunList> kept_runs = apply_truncations(key);
     if (!kept_runs && is_remembered) claimed_regions_.insert(entry.region);
     unclaimed_.claim_runs(kept_runs ? *kept_runs : part_.entry_runs, part_.runs);
     if (!part_.runs.empty()) visit(part_);
@@ -101,10 +102,10 @@ std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
   return parts;
 }
 
-RunList get_enclosing_runs(const KeyVersions& versions) {
+RunList get_enclosing_runs(std::span<const Entry> versions) {
   uint32_t begin = ~uint32_t{0};
   uint32_t end = 0;
-  for (const Entry& entry : versions.entries) {
+  for (const Entry& entry : versions) {
     if (!is_chunk_update(entry)) continue;
     const RegionBounds bounds = get_bounds(entry);
     begin = std::min(begin, bounds.begin);

@@ -2,9 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
 #include <span>
-#include <unordered_set>
 
 #include "storage/unclaimed_bytes.h"
 #include "storage/version_cursor.h"
@@ -37,6 +37,8 @@ struct VisiblePart {
   const Entry* entry = nullptr;  // A kWrite or a kPunch.
   RunList entry_runs;            // Its whole region.
   RunList runs;                  // The part that is visible.
+
+  bool is_whole() const { return runs == entry_runs; }
 };
 
 // Finds the disjoint parts of `runs` that each version of a chunk supplies at `epoch`.
@@ -50,7 +52,10 @@ class ChunkOverlay {
       : object_versions_(object_versions), epoch_(epoch), unclaimed_(runs) {}
 
   // `versions` are older than those added before, and outlive the overlay.
-  void add_versions(const KeyVersions& versions, PartVisitor visit);
+  void add_versions(std::string_view key, std::span<const Entry> versions, PartVisitor visit);
+  void add_versions(const KeyVersions& versions, PartVisitor visit) {
+    add_versions(versions.get_key(), versions.entries, visit);
+  }
   // Whether no older version can be visible.
   bool is_complete() const { return unclaimed_.is_empty(); }
 
@@ -62,7 +67,7 @@ class ChunkOverlay {
   const EpochNumber epoch_;
   UnclaimedBytes unclaimed_;
   // A checkpoint repeats the regions of the one before, which then need no expansion.
-  std::unordered_set<std::string_view> claimed_regions_;
+  boost::unordered_flat_set<std::string_view, std::hash<std::string_view>> claimed_regions_;
   VisiblePart part_;  // Reused, so that a version costs no allocation.
 };
 
@@ -71,7 +76,7 @@ std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
                                             const KeyVersions& object_versions, EpochNumber epoch,
                                             const RunList& runs);
 // A run that contains every version of the chunk.
-RunList get_enclosing_runs(const KeyVersions& versions);
+RunList get_enclosing_runs(std::span<const Entry> versions);
 
 // The runs that the kWrite `parts` supply.
 RunList unite_written_runs(std::span<const VisiblePart> parts);
