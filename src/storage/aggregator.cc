@@ -1,7 +1,7 @@
 #include "storage/aggregator.h"
 
 #include <algorithm>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "common/error.h"
 
@@ -94,7 +94,7 @@ std::vector<ReplicaId> Aggregator::list_replicas(ContainerId container) const {
 // Leaves out the segments of damaged replicas, which cannot be rewritten.
 std::vector<SegmentUsage> Aggregator::list_usages(ContainerId container,
                                                   const ContainerState& state) const {
-  std::unordered_map<const Segment*, bool> is_damaged;
+  boost::unordered_flat_map<const Segment*, bool> is_damaged;
   for (const ReplicaId id : list_replicas(container)) {
     const Replica& replica = table_.get_replica(id);
     for (const auto& segment : replica.segments) {

@@ -17,15 +17,6 @@ constexpr size_t kReservedBytesPerEntry = 24;
 constexpr size_t kMinArenaBufferBytes = size_t{1} << 10;
 constexpr size_t kMaxArenaBufferBytes = size_t{256} << 10;
 
-size_t count_common_bytes(std::string_view left, std::string_view right) {
-  const size_t size = std::min(left.size(), right.size());
-  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
-    const uint64_t difference = get_key_word(left, offset) ^ get_key_word(right, offset);
-    if (difference != 0) return std::min<size_t>(size, offset + std::countl_zero(difference) / 8);
-  }
-  return size;
-}
-
 }  // namespace
 
 // Encodes ascending entries into blocks, followed by their directory.

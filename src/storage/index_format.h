@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
+#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
@@ -43,6 +46,18 @@ inline uint64_t get_key_word(std::string_view key, size_t offset) {
   const size_t start = std::min(offset, key.size() - kWordBytes);
   std::memcpy(&word, key.data() + start, kWordBytes);
   return __builtin_bswap64(word) << 8 * (offset - start);
+}
+
+inline size_t count_common_bytes(std::string_view left, std::string_view right) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  const size_t size = std::min(left.size(), right.size());
+  size_t offset = 0;
+  while (offset + kWordBytes <= size &&
+         std::memcmp(left.data() + offset, right.data() + offset, kWordBytes) == 0) {
+    offset += kWordBytes;
+  }
+  const uint64_t difference = get_key_word(left, offset) ^ get_key_word(right, offset);
+  return std::min(size, offset + std::countl_zero(difference) / 8);
 }
 
 // One version of a key. The views point into an index block.

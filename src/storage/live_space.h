@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
-#include <unordered_map>
 
 #include "storage/liveness.h"
 
@@ -38,7 +38,7 @@ class LiveSpaceCounter {
   Counts& keep_payload(const Entry& entry);
 
   uint64_t key_count_ = 0;
-  std::unordered_map<uint64_t, Counts> counts_;  // By segment id; never iterated.
+  boost::unordered_flat_map<uint64_t, Counts> counts_;  // By segment id; never iterated.
 };
 
 // Spares an analysis after a compaction, whose `outputs` hold what was live in its inputs.

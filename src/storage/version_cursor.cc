@@ -10,6 +10,15 @@ namespace {
 constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
 constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
 
+// Appends `block` to the first `block_count` of `blocks`, unless it is their last. Successive keys
+// mostly have the same blocks, whose reference counts then stay unchanged.
+void add_block(const Buffer& block, BufferList& blocks, size_t& block_count) {
+  if (block_count != 0 && blocks[block_count - 1].data() == block.data()) return;
+  if (block_count == blocks.size()) blocks.emplace_back();
+  Buffer& slot = blocks[block_count++];
+  if (slot.data() != block.data()) slot = block;
+}
+
 }  // namespace
 
 // A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
@@ -93,7 +102,7 @@ Task<Status> VersionCursor::open_source(Source& source) {
   }
   const Result<bool> has_entry = co_await advance_source(source);
   CO_RETURN_IF_ERROR(has_entry);
-  if (*has_entry) heap_.push_back(&source);
+  if (*has_entry) merged_sources_.push_back(&source);
   co_return Status();
 }
 
@@ -103,53 +112,41 @@ Task<Status> VersionCursor::open_sources() {
   for (Source& source : sources_) tasks.push_back(open_source(source));
   const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
   for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  std::ranges::make_heap(heap_, is_after);
+  std::vector<const BlockDecoder*> decoders;
+  decoders.reserve(merged_sources_.size());
+  for (const Source* source : merged_sources_) decoders.push_back(&source->decoder);
+  merger_ = EntryMerger(std::move(decoders));
   co_return Status();
-}
-
-// Equal keys come in descending order if the blocks have them so.
-bool VersionCursor::is_after(const Source* left, const Source* right) {
-  const int comparison = left->decoder.get_key().compare(right->decoder.get_key());
-  return comparison != 0 ? comparison > 0
-                         : left->decoder.get_entry().order < right->decoder.get_entry().order;
-}
-
-// Sifts the top down after it has advanced.
-void VersionCursor::restore_heap(bool is_top_exhausted) {
-  if (is_top_exhausted) {
-    heap_.front() = heap_.back();
-    heap_.pop_back();
-  }
-  for (size_t parent = 0, child = 1; child < heap_.size(); parent = child, child = 2 * child + 1) {
-    if (child + 1 < heap_.size() && is_after(heap_[child], heap_[child + 1])) ++child;
-    if (!is_after(heap_[parent], heap_[child])) break;
-    std::swap(heap_[parent], heap_[child]);
-  }
 }
 
 Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   if (!std::exchange(is_open_, true)) CO_RETURN_IF_ERROR(co_await open_sources());
   versions.entries.clear();
-  versions.blocks.clear();
-  while (!heap_.empty() &&
-         (versions.entries.empty() || heap_.front()->decoder.get_key() == versions.sort_key)) {
-    Source& source = *heap_.front();
+  size_t block_count = 0;
+  while (!merger_.is_empty() && (versions.entries.empty() || merger_.has_repeated_key())) {
+    Source& source = *merged_sources_[merger_.get_decoder_index()];
+    if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
     if (is_selected(source.decoder.get_entry(), *source.segment, epochs_)) {
-      if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
       versions.entries.push_back(source.decoder.get_entry());
       versions.entries.back().segment = source.segment;
-      if (versions.blocks.empty() || versions.blocks.back().data() != source.block.data()) {
-        versions.blocks.push_back(source.block);
+      add_block(source.block, versions.blocks, block_count);
+    }
+    if (!source.decoder.read_next()) {
+      const Result<bool> has_entry = co_await advance_source(source);
+      CO_RETURN_IF_ERROR(has_entry);
+      if (!*has_entry) {
+        merger_.remove_decoder();
+        continue;
       }
     }
-    if (source.decoder.read_next()) {
-      restore_heap(!is_in_range(source.decoder.get_key()));
-      continue;
+    const size_t common_bytes = count_common_bytes(versions.sort_key, source.decoder.get_key());
+    if (common_bytes >= range_.prefix.size()) {
+      merger_.replace_entry(common_bytes);
+    } else {
+      merger_.remove_decoder();
     }
-    const Result<bool> has_entry = co_await advance_source(source);
-    CO_RETURN_IF_ERROR(has_entry);
-    restore_heap(!*has_entry);
   }
+  versions.blocks.resize(block_count);
   sort_versions(versions.entries);
   co_return !versions.entries.empty();
 }

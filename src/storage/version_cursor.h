@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/entry_merger.h"
 #include "storage/hole_map.h"
 #include "storage/segment_reader.h"
 
@@ -72,15 +73,14 @@ class VersionCursor {
   // Moves to the next entry in the range. Returns false if there is none.
   Task<Result<bool>> advance_source(Source& source);
   bool is_in_range(std::string_view key) const { return key.starts_with(range_.prefix); }
-  void restore_heap(bool is_top_exhausted);
-  static bool is_after(const Source* left, const Source* right);
 
   SegmentReader& reader_;
   const KeyRange range_;
   const EpochRange epochs_;
   std::vector<Source> sources_;
   bool is_open_ = false;
-  std::vector<Source*> heap_;  // The sources that have an entry, lowest key on top.
+  std::vector<Source*> merged_sources_;  // Those with entries in the range, by decoder index.
+  EntryMerger merger_;
 };
 
 // Orders the versions of one key as KeyVersions requires.
