@@ -1,6 +1,8 @@
 """Runs the benchmark executables, and prints their reports as a table."""
 
 import json
+import math
+import random
 import signal
 import statistics
 import subprocess
@@ -15,12 +17,22 @@ Report = dict[str, Any]
 
 BINARY_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
 STANDARD_SHAPE = "--writers 2000 --writer-processes 50 --readers 30"
+MIN_BOOTSTRAP_REPORT_COUNT = 5
 
 
 class Column(NamedTuple):
     heading: str
     path: str  # Of the field in a report, with dots between the names.
     factor: float = 1
+
+
+class PooledColumn(NamedTuple):
+    """Compares a percentile of two sets of samples, each pooled over all reports of a row."""
+
+    heading: str
+    reference_path: str  # Both paths name lists of samples.
+    path: str
+    fraction: float
 
 
 def merge_options(*option_lists: Sequence[str]) -> list[str]:
@@ -66,7 +78,36 @@ def format_number(value: float) -> str:
     return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
 
 
-def format_cell(reports: list[Report], column: Column) -> str:
+def find_pooled_percentile(reports: list[Report], path: str, fraction: float) -> float:
+    samples: list[float] = sorted(value for report in reports for value in get_field(report, path))
+    return samples[math.ceil(fraction * len(samples)) - 1]
+
+
+def format_pooled_cell(reports: list[Report], column: PooledColumn) -> str:
+    """Returns both percentiles in milliseconds, their ratio and its 90% confidence interval."""
+    paths = column.path, column.reference_path
+    reports = [report for report in reports if all(get_field(report, path) for path in paths)]
+    if not reports:
+        return ""
+
+    def find_percentiles(selected_reports: list[Report]) -> list[float]:
+        return [find_pooled_percentile(selected_reports, path, column.fraction) for path in paths]
+
+    value, reference = find_percentiles(reports)
+    cell = f"{format_number(1e3 * value)}/{format_number(1e3 * reference)}"
+    cell += f" = {value / reference:.2f}"
+    if len(reports) < MIN_BOOTSTRAP_REPORT_COUNT:
+        return cell
+    # The samples of one run are correlated, so the bootstrap draws whole runs.
+    generator = random.Random(0)
+    draws = (find_percentiles(generator.choices(reports, k=len(reports))) for _ in range(500))
+    quantiles = statistics.quantiles([draw[0] / draw[1] for draw in draws], n=20)
+    return f"{cell} ({quantiles[0]:.2f}-{quantiles[-1]:.2f})"
+
+
+def format_cell(reports: list[Report], column: Column | PooledColumn) -> str:
+    if isinstance(column, PooledColumn):
+        return format_pooled_cell(reports, column)
     fields = (get_field(report, column.path) for report in reports)
     values = [field * column.factor for field in fields if field is not None]
     if not values:
@@ -80,7 +121,7 @@ def format_cell(reports: list[Report], column: Column) -> str:
 class ResultTable:
     """Has one row per name, with the median and range of that name's reports."""
 
-    def __init__(self, columns: list[Column], output_path: Path | None) -> None:
+    def __init__(self, columns: Sequence[Column | PooledColumn], output_path: Path | None) -> None:
         self.columns = [*columns, Column("violations", "violation_count")]
         self.output_path = output_path
         self.rows: dict[str, list[Report]] = defaultdict(list)

@@ -13,6 +13,7 @@ from runner import (
     BINARY_DIRECTORY,
     STANDARD_SHAPE,
     Column,
+    PooledColumn,
     ResultTable,
     merge_options,
     run_benchmark,
@@ -22,7 +23,12 @@ from runner import (
 class Suite(NamedTuple):
     options: str
     runs: dict[str, str]  # The further options of each run, by name.
-    columns: list[Column]
+    columns: list[Column | PooledColumn]
+
+
+def make_aging_column(heading: str, field: str, fraction: float) -> PooledColumn:
+    early_path, late_path = (f"aging.{window}.samples.{field}" for window in ("early", "late"))
+    return PooledColumn(heading, early_path, late_path, fraction)
 
 
 # A p99.9 needs several thousand reads within one fault.
@@ -74,11 +80,10 @@ AGING = Suite(
         "append-3-steps": "--pattern append --epoch-bytes 10000000 --series-steps 3",
     },
     [
-        Column("early checkpoint ms", "aging.early.checkpoint_seconds", 1e3),
-        Column("late/early", "aging.checkpoint_ratio"),
+        make_aging_column("checkpoint ms, late/early", "checkpoint_seconds", 0.5),
+        make_aging_column("read median ms", "read_seconds", 0.5),
+        make_aging_column("read p99 ms", "read_seconds", 0.99),
         Column("early reads", "aging.early.read_count"),
-        Column("early p99 ms", "aging.early.read_p99_seconds", 1e3),
-        Column("late/early", "aging.read_p99_ratio"),
         Column("write amp.", "write_amplification"),
         Column("space amp.", "space_amplification"),
         Column("peak", "peak_space_amplification"),

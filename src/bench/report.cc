@@ -22,10 +22,14 @@ std::vector<Interval> list_intervals(std::span<const StepMeasurement> steps) {
   return intervals;
 }
 
-std::optional<double> find_median_seconds(std::span<const StepMeasurement> steps) {
+std::vector<double> list_step_seconds(std::span<const StepMeasurement> steps) {
   std::vector<double> seconds;
   for (const StepMeasurement& step : steps) seconds.push_back(step.get_seconds());
-  return find_percentile(std::move(seconds), 0.5);
+  return seconds;
+}
+
+std::optional<double> find_median_seconds(std::span<const StepMeasurement> steps) {
+  return find_percentile(list_step_seconds(steps), 0.5);
 }
 
 Json convert_to_json(std::optional<double> value) { return value ? Json(*value) : Json(); }
@@ -86,11 +90,17 @@ std::vector<std::vector<double>> group_read_seconds(const Measurements& measurem
   return seconds;
 }
 
-Json summarize_reads(const Measurements& measurements, std::span<const Interval> intervals) {
+std::vector<double> list_read_seconds(const Measurements& measurements,
+                                      std::span<const Interval> intervals) {
   std::vector<double> seconds;
   for (const std::vector<double>& group : group_read_seconds(measurements, intervals)) {
     seconds.insert(seconds.end(), group.begin(), group.end());
   }
+  return seconds;
+}
+
+Json summarize_reads(const Measurements& measurements, std::span<const Interval> intervals) {
+  const std::vector<double> seconds = list_read_seconds(measurements, intervals);
   return {{"read_count", seconds.size()},
           {"read_median_seconds", convert_to_json(find_percentile(seconds, 0.5))},
           {"read_p99_seconds", convert_to_json(find_percentile(seconds, 0.99))},
@@ -101,6 +111,9 @@ Json summarize_reads(const Measurements& measurements, std::span<const Interval>
 Json summarize_steps(const Measurements& measurements, std::span<const StepMeasurement> steps) {
   Json summary = summarize_reads(measurements, list_intervals(steps));
   summary["checkpoint_seconds"] = convert_to_json(find_median_seconds(steps));
+  // One run has too few samples to resolve a change of 10%, so suite.py pools those of many.
+  summary["samples"] = {{"checkpoint_seconds", list_step_seconds(steps)},
+                        {"read_seconds", list_read_seconds(measurements, list_intervals(steps))}};
   return summary;
 }
 

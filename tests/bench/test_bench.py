@@ -18,6 +18,7 @@ BENCH = Path(
         Path(__file__).resolve().parents[2] / "build/release/bin/epochstore-bench",
     )
 )
+SUITE = Path(__file__).resolve().parents[2] / "scripts/benchmark/suite.py"
 DEFAULTS = {
     "servers": 5,
     "writers": 37,
@@ -168,8 +169,7 @@ class DriverTest(BenchTestCase):
         self.assertEqual(list(self.directory.iterdir()), [])
 
     def test_suite_prints_a_row_for_a_passed_and_a_failed_run(self):
-        suite = Path(__file__).resolve().parents[2] / "scripts/benchmark/suite.py"
-        command = [sys.executable, "-B", suite, "faults", "--runs", "tail-hot"]
+        command = [sys.executable, "-B", SUITE, "faults", "--runs", "tail-hot"]
         command += ["--executable", BENCH, "--directory", self.directory]
         command += format_options(DEFAULTS)
         passed, failed = (
@@ -179,6 +179,25 @@ class DriverTest(BenchTestCase):
         self.assertEqual((passed.returncode, failed.returncode), (0, 1), passed.stderr)
         self.assertRegex(passed.stdout, r"\n\|tail-hot\|[0-9].*\|0\|\n$")
         self.assertRegex(failed.stdout, r"\|[1-9][0-9]*\|\ntail-hot FAILED: epoch 5")
+
+    def test_aging_suite_pools_the_samples_of_all_repeats(self):
+        output_path = self.directory / "reports.json"
+        command = [sys.executable, "-B", SUITE, "aging", "--runs", "partial", "--repeats", "2"]
+        command += ["--executable", BENCH, "--directory", self.directory, "--output", output_path]
+        command += format_options({**DEFAULTS, "epochs": 12, "fault": "none"})
+        table = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        reports = [json.loads(line) for line in output_path.read_text().splitlines()]
+        early_seconds, late_seconds = (
+            statistics.median_low(
+                epoch["checkpoint_seconds"]
+                for report in reports
+                for epoch in report["epochs"][window]
+            )
+            for window in (slice(2, 7), slice(7, 12))
+        )
+        self.assertRegex(table, rf"\n\|partial\|[0-9./]+ = {late_seconds / early_seconds:.2f}\|")
+        late = reports[0]["aging"]["late"]
+        self.assertEqual(len(late["samples"]["read_seconds"]), late["read_count"])
 
     def test_conflicting_options_are_refused(self):
         process = self.start_checkpoint(writers=2, writer_processes=3)
