@@ -78,19 +78,29 @@ bool Certifier::is_usable_source(const SealTally::Replica& replica) const {
   return replica.digest.batch_count != 0 && !monitor_.is_suspected(replica.server);
 }
 
+bool Certifier::add_sources(const SealTally::Group& group, const SealTally::Replica& target,
+                            wire::RepairOrder& order) const {
+  const int previous_count = order.sources_size();
+  for (const SealTally::Replica& source : group.replicas) {
+    if (source.digest != target.digest && is_usable_source(source) &&
+        std::ranges::count(order.sources(), source.server) == 0) {
+      order.add_sources(source.server);
+    }
+  }
+  return order.sources_size() != previous_count;
+}
+
 // A target that held batches the candidate lacks ends with the union and becomes the candidate,
 // so replicas converge in two rounds.
 bool Certifier::plan_repair(uint32_t id, const SealTally::Replica& target) {
-  const Repair* previous = find_or_null(repairs_[target.server], id);
-  if (previous && is_repair_current(*previous, target)) return false;
   const SealTally::Group& group = tally_->get_group(id);
-  Repair repair{.candidate = group.candidate, .issue_time = context_.get_time()};
-  for (const SealTally::Replica& source : group.replicas) {
-    if (source.digest != target.digest && is_usable_source(source)) {
-      repair.order.add_sources(source.server);
-    }
+  Repair* previous = find_or_null(repairs_[target.server], id);
+  if (previous && is_repair_current(*previous, target)) {
+    // The source that reported first may be one that the target cannot reach.
+    return add_sources(group, target, previous->order);
   }
-  if (repair.order.sources().empty()) return false;
+  Repair repair{.candidate = group.candidate, .issue_time = context_.get_time()};
+  if (!add_sources(group, target, repair.order)) return false;
   repair.order.set_group(id);
   repair.order.set_attempt(next_attempt_++);
   repairs_[target.server][id] = std::move(repair);

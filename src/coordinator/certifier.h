@@ -41,6 +41,9 @@ class Certifier {
 
   const Container& get_container() const;
   bool plan_repair(uint32_t group, const SealTally::Replica& target);
+  // Returns whether `order` lacked a usable source.
+  bool add_sources(const SealTally::Group& group, const SealTally::Replica& target,
+                   wire::RepairOrder& order) const;
   bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
   bool is_usable_source(const SealTally::Replica& replica) const;
   bool is_third_copy_awaited();

@@ -103,10 +103,12 @@ void Sealer::start_repairs(const SealPointer& seal) {
       state.retry_times.clear();
     }
     bool is_finished = true;
+    bool has_usable_source = false;
     for (const uint32_t server : repair.sources()) {
       const ServerId source(server);
       if (source == context_.id || state.flushed_sources.contains(source)) continue;
       is_finished = false;
+      has_usable_source |= !state.failed_sources.contains(source);
       if (!state.fetched_sources.contains(source) &&
           state.retry_times[source] <= context_.runtime.get_time() &&
           state.running_sources.insert(source).second) {
@@ -114,17 +116,27 @@ void Sealer::start_repairs(const SealPointer& seal) {
       }
     }
     if (is_finished) state.finished_attempt = state.attempt;
+    state.has_only_failed_sources = !is_finished && !has_usable_source;
   }
 }
 
 Task<> Sealer::repair_group(SealPointer seal, GroupId group, ServerId source) {
   GroupState& state = get_group_state(*seal, group);
   const uint64_t attempt = state.attempt;
+  const Time start_time =
+      state.fetch_start_times.try_emplace(source, context_.runtime.get_time()).first->second;
   const BatchFetcher::Outcome outcome = co_await fetcher_.fetch_missing_batches(
       {seal->container, group}, seal->epoch, source, state.fetch_mutex);
   state.running_sources.erase(source);
 
   const Time now = context_.runtime.get_time();
+  if (outcome.source_status.is_ok()) {
+    state.fetch_start_times.erase(source);
+    state.failed_sources.erase(source);
+  } else if (now - start_time >= context_.settings.suspect_timeout / 2) {
+    // A quicker failure, such as a reset connection, is retried first.
+    state.failed_sources.insert(source);
+  }
   if (!outcome.store_status.is_ok()) {
     state.store_status = outcome.store_status;
     state.retry_times[source] = now + context_.settings.suspect_timeout;
@@ -168,7 +180,8 @@ Task<> Sealer::flush_seal(Seal& seal) {
   }
   const Status status = co_await context_.store.flush_epoch(seal.container, seal.epoch);
   const Time now = context_.runtime.get_time();
-  ++context_.progress_counter;
+  // A flush also follows each failed fetch, which must not keep the commit waiting.
+  if (!seal.report) ++context_.progress_counter;
   context_.runtime.get_metrics().observe_seconds(
       "seal_flush_seconds", std::chrono::duration<double>(now - start_time).count());
 
@@ -229,7 +242,11 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   report.set_finished_repair_attempt(state.finished_attempt);
   if (digest.batch_count != 0) *report.mutable_digest() = encode_digest(digest);
   const Status& error = seal.flush_status.is_ok() ? state.store_status : seal.flush_status;
-  if (!error.is_ok()) *report.mutable_error() = encode_error(error);
+  if (!error.is_ok()) {
+    *report.mutable_error() = encode_error(error);
+  } else if (state.has_only_failed_sources) {
+    *report.mutable_error() = encode_error({ErrorCode::kUnavailable, "no repair source answers"});
+  }
   // A transfer becomes visible before it is durable.
   if (store.get_replica_state(replica).is_damaged || catch_up_.is_transferring(replica) ||
       !context_.is_replica_complete(container, replica, base_epoch)) {

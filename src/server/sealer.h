@@ -43,6 +43,9 @@ class Sealer {
     std::set<ServerId> fetched_sources;  // Their batches were appended.
     std::set<ServerId> flushed_sources;  // Their batches are durable.
     std::set<ServerId> running_sources;
+    std::map<ServerId, Time> fetch_start_times;  // Of the first fetch since the last success.
+    std::set<ServerId> failed_sources;
+    bool has_only_failed_sources = false;  // Among those of the order that are not yet flushed.
     std::map<ServerId, Time> retry_times;
     uint64_t finished_attempt = 0;
     Status store_status;
