@@ -1,8 +1,8 @@
 #include "client/batch_sender.h"
 
 #include <algorithm>
-#include <map>
 
+#include "client/batch_relay.h"
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "protocol/batch.h"
@@ -22,6 +22,10 @@ bool is_retryable(ErrorCode code) {
          code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
 }
 
+bool has_declined(const BatchTarget& target) {
+  return target.delivery == Delivery::kRefused || target.was_unavailable;
+}
+
 // Loops over batches take a cache miss for each, and their reference counts keep the CPU from
 // overlapping those.
 template <typename Pointers>
@@ -33,12 +37,6 @@ void prefetch_ahead(const Pointers& pointers, size_t index) {
 }
 
 }  // namespace
-
-BatchSender::Target* BatchSender::PendingBatch::find_target(ServerId server, Delivery delivery) {
-  if (is_done) return nullptr;
-  const auto target = std::ranges::find(targets, server, &Target::server);
-  return target != targets.end() && target->delivery == delivery ? &*target : nullptr;
-}
 
 BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreOptions& options,
                          ClusterMonitor& monitor, DoneHandler on_done)
@@ -80,13 +78,13 @@ void BatchSender::apply_map_change() {
 
 void BatchSender::assign_targets(const PendingPointer& pending) {
   const auto previous_targets = std::exchange(pending->targets, {});
-  const auto find_previous = [&](const Target& target) {
-    return std::ranges::find_if(previous_targets, [&](const Target& previous) {
+  const auto find_previous = [&](const BatchTarget& target) {
+    return std::ranges::find_if(previous_targets, [&](const BatchTarget& previous) {
       return previous.server == target.server && previous.assignment == target.assignment;
     });
   };
   for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
-    const Target target{ServerId(member.server()), member.assignment()};
+    const BatchTarget target{ServerId(member.server()), member.assignment()};
     const auto previous = find_previous(target);
     if (previous != previous_targets.end()) {
       pending->targets.push_back(*previous);
@@ -96,62 +94,58 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
     }
     pending->targets.back().is_departing = member.departure_version() != 0;
   }
-  if (previous_targets.empty() && settings_.should_relay_writes) choose_relay(*pending);
-  for (const Target& target : pending->targets) {
+  if (previous_targets.empty() && settings_.should_relay_writes) {
+    choose_relay(*pending, relay_choice_count_++,
+                 [this](const BatchTarget& target) { return is_impaired(target); });
+  }
+  for (const BatchTarget& target : pending->targets) {
     if (target.delivery == Delivery::kQueued && find_previous(target) == previous_targets.end()) {
       queues_[target.server.value].batches.push_back(pending);
     }
   }
 }
 
-// A member that can be skipped gets its copy directly, so that no relay waits for it.
-void BatchSender::choose_relay(PendingBatch& pending) {
-  absl::InlinedVector<Target*, 3> candidates;
-  for (Target& target : pending.targets) {
-    if (!can_skip(target)) candidates.push_back(&target);
+// A member that only this client cannot reach is never replaced. If the quorum needs it, the batch
+// goes through another member.
+void BatchSender::relay_for_quorum(const PendingPointer& pending, Time now) {
+  if (pending->relay || pending->quorum_time ||
+      now < pending->relay_time + settings_.suspect_timeout) {
+    return;
   }
-  if (candidates.size() < 2) return;
-  const Target* const relay = candidates[relay_choice_count_++ % candidates.size()];
-  pending.relay = relay->server;
-  for (Target* const target : candidates) {
-    if (target != relay) target->delivery = Delivery::kRelayed;
-  }
-}
-
-void BatchSender::add_relays(ServerId server, const std::vector<PendingPointer>& batches,
-                             wire::WriteRequest& request) {
-  std::map<ServerId, wire::Relay> relays;
-  for (uint32_t index = 0; index < batches.size(); ++index) {
-    if (batches[index]->relay != server) continue;
-    for (const Target& target : batches[index]->targets) {
-      if (target.delivery == Delivery::kRelayed) relays[target.server].add_batch_indexes(index);
-    }
-  }
-  for (auto& [peer, relay] : relays) {
-    relay.set_server(peer.value);
-    *request.add_relays() = std::move(relay);
-  }
+  const auto direct_count =
+      std::ranges::count_if(pending->targets, [this](const BatchTarget& target) {
+        return !target.is_departing &&
+               (target.delivery == Delivery::kAcknowledged || !is_link_blocked(target.server));
+      });
+  if (static_cast<size_t>(direct_count) >= kQuorumCount) return;
+  const auto is_unfit_relay = [this](const BatchTarget& target) { return is_impaired(target); };
+  const auto is_cut_off = [this](const BatchTarget& target) {
+    return !has_declined(target) && is_link_blocked(target.server) &&
+           !monitor_.is_suspected(target.server);
+  };
+  if (!choose_quorum_relay(*pending, now, is_unfit_relay, is_cut_off)) return;
+  runtime_.get_metrics().increment("client_quorum_relays_total");
+  monitor_.request_refresh();
+  ServerQueue& queue = queues_[pending->relay->value];
+  queue.batches.push_back(pending);
+  queue.has_quorum_relay = true;
 }
 
 bool BatchSender::has_relay_failed(PendingBatch& pending, Time now) {
-  const auto relay = std::ranges::find(pending.targets, pending.relay, &Target::server);
-  if (relay == pending.targets.end() || can_skip(*relay)) return true;
+  const auto relay = std::ranges::find(pending.targets, pending.relay, &BatchTarget::server);
+  if (relay == pending.targets.end() || is_impaired(*relay)) return true;
   const Time progress_time =
-      std::max(pending.submit_time, queues_[relay->server.value].last_response_time);
+      std::max(pending.relay_time, queues_[relay->server.value].last_response_time);
   return now - progress_time >= settings_.lag_timeout;
 }
 
 bool BatchSender::end_relay(const PendingPointer& pending) {
-  pending->relay.reset();
-  bool has_queued = false;
-  for (Target& target : pending->targets) {
-    if (target.delivery != Delivery::kRelayed) continue;
+  const auto servers = clear_relay(*pending);
+  for (const ServerId server : servers) {
     runtime_.get_metrics().increment("client_relay_fallbacks_total");
-    target.delivery = Delivery::kQueued;
-    queues_[target.server.value].batches.push_back(pending);
-    has_queued = true;
+    queues_[server.value].batches.push_back(pending);
   }
-  return has_queued;
+  return !servers.empty();
 }
 
 void BatchSender::send_all_queued() {
@@ -187,10 +181,12 @@ size_t BatchSender::measure_queue(ServerId server, size_t max_bytes) {
 }
 
 void BatchSender::request_credit(ServerId server, size_t byte_count) {
-  queues_[server.value].is_awaiting_credit = true;
+  ServerQueue& queue = queues_[server.value];
+  queue.is_awaiting_credit = true;
   wire::Message request;
   request.mutable_write_credit()->set_byte_count(byte_count);
-  request.mutable_write_credit()->set_may_relay(settings_.should_relay_writes);
+  request.mutable_write_credit()->set_may_relay(settings_.should_relay_writes ||
+                                                queue.has_quorum_relay);
   links_.get_link(server).call(
       std::move(request), {}, wire::Message::kEmpty,
       [this, server, byte_count](const Response& response) {
@@ -230,7 +226,7 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
   for (; !queue.batches.empty(); queue.batches.pop_front()) {
     prefetch_ahead(queue.batches, 0);
     PendingPointer& pending = queue.batches.front();
-    Target* const target = pending->find_target(server, Delivery::kQueued);
+    BatchTarget* const target = pending->find_target(server, Delivery::kQueued);
     if (target == nullptr) continue;
     if (byte_count != 0 && byte_count + pending->batch.bytes.size() > max_bytes) break;
     target->delivery = Delivery::kSent;
@@ -242,6 +238,7 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
     payload.push_back(pending->batch.bytes);
     batches.push_back(std::move(pending));
   }
+  if (queue.batches.empty()) queue.has_quorum_relay = false;
   if (byte_count == 0) return 0;
   // A server writes a long run of large batches to disk without copying it.
   for (PendingPointer& pending : large_batches) {
@@ -279,14 +276,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
   const wire::WriteResponse& write = response->message.write_response();
   monitor_.observe_map_version(write.map_version());
   queues_[server.value].last_response_time = runtime_.get_time();
-  for (const wire::Relay& relay : write.acknowledged_relays()) {
-    for (const uint32_t index : relay.batch_indexes()) {
-      if (index >= batches.size()) continue;
-      Target* const target =
-          batches[index]->find_target(ServerId(relay.server()), Delivery::kRelayed);
-      if (target != nullptr) target->delivery = Delivery::kAcknowledged;
-    }
-  }
+  record_relay_acknowledgements(batches, write);
   bool has_fallback = false;
   std::vector<const wire::Error*> refusals(batches.size());
   for (const wire::WriteResponse::Refusal& refusal : write.refusals()) {
@@ -294,7 +284,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
   }
   for (size_t index = 0; index < batches.size(); ++index) {
     prefetch_ahead(batches, index);
-    Target* const target = batches[index]->find_target(server, Delivery::kSent);
+    BatchTarget* const target = batches[index]->find_target(server, Delivery::kSent);
     if (target == nullptr) continue;
     if (batches[index]->relay == server) has_fallback |= end_relay(batches[index]);
     if (refusals[index] != nullptr) {
@@ -311,7 +301,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
 
 void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
                                  const Status& error) {
-  Target& target = *std::ranges::find(pending->targets, server, &Target::server);
+  BatchTarget& target = *std::ranges::find(pending->targets, server, &BatchTarget::server);
   if (pending->relay == server) end_relay(pending);
   if (is_retryable(error.code())) {
     runtime_.get_metrics().increment("client_batch_retries_total");
@@ -337,16 +327,21 @@ void BatchSender::fail_queued(ServerId server, const Status& error) {
   }
 }
 
-bool BatchSender::is_unreachable(const Target& target) {
-  return target.delivery == Delivery::kRefused || target.was_unavailable ||
-         links_.get_link(target.server).is_bypassed();
+bool BatchSender::is_unreachable(const BatchTarget& target) {
+  return has_declined(target) || links_.get_link(target.server).is_bypassed();
 }
 
-bool BatchSender::can_skip(const Target& target) {
-  const ServerQueue& queue = queues_[target.server.value];
-  const ServerLink& link = links_.get_link(target.server);
-  return target.delivery == Delivery::kRefused || target.was_unavailable || link.has_failed() ||
-         (queue.is_blocking && link.is_bypassed()) || queue.lagging_until > runtime_.get_time();
+bool BatchSender::is_lagging(const BatchTarget& target) const {
+  return queues_[target.server.value].lagging_until > runtime_.get_time();
+}
+
+bool BatchSender::is_link_blocked(ServerId server) {
+  const ServerLink& link = links_.get_link(server);
+  return queues_[server.value].is_blocking ? link.is_bypassed() : link.has_failed();
+}
+
+bool BatchSender::can_skip(const BatchTarget& target) {
+  return has_declined(target) || is_link_blocked(target.server) || is_lagging(target);
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -359,20 +354,21 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
     return;
   }
   const auto count_targets = [&](Delivery delivery) {
-    return static_cast<size_t>(std::ranges::count(pending.targets, delivery, &Target::delivery));
+    return static_cast<size_t>(
+        std::ranges::count(pending.targets, delivery, &BatchTarget::delivery));
   };
   const size_t quorum_count = std::min(kQuorumCount, pending.targets.size());
   const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
   const bool has_quorum =
       has_current_map(pending) &&
-      static_cast<size_t>(std::ranges::count_if(pending.targets, [](const Target& target) {
+      static_cast<size_t>(std::ranges::count_if(pending.targets, [](const BatchTarget& target) {
         return target.delivery == Delivery::kAcknowledged && !target.is_departing;
       })) >= quorum_count;
   if (has_quorum && acknowledged_count == pending.targets.size()) {
     complete_batch(pending, {});
   } else if (has_quorum) {
     if (!pending.quorum_time) pending.quorum_time = runtime_.get_time();
-    if (std::ranges::all_of(pending.targets, [this](const Target& target) {
+    if (std::ranges::all_of(pending.targets, [this](const BatchTarget& target) {
           return target.delivery == Delivery::kAcknowledged || can_skip(target);
         })) {
       runtime_.get_metrics().increment("client_skipped_replicas_total");
@@ -425,6 +421,7 @@ void BatchSender::scan_batches() {
   for (auto position = pending_.begin(); position != pending_.end();) {
     const PendingPointer pending = *position++;
     if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
+    relay_for_quorum(pending, now);
     check_deadlines(*pending, now);
   }
   for (ServerQueue& queue : queues_) {
@@ -454,7 +451,7 @@ void BatchSender::handle_tick() {
 
 void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   if (pending.quorum_time && now - *pending.quorum_time >= settings_.lag_timeout) {
-    for (const Target& target : pending.targets) {
+    for (const BatchTarget& target : pending.targets) {
       if (target.delivery == Delivery::kAcknowledged || can_skip(target)) continue;
       runtime_.get_metrics().increment("client_lagging_servers_total");
       queues_[target.server.value].lagging_until = now + kLagPenaltyFactor * settings_.lag_timeout;
@@ -473,19 +470,20 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   }
 
   // The batch waits for a quorum. If too few members are usable, a new map may help.
-  const auto usable_count = std::ranges::count_if(pending.targets, [this](const Target& target) {
-    return !target.is_departing &&
-           (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
-  });
+  const auto usable_count =
+      std::ranges::count_if(pending.targets, [this](const BatchTarget& target) {
+        return !target.is_departing &&
+               (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
+      });
   if (static_cast<size_t>(usable_count) >= std::min(kQuorumCount, pending.targets.size())) return;
   if (static_cast<size_t>(std::ranges::count(pending.targets, Delivery::kRefused,
-                                             &Target::delivery)) >= kQuorumCount) {
+                                             &BatchTarget::delivery)) >= kQuorumCount) {
     complete_batch(pending, *pending.last_error);
     return;
   }
   monitor_.request_refresh();
   // A replica that was full may have space now, and the coordinator does not replace it.
-  for (Target& target : pending.targets) {
+  for (BatchTarget& target : pending.targets) {
     if (target.delivery != Delivery::kRefused) continue;
     target.delivery = Delivery::kQueued;
     queues_[target.server.value].retries.push_back(*pending.position);

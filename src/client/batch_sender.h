@@ -1,26 +1,14 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <deque>
-#include <list>
 #include <memory>
 #include <vector>
 
 #include "client/cluster_monitor.h"
+#include "client/pending_batch.h"
 #include "client/server_link.h"
-#include "client/sessions.h"
 
 namespace epochstore::client {
-
-struct BufferCharge;
-
-struct OutgoingBatch {
-  std::shared_ptr<RankSession> rank;
-  GroupId group;
-  Buffer bytes;
-  std::shared_ptr<BufferCharge> charge;
-};
 
 // Delivers batches to the members of their groups, in frames that are shared by all ranks. Used on
 // the loop only.
@@ -37,40 +25,14 @@ class BatchSender {
   void apply_map_change();
 
  private:
-  // kRelayed: the batch's relay is to pass it on.
-  enum class Delivery : uint8_t { kQueued, kRelayed, kSent, kAcknowledged, kRefused };
-  struct Target {
-    ServerId server;
-    uint64_t assignment = 0;  // A server that left the group and rejoined has dropped its batches.
-    Delivery delivery = Delivery::kQueued;
-    bool was_unavailable = false;  // It answered that it cannot take the batch yet.
-    bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
-  };
-  struct PendingBatch;
-  using PendingPointer = std::shared_ptr<PendingBatch>;
-  using PendingList = std::list<PendingPointer>;
-
-  struct PendingBatch {
-    OutgoingBatch batch;
-    absl::InlinedVector<Target, 3> targets;
-    std::optional<ServerId> relay;  // Set while any target is kRelayed.
-    Time submit_time;
-    std::optional<Time> quorum_time;
-    std::unique_ptr<Status> last_error;
-    bool is_done = false;
-    PendingList::iterator position;
-
-    // Returns null if the batch is done, or if `server` is no longer a member.
-    Target* find_target(ServerId server, Delivery delivery);
-  };
-
   struct ServerQueue {
     std::deque<PendingPointer> batches;   // Entries that are not kQueued are skipped.
     std::vector<PendingPointer> retries;  // Join `batches` at the next tick.
     size_t sent_bytes = 0;                // Unacknowledged.
     size_t uncredited_bytes = 0;
     bool is_awaiting_credit = false;
-    bool is_blocking = false;  // Silent, and the writer has had nothing else to wait for.
+    bool has_quorum_relay = false;  // Some of `batches` may be relayed despite the settings.
+    bool is_blocking = false;       // Silent, and the writer has had nothing else to wait for.
     Time lagging_until;
     Time last_response_time;
 
@@ -91,15 +53,19 @@ class BatchSender {
   void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
   void fail_queued(ServerId server, const Status& error);
 
-  void choose_relay(PendingBatch& pending);
-  static void add_relays(ServerId server, const std::vector<PendingPointer>& batches,
-                         wire::WriteRequest& request);
+  void relay_for_quorum(const PendingPointer& pending, Time now);
   bool has_relay_failed(PendingBatch& pending, Time now);
   // Queues the batch for the targets that its relay did not reach. Returns whether there are any.
   bool end_relay(const PendingPointer& pending);
 
-  bool is_unreachable(const Target& target);
-  bool can_skip(const Target& target);
+  bool is_unreachable(const BatchTarget& target);
+  bool is_lagging(const BatchTarget& target) const;
+  bool is_impaired(const BatchTarget& target) {
+    return is_unreachable(target) || is_lagging(target);
+  }
+  // The connection has failed, or is silent while the writer has nothing else to wait for.
+  bool is_link_blocked(ServerId server);
+  bool can_skip(const BatchTarget& target);
   bool has_current_map(const PendingBatch& pending) const;
   void evaluate_batch(PendingBatch& pending);
   void complete_batch(PendingBatch& pending, const Status& status);

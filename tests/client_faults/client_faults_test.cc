@@ -149,6 +149,25 @@ TEST_F(ClientFaultsTest, StalledServerIsNotSkippedWhileAnotherIsBusy) {
   EXPECT_EQ(get_counter("client_skipped_replicas_total"), 0);
 }
 
+TEST_F(ClientFaultsTest, SilentRelayIsAbandonedWhileAnotherServerIsBusy) {
+  cluster_.settings.server_memory_bytes = 1 << 20;
+  cluster_.settings.should_relay_writes = true;
+  start_cluster(3);
+  auto& busy_disk = server_nodes_[0]->get_disk().get_options();
+  busy_disk.min_latency = busy_disk.max_latency = 3s;
+  disconnect_from_client(*server_nodes_[1]);
+  const auto writer = open_epoch(1);
+  const auto array =
+      *run(writer->require_array("array", {DataType::kUint8, {kArrayBytes}, {10 << 10}}));
+  const std::string bytes(kArrayBytes, 1);
+  const MemoryView source{bytes.data(), bytes.size()};
+  TaskScope tasks;
+  tasks.spawn(writer->write(*array, kEverything, source), [](const Status&) {});
+  simulation_.run_for(1s);
+  EXPECT_GT(get_counter("client_relay_fallbacks_total"), 0);
+  EXPECT_EQ(get_counter("client_skipped_replicas_total"), 0);
+}
+
 TEST_F(ClientFaultsTest, CreditForSkippedBatchesIsReturned) {
   start_cluster(3);
   ASSERT_TRUE(commit_array(1).is_ok());
@@ -204,6 +223,10 @@ TEST_F(ClientFaultsTest, UnreachableQuorumAbortsWritesAndFailsReads) {
   ASSERT_TRUE(commit_array(1).is_ok());
   disconnect_from_client(*server_nodes_[0]);
   disconnect_from_client(*server_nodes_[1]);
+  for (const uint32_t index : {0, 1}) {  // Otherwise server 2 would relay the batches.
+    simulation_.get_network().block_link(server_nodes_[index]->get_host(),
+                                         server_nodes_[2]->get_host());
+  }
   const Status status = commit_array(2).status();
   EXPECT_EQ(status.code(), ErrorCode::kEpochAborted);
   EXPECT_THAT(status.message(), HasSubstr("only 1 of the 3 replicas"));
