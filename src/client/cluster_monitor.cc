@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/map_delta.h"
 
 namespace epochstore::client {
 namespace {
@@ -45,6 +46,13 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
   absl::Cleanup cancel_call = [&] { leader_.cancel_call(id); };
   Response response = co_await completion;
   std::move(cancel_call).Cancel();
+  if (response.is_ok() && response->message.has_cluster_map_delta()) {
+    // A delta that does not apply is older than `map_`, which a concurrent fetch has replaced.
+    wire::ClusterMap map = map_;
+    const wire::ClusterMapDelta& delta = response->message.cluster_map_delta();
+    if (can_apply_map_delta(delta, map)) apply_map_delta(delta, map);
+    *response->message.mutable_cluster_map() = std::move(map);
+  }
   if (response.is_ok() && response->message.body_case() != expected) {
     co_return make_error(
         ErrorCode::kVersionMismatch, "the coordinator answered with message type {}; expected {}",
@@ -63,7 +71,7 @@ Task<Status> ClusterMonitor::load_map(Duration unreachable_timeout) {
 
 Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeout) {
   wire::Message request;
-  request.mutable_get_cluster_map();
+  request.mutable_get_cluster_map()->set_known_version(map_.version());
   Response response =
       co_await call(std::move(request), wire::Message::kClusterMap, unreachable_timeout);
   CO_RETURN_IF_ERROR(response);

@@ -23,8 +23,8 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> connection) {
                                    handlers_.on_close(id);
                                    channels_.erase(id);
                                  }};
-  channels_[id] =
-      std::make_unique<Channel>(runtime_, std::move(connection), settings_, std::move(handlers));
+  channels_[id] = std::make_unique<Channel>(runtime_, std::move(connection), settings_,
+                                            std::move(handlers), &ping_pacer_);
 }
 
 Channel* ConnectionTable::find_channel(ConnectionId id) const {

@@ -39,6 +39,7 @@ class ConnectionTable {
   Runtime& runtime_;
   const Settings& settings_;
   Handlers handlers_;
+  PingPacer ping_pacer_;
   ConnectionId next_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
 };

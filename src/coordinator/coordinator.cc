@@ -50,7 +50,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
  private:
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
-    if (requester.principal.access == Access::kCluster) record_server_contact(requester, message);
+    if (const auto contact = identify_contact(requester, message)) record_contact(*contact);
     const bool is_local = message.has_consensus() || message.has_get_node_status();
     if (!is_local && !leader_) {
       if (message.has_server_report()) connections_.close_connection(requester.connection);
@@ -70,17 +70,30 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     }
   }
 
-  void record_server_contact(const Requester& requester, const wire::Message& message) {
-    std::optional<uint32_t> server;
-    if (message.has_register_server()) server = message.register_server().server();
-    if (message.has_server_report() && leader_) server = leader_->find_server(requester.connection);
-    if (!server || *server >= kMaxServerCount) return;
+  // See HandoverPolicy. A new writer's first request is for the cluster map.
+  std::optional<uint32_t> identify_contact(const Requester& requester,
+                                           const wire::Message& message) const {
+    if (message.has_join_epoch() || message.has_finish_epoch() || message.has_get_cluster_map() ||
+        !message.heartbeat().epochs().empty()) {
+      const bool may_write = requester.principal.access != Access::kReadOnly &&
+                             state_.authorize_request(requester.principal, message).is_ok();
+      return may_write ? std::optional(HandoverPolicy::kWriters) : std::nullopt;
+    }
+    if (requester.principal.access != Access::kCluster) return std::nullopt;
+    if (message.has_register_server() && message.register_server().server() < kMaxServerCount) {
+      return message.register_server().server();
+    }
+    if (message.has_server_report() && leader_) return leader_->find_server(requester.connection);
+    return std::nullopt;
+  }
+
+  void record_contact(uint32_t contact) {
     if (leader_) {
-      handover_.record_leader_contact(*server);
+      handover_.record_leader_contact(contact);
       return;
     }
     track_leader();
-    handover_.record_redirect(*server);
+    handover_.record_redirect(contact);
     if (!redirect_timer_) send_redirect_report();
   }
 
@@ -98,7 +111,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     wire::RedirectReport& report = *message.mutable_redirect_report() =
         handover_.make_redirect_report();
     report.set_coordinator(options_.index);
-    if (!report.servers().empty() && known_leader_ && known_leader_ != options_.index) {
+    const bool has_redirects = !report.servers().empty() || report.has_writer_age_ms();
+    if (has_redirects && known_leader_ && known_leader_ != options_.index) {
       peers_.send_message(*known_leader_, message);
     }
     if (!handover_.has_contacts()) return;
@@ -109,7 +123,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void handle_redirect_report(const wire::RedirectReport& report) {
     if (!handover_.should_hand_over(report)) return;
     runtime_.get_metrics().increment("leader_handovers_total");
-    runtime_.log(LogLevel::kWarning, "handing over to coordinator {}, which reaches more servers",
+    runtime_.log(LogLevel::kWarning,
+                 "handing over to coordinator {}, which reaches more servers or writers",
                  report.coordinator());
     log_->hand_over_leadership(report.coordinator());
   }

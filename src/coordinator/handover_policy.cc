@@ -23,26 +23,37 @@ wire::RedirectReport HandoverPolicy::make_redirect_report() {
     return now - entry.second >= kSilenceFactor * suspect_timeout_;
   });
   wire::RedirectReport report;
-  for (const auto& [server, time] : contact_times_) {
+  for (const auto& [contact, time] : contact_times_) {
     if (now - time < suspect_timeout_) continue;
+    const auto age_ms = static_cast<uint32_t>((now - time) / std::chrono::milliseconds(1));
+    if (contact == kWriters) {
+      report.set_writer_age_ms(age_ms);
+      continue;
+    }
     wire::RedirectReport::Server& entry = *report.add_servers();
-    entry.set_server(server);
-    entry.set_age_ms(static_cast<uint32_t>((now - time) / std::chrono::milliseconds(1)));
+    entry.set_server(contact);
+    entry.set_age_ms(age_ms);
   }
   return report;
 }
 
+bool HandoverPolicy::is_cut_off(uint32_t contact, uint32_t redirect_age_ms) const {
+  const Time* contact_time = find_or_null(contact_times_, contact);
+  const Duration silence =
+      runtime_.get_time() - (contact_time ? *contact_time : leader_change_time_);
+  // A redirect from before the silence says nothing: the process may have failed since.
+  return silence >= kSilenceFactor * suspect_timeout_ &&
+         silence >= std::chrono::milliseconds(redirect_age_ms) + suspect_timeout_;
+}
+
 bool HandoverPolicy::should_hand_over(const wire::RedirectReport& report) const {
+  if (report.has_writer_age_ms() && is_cut_off(kWriters, report.writer_age_ms())) return true;
   const Time now = runtime_.get_time();
-  const Duration max_silence = kSilenceFactor * suspect_timeout_;
-  const auto reached_count = std::ranges::count_if(
-      contact_times_, [&](const auto& entry) { return now - entry.second < max_silence; });
-  const auto cut_off_count = std::ranges::count_if(report.servers(), [&](const auto& redirect) {
-    const Time* contact_time = find_or_null(contact_times_, redirect.server());
-    const Duration silence = now - (contact_time ? *contact_time : leader_change_time_);
-    // A redirect from before the silence says nothing: the server may have failed since.
-    return silence >= max_silence &&
-           silence >= std::chrono::milliseconds(redirect.age_ms()) + suspect_timeout_;
+  const auto reached_count = std::ranges::count_if(contact_times_, [&](const auto& entry) {
+    return entry.first != kWriters && now - entry.second < kSilenceFactor * suspect_timeout_;
+  });
+  const auto cut_off_count = std::ranges::count_if(report.servers(), [this](const auto& redirect) {
+    return is_cut_off(redirect.server(), redirect.age_ms());
   });
   return cut_off_count > reached_count;
 }

@@ -109,7 +109,7 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
   Message response;
   switch (request.body_case()) {
     case Message::kGetClusterMap:
-      return sessions_.make_map_response();
+      return sessions_.make_map_response(request.get_cluster_map().known_version());
     case Message::kGetClusterStatus:
       *response.mutable_cluster_status() = monitor_.describe_cluster();
       return response;

@@ -7,12 +7,21 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 
+// An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
+// one serialization.
+void add_encoded_field(google::protobuf::Message& message, int field_number,
+                       const std::string& encoded) {
+  message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(field_number,
+                                                                              encoded);
+}
+
 }  // namespace
 
-void ServerSessions::open_session(uint32_t server, ConnectionId connection) {
+void ServerSessions::open_session(uint32_t server, ConnectionId connection,
+                                  bool accepts_map_delta) {
   const Membership& membership = context_.get_membership();
   sessions_[server] = {connection, membership.get_process(server).incarnation(),
-                       membership.get_map().version()};
+                       membership.get_map().version(), accepts_map_delta};
   servers_[connection] = server;
 }
 
@@ -56,24 +65,37 @@ wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t 
   return message;
 }
 
-wire::Message ServerSessions::make_map_response() {
+wire::Message ServerSessions::make_map_response(uint64_t known_version) {
   wire::Message message;
-  set_encoded_map(message, wire::Message::kClusterMapFieldNumber);
+  if (map_changes_.can_make_delta(known_version)) {
+    add_encoded_field(message, wire::Message::kClusterMapDeltaFieldNumber,
+                      encode_map_delta(known_version));
+  } else {
+    add_encoded_field(message, wire::Message::kClusterMapFieldNumber, encode_map());
+  }
   return message;
 }
 
-// An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
-// one serialization of the map, which is the size of the cluster.
-void ServerSessions::set_encoded_map(google::protobuf::Message& message, int field_number) {
+const std::string& ServerSessions::encode_map() {
   const wire::ClusterMap& map = context_.get_membership().get_map();
   if (std::exchange(encoded_map_version_, map.version()) != map.version()) {
     encoded_map_ = map.SerializeAsString();
   }
-  message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(field_number,
-                                                                              encoded_map_);
+  context_.increment_metric("sent_maps_total");
+  return encoded_map_;
+}
+
+const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
+  const std::pair versions(base_version, context_.get_membership().get_map().version());
+  if (std::exchange(encoded_delta_versions_, versions) != versions) {
+    encoded_delta_ = map_changes_.make_delta(base_version).SerializeAsString();
+  }
+  context_.increment_metric("sent_map_deltas_total");
+  return encoded_delta_;
 }
 
 void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
+  map_changes_.record_map(context_.get_membership().get_map());
   for (const uint64_t container : changes.containers) publish_container(container);
   for (const uint32_t server : changes.servers) {
     for (const auto& [id, container] : context_.state.get_containers()) {
@@ -128,7 +150,12 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
   if (session.map_version != context_.get_membership().get_map().version()) {
-    set_encoded_map(directive, wire::Directive::kMapFieldNumber);
+    if (session.accepts_map_delta && map_changes_.can_make_delta(session.map_version)) {
+      add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
+                        encode_map_delta(session.map_version));
+    } else {
+      add_encoded_field(directive, wire::Directive::kMapFieldNumber, encode_map());
+    }
   }
   for (const uint64_t id : session.changed_containers) {
     if (const Container* container = find_or_null(context_.state.get_containers(), id)) {

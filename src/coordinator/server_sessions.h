@@ -7,6 +7,7 @@
 
 #include "coordinator/leader_context.h"
 #include "coordinator/server_monitor.h"
+#include "protocol/map_delta.h"
 
 namespace epochstore::coordinator {
 
@@ -18,10 +19,12 @@ class ServerSessions {
   using SealSource = Callback<uint32_t /*server*/, const Container&, wire::ContainerDirective&>;
 
   ServerSessions(LeaderContext& context, const ServerMonitor& monitor, SealSource add_seals)
-      : context_(context), monitor_(monitor), add_seals_(std::move(add_seals)) {}
+      : context_(context), monitor_(monitor), add_seals_(std::move(add_seals)) {
+    map_changes_.record_map(context.get_membership().get_map());
+  }
 
   // The server has no session. The caller sends make_complete_directive() at once.
-  void open_session(uint32_t server, ConnectionId connection);
+  void open_session(uint32_t server, ConnectionId connection, bool accepts_map_delta);
   void erase_session(uint32_t server);
   void close_all_connections();
   std::optional<uint32_t> find_server(ConnectionId connection) const;
@@ -30,7 +33,7 @@ class ServerSessions {
   bool is_current(uint32_t server) const;
 
   wire::Message make_complete_directive(uint32_t server, uint64_t known_map_version);
-  wire::Message make_map_response();
+  wire::Message make_map_response(uint64_t known_version);
 
   // These send a directive at the end of the loop iteration.
   void publish_changes(const Changes& changes, bool has_map_changed);
@@ -43,6 +46,7 @@ class ServerSessions {
     ConnectionId connection = 0;
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
+    bool accepts_map_delta = false;
     std::set<uint64_t> changed_containers;
     std::vector<uint64_t> revoked_credentials;
   };
@@ -50,7 +54,8 @@ class ServerSessions {
   void send_directives();
   wire::Message make_directive(uint32_t server, const Session& session);
   void add_container(uint32_t server, const Container& container, wire::Directive& directive);
-  void set_encoded_map(google::protobuf::Message& message, int field_number);
+  const std::string& encode_map();
+  const std::string& encode_map_delta(uint64_t base_version);
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
@@ -61,6 +66,9 @@ class ServerSessions {
   std::unique_ptr<Timer> timer_;
   std::string encoded_map_;
   uint64_t encoded_map_version_ = 0;
+  MapChangeTracker map_changes_;
+  std::string encoded_delta_;
+  std::pair<uint64_t, uint64_t> encoded_delta_versions_;  // From and to.
 };
 
 }  // namespace epochstore::coordinator

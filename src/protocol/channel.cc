@@ -42,6 +42,11 @@ struct Channel::State : std::enable_shared_from_this<State> {
   bool is_ping_outstanding = false;
   uint64_t received_bytes = 0;
   Duration silence{};
+  Duration ping_delay{};  // What remains of the delay that the peer asked for.
+
+  PingPacer* ping_pacer = nullptr;
+  uint64_t caller_received_bytes = 0;
+  Time caller_contact_time = runtime.get_time();  // In the future while the peer delays its pings.
 
   State(Runtime& loop, std::unique_ptr<Connection> transport, Duration interval, Handlers callbacks)
       : runtime(loop),
@@ -65,16 +70,30 @@ struct Channel::State : std::enable_shared_from_this<State> {
     } else if (message.is_response()) {
       receive_response(std::move(envelope));
     } else if (message.has_ping()) {
-      message.set_is_response(true);
-      message.mutable_empty();
-      send_message(message, {});
+      answer_ping(message);
     } else if (handlers.on_message) {
       handlers.on_message(std::move(envelope));
     }
   }
 
+  void answer_ping(wire::Message& message) {
+    if (ping_pacer != nullptr) {
+      const Time now = runtime.get_time();
+      caller_contact_time = ping_pacer->reserve_ping_time(now);
+      message.set_ping_delay_ms(
+          static_cast<uint32_t>((caller_contact_time - now) / std::chrono::milliseconds(1)));
+    }
+    message.set_is_response(true);
+    message.mutable_empty();
+    send_message(message, {});
+  }
+
   void receive_response(Envelope envelope) {
-    if (envelope.message.request_id() == kPingRequestId) is_ping_outstanding = false;
+    if (envelope.message.request_id() == kPingRequestId) {
+      is_ping_outstanding = false;
+      ping_delay = std::min<Duration>(std::chrono::milliseconds(envelope.message.ping_delay_ms()),
+                                      PingPacer::kMaxDelay);
+    }
     auto call = calls.extract(envelope.message.request_id());
     if (call.empty()) return;
     if (envelope.message.has_error()) {
@@ -89,7 +108,9 @@ struct Channel::State : std::enable_shared_from_this<State> {
     ping_timer.reset();
     if (calls.empty() || !connection) return;
     const uint64_t previous_bytes = std::exchange(received_bytes, connection->get_received_bytes());
-    silence = received_bytes == previous_bytes ? silence + ping_interval : Duration::zero();
+    ping_delay -= std::min(ping_delay, ping_interval);
+    const bool is_silent = received_bytes == previous_bytes && ping_delay == Duration::zero();
+    silence = is_silent ? silence + ping_interval : Duration::zero();
     if (silence > Duration::zero() && !std::exchange(is_ping_outstanding, true)) {
       wire::Message ping;
       ping.set_request_id(kPingRequestId);
@@ -121,10 +142,11 @@ struct Channel::State : std::enable_shared_from_this<State> {
 };
 
 Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, const Settings& settings,
-                 Handlers handlers)
+                 Handlers handlers, PingPacer* ping_pacer)
     : state_(std::make_shared<State>(runtime, std::move(connection), settings.heartbeat_interval,
                                      std::move(handlers))) {
   State* const state = state_.get();
+  state->ping_pacer = ping_pacer;
   state->connection->set_handlers({
       .on_frame = [state](std::string_view header,
                           Buffer payload) { state->receive_frame(header, std::move(payload)); },
@@ -151,6 +173,7 @@ void Channel::call(wire::Message request, BufferList payload, Callback<Response>
   state.send_message(request, std::move(payload));
   if (!state.ping_timer) {
     state.received_bytes = state.connection->get_received_bytes();
+    state.ping_delay = {};
     state.start_ping_timer();
   }
 }
@@ -178,6 +201,17 @@ bool Channel::is_closed() const { return !state_->connection; }
 
 Duration Channel::get_silence() const {
   return state_->calls.empty() ? Duration::zero() : state_->silence;
+}
+
+Duration Channel::measure_caller_silence() {
+  State& state = *state_;
+  if (!state.connection) return {};
+  const Time now = state.runtime.get_time();
+  const uint64_t received_bytes = state.connection->get_received_bytes();
+  if (std::exchange(state.caller_received_bytes, received_bytes) != received_bytes) {
+    state.caller_contact_time = std::max(state.caller_contact_time, now);
+  }
+  return std::max(now - state.caller_contact_time, Duration::zero());
 }
 
 size_t Channel::get_queued_bytes() const {

@@ -7,6 +7,7 @@
 #include "common/buffer.h"
 #include "common/task.h"
 #include "protocol/message.pb.h"
+#include "protocol/ping_pacer.h"
 #include "protocol/settings.h"
 #include "runtime/runtime.h"
 
@@ -34,8 +35,9 @@ class Channel {
     Callback<Status> on_close;
   };
 
+  // A node's accepted connections share one `ping_pacer`.
   Channel(Runtime& runtime, std::unique_ptr<Connection> connection, const Settings& settings,
-          Handlers handlers);
+          Handlers handlers, PingPacer* ping_pacer = nullptr);
   ~Channel();
 
   // There is no deadline: while calls are outstanding and nothing arrives, the channel pings every
@@ -51,6 +53,9 @@ class Channel {
   // How long calls have been outstanding with no byte received; zero if none is outstanding.
   // Time during which this process itself did not run is not counted.
   Duration get_silence() const;
+  // For how long a peer that awaits a response has sent nothing although it could have pinged. The
+  // resolution is the time between two calls.
+  Duration measure_caller_silence();
   size_t get_queued_bytes() const;
   const Principal& get_principal() const;
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "simulated_runtime/simulation.h"
 
 namespace epochstore {
@@ -70,6 +72,50 @@ TEST_F(ChannelTest, MeasuresSilenceOnlyWhileThePeerDoesNotRun) {
   server_node_.resume();
   simulation_.run_for(10ms);
   EXPECT_EQ(client_->get_silence(), 0s);
+}
+
+TEST_F(ChannelTest, MeasuresTheSilenceOfAWaitingCaller) {
+  call_server();
+  const auto is_silent = [&] {
+    return server_->measure_caller_silence() >= settings_.suspect_timeout;
+  };
+  EXPECT_FALSE(simulation_.run_until(is_silent, 10s));
+  client_node_.pause();
+  simulation_.run_for(10ms);
+  EXPECT_FALSE(is_silent());
+  simulation_.run_for(settings_.suspect_timeout);
+  EXPECT_TRUE(is_silent());
+}
+
+TEST_F(ChannelTest, PacerBoundsThePingRateOfManyCallers) {
+  constexpr size_t kCallerCount = 20'000;
+  PingPacer pacer;
+  std::deque<Channel> accepted_channels;
+  const auto listener = *server_node_.get_network().listen("paced", [&](auto connection) {
+    accepted_channels.emplace_back(server_node_, std::move(connection), settings_,
+                                   Channel::Handlers{}, &pacer);
+  });
+  std::deque<Channel> callers;
+  wire::Message request;
+  request.mutable_get_node_status();
+  while (callers.size() < kCallerCount) {
+    callers.emplace_back(client_node_, client_node_.get_network().connect("paced"), settings_,
+                         Channel::Handlers{});
+    callers.back().call(request, {}, [](const Response&) {});
+  }
+  simulation_.run_for(1s);
+  const uint64_t previous_frame_count = simulation_.get_network().get_frame_count();
+  for (int tick = 0; tick < 20; ++tick) {
+    simulation_.run_for(100ms);
+    EXPECT_LE(callers.back().get_silence(), settings_.heartbeat_interval);
+    EXPECT_LE(accepted_channels.back().measure_caller_silence(), settings_.heartbeat_interval);
+  }
+  const uint64_t ping_count =
+      (simulation_.get_network().get_frame_count() - previous_frame_count) / 2;
+  EXPECT_NEAR(ping_count, 2s / PingPacer::kPingSpacing, 2000);
+  server_node_.pause();
+  simulation_.run_for(kCallerCount * PingPacer::kPingSpacing + settings_.suspect_timeout);
+  for (const Channel& caller : callers) ASSERT_GE(caller.get_silence(), settings_.suspect_timeout);
 }
 
 TEST_F(ChannelTest, DoesNotCountItsOwnPauseAsSilence) {

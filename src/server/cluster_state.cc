@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/map_delta.h"
+
 namespace epochstore::server {
 namespace {
 
@@ -55,7 +57,9 @@ bool is_complete_through(const wire::GroupHistory& history, EpochNumber installe
 void ClusterState::apply_directive(const wire::Directive& directive) {
   is_synchronized_ = true;
   log_index_ = directive.log_index();
-  if (directive.has_map()) apply_map(directive.map());
+  if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map_);
+  if (directive.has_map()) map_ = directive.map();
+  if (has_map_change(directive)) update_assignments();
   if (directive.is_complete()) {
     containers_.clear();
     deleted_since_complete_directive_.clear();
@@ -72,11 +76,10 @@ void ClusterState::apply_directive(const wire::Directive& directive) {
   suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
 }
 
-void ClusterState::apply_map(const wire::ClusterMap& map) {
-  map_ = map;
+void ClusterState::update_assignments() {
   assignments_.clear();
-  for (int group = 0; group < map.groups_size(); ++group) {
-    for (const wire::Member& member : map.groups(group).members()) {
+  for (int group = 0; group < map_.groups_size(); ++group) {
+    for (const wire::Member& member : map_.groups(group).members()) {
       if (member.server() != self_.value) continue;
       assignments_[GroupId(static_cast<uint32_t>(group))] = member.assignment();
     }

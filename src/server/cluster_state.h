@@ -10,6 +10,10 @@
 
 namespace epochstore::server {
 
+inline bool has_map_change(const wire::Directive& directive) {
+  return directive.has_map() || directive.has_map_delta();
+}
+
 using storage::ReplicaId;
 
 // The last ContainerDirective, indexed for lookup.
@@ -62,7 +66,7 @@ class ClusterState {
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
 
  private:
-  void apply_map(const wire::ClusterMap& map);
+  void update_assignments();
 
   ServerId self_;
   bool is_synchronized_ = false;

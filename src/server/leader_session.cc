@@ -1,5 +1,7 @@
 #include "server/leader_session.h"
 
+#include "protocol/map_delta.h"
+
 namespace epochstore::server {
 
 LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& options,
@@ -35,6 +37,7 @@ void LeaderSession::register_server() {
   request.set_map_version(context_.cluster.get_map().version());
   request.set_pid(pid_);
   request.set_previous_incarnation(incarnation_);
+  request.set_accepts_map_delta(true);
   channel_.call(std::move(message), std::nullopt,
                 [this](const Response& response) { handle_registration(response); });
 }
@@ -57,7 +60,8 @@ void LeaderSession::handle_registration(const Response& response) {
   }
 
   const wire::Directive& directive = response->message.directive();
-  if (!directive.is_complete() || directive.log_index() < context_.cluster.get_log_index() ||
+  if (!directive.is_complete() || directive.has_map_delta() ||
+      directive.log_index() < context_.cluster.get_log_index() ||
       (!directive.has_map() && !context_.cluster.is_synchronized())) {
     abandon_stale_session();
     return;
@@ -77,7 +81,9 @@ void LeaderSession::handle_message(const Envelope& envelope) {
   if (phase_ != Phase::kRegistered || !envelope.message.has_directive()) return;
   const wire::Directive& directive = envelope.message.directive();
   if (directive.log_index() < context_.cluster.get_log_index() ||
-      directive.incarnation() > incarnation_) {
+      directive.incarnation() > incarnation_ ||
+      (directive.has_map_delta() &&
+       !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map()))) {
     abandon_stale_session();
     return;
   }

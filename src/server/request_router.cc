@@ -38,8 +38,8 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
     tasks_.spawn(serve_request(connections_.at(id), std::move(request)));
   };
   handlers.on_close = [this, id](const Status& /*reason*/) { close_connection(id); };
-  connection->channel = std::make_unique<Channel>(context_.runtime, std::move(transport),
-                                                  context_.settings, std::move(handlers));
+  connection->channel = std::make_unique<Channel>(
+      context_.runtime, std::move(transport), context_.settings, std::move(handlers), &ping_pacer_);
   connections_[id] = std::move(connection);
 }
 

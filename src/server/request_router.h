@@ -44,6 +44,7 @@ class RequestRouter {
   WriteService writes_;
   ReadService reads_;
   ReplicationService replication_;
+  PingPacer ping_pacer_;
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
   uint64_t next_connection_id_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -59,12 +59,13 @@ class ServerCore {
  private:
   void apply_directive(const wire::Directive& directive) {
     context_.cluster.apply_directive(directive);
-    if (directive.has_map() || directive.is_complete() || !directive.deleted_containers().empty()) {
+    if (has_map_change(directive) || directive.is_complete() ||
+        !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
       std::erase_if(sent_reports_,
                     [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
     }
-    if (directive.has_map()) {
+    if (has_map_change(directive)) {
       for (const auto& [id, container] : context_.cluster.get_containers()) {
         outdated_containers_.insert(id);
       }

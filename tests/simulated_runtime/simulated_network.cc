@@ -10,6 +10,7 @@ namespace epochstore::simulation {
 namespace {
 
 constexpr Duration kHandshakeRetryInterval = std::chrono::milliseconds(200);
+constexpr size_t kPacketBytes = 1500;
 
 // A large payload is aligned like a real one, because its address determines a segment's layout.
 Buffer copy_payload(const BufferList& parts) {
@@ -224,12 +225,21 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
 
 void SimulatedNetwork::transmit_frame(const EndpointPointer& receiver, Frame frame) {
   Random& random = queue_.get_random();
-  frame.arrival_time = queue_.get_elapsed() + generate_latency();
+  frame.arrival_time = reserve_uplink(*receiver->peer_host, frame.get_size()) + generate_latency();
   if (random.generate_bool(options_.stall_probability)) {
     frame.arrival_time += random.generate_duration({}, options_.max_stall);
   }
   receiver->inbound_frames.push_back(std::move(frame));
   schedule_delivery(receiver);
+}
+
+Duration SimulatedNetwork::reserve_uplink(const Host& host, size_t byte_count) {
+  const auto entry = uplinks_.find(host.index);
+  if (entry == uplinks_.end() || byte_count <= kPacketBytes) return queue_.get_elapsed();
+  Uplink& uplink = entry->second;
+  uplink.busy_until = std::max(uplink.busy_until, queue_.get_elapsed()) +
+                      Duration(std::chrono::seconds(1)) * byte_count / uplink.bytes_per_second;
+  return uplink.busy_until;
 }
 
 void SimulatedNetwork::schedule_delivery(const EndpointPointer& receiver) {

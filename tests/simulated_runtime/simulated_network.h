@@ -57,6 +57,11 @@ class SimulatedNetwork {
   void isolate_host(const Host& host) { isolated_hosts_.insert(host.index); }
   void reconnect_host(const Host& host);
   void unblock_all_links();
+  // Frames of `host` above one packet then leave one after another at this rate. Smaller ones wait
+  // only for their own connection, as with fair queueing.
+  void limit_send_rate(const Host& host, uint64_t bytes_per_second) {
+    uplinks_[host.index] = {bytes_per_second};
+  }
   // Both ends of each connection of `host` get `on_close`, and frames in transit are lost.
   void reset_connections(const Host& host);
 
@@ -80,12 +85,19 @@ class SimulatedNetwork {
     std::weak_ptr<AcceptCallback> on_accept;
   };
 
+  struct Uplink {
+    uint64_t bytes_per_second = 0;
+    Duration busy_until{0};
+  };
+
   EndpointPointer create_endpoint(const Host& host);
   std::vector<EndpointPointer> list_open_endpoints();
   void attempt_handshake(const EndpointPointer& client, const std::string& address,
                          Duration deadline);
   void send_frame(const EndpointPointer& sender, std::string header, const BufferList& payload);
   void transmit_frame(const EndpointPointer& receiver, Frame frame);
+  // Returns the time at which the last byte has left `host`.
+  Duration reserve_uplink(const Host& host, size_t byte_count);
   void schedule_delivery(const EndpointPointer& receiver);
   void deliver_frame(const EndpointPointer& receiver);
   void close_endpoint(Endpoint& endpoint);
@@ -99,6 +111,7 @@ class SimulatedNetwork {
   std::map<std::string, Binding> bindings_;
   std::set<std::pair<size_t, size_t>> blocked_links_;
   std::set<size_t> isolated_hosts_;
+  std::map<size_t, Uplink> uplinks_;  // By host index.
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t frame_count_ = 0;
   FrameObserver frame_observer_;

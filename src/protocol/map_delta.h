@@ -1,0 +1,32 @@
+// Differences between versions of the cluster map. The whole map grows with the cluster, so sending
+// it to every process after each change would occupy the leader's link for seconds.
+#pragma once
+
+#include <vector>
+
+#include "protocol/common.pb.h"
+
+namespace epochstore {
+
+// Records the version at which each entry of a cluster map last changed.
+class MapChangeTracker {
+ public:
+  // `map` is a later version of the previous one. Versions may be left out.
+  void record_map(const wire::ClusterMap& map);
+  bool can_make_delta(uint64_t base_version) const {
+    return base_version != 0 && base_version >= first_version_ && base_version <= map_.version();
+  }
+  wire::ClusterMapDelta make_delta(uint64_t base_version) const;
+
+ private:
+  wire::ClusterMap map_;
+  uint64_t first_version_ = 0;  // Every version since this one was recorded.
+  std::vector<uint64_t> server_versions_;
+  std::vector<uint64_t> group_versions_;
+};
+
+// Whether `delta` is well formed and covers the version of `map`.
+bool can_apply_map_delta(const wire::ClusterMapDelta& delta, const wire::ClusterMap& map);
+void apply_map_delta(const wire::ClusterMapDelta& delta, wire::ClusterMap& map);
+
+}  // namespace epochstore

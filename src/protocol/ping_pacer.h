@@ -1,0 +1,27 @@
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace epochstore {
+
+// Bounds the rate at which all peers together ping one node, by giving each the time of its next
+// ping. Up to 4,000 waiting peers are never delayed at the default heartbeat_interval.
+class PingPacer {
+ public:
+  static constexpr Duration kPingSpacing = std::chrono::microseconds(50);
+  // Peers of release 0.1.0 ignore their delay, and must not postpone the others without limit.
+  static constexpr Duration kMaxDelay = std::chrono::seconds(2);
+
+  // Returns the time before which the peer that just pinged should not ping again.
+  Time reserve_ping_time(Time now) {
+    last_time_ = std::clamp(last_time_ + kPingSpacing, now, now + kMaxDelay);
+    return last_time_;
+  }
+
+ private:
+  Time last_time_ = Time::min();
+};
+
+}  // namespace epochstore
