@@ -416,12 +416,12 @@ bool BatchSender::has_impaired_server() {
   return false;
 }
 
-void BatchSender::scan_batches() {
+void BatchSender::scan_batches(bool is_any_server_impaired) {
   const Time now = runtime_.get_time();
   for (auto position = pending_.begin(); position != pending_.end();) {
     const PendingPointer pending = *position++;
     if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
-    relay_for_quorum(pending, now);
+    if (is_any_server_impaired) relay_for_quorum(pending, now);
     check_deadlines(*pending, now);
   }
   for (ServerQueue& queue : queues_) {
@@ -433,7 +433,10 @@ void BatchSender::handle_tick() {
   tick_timer_.reset();
   mark_blocking_servers();
   // A scan visits every pending batch, and with healthy servers it only has to detect lag.
-  if (++tick_count_ % kHealthyScanTicks == 0 || has_impaired_server()) scan_batches();
+  const bool is_any_server_impaired = has_impaired_server();
+  if (++tick_count_ % kHealthyScanTicks == 0 || is_any_server_impaired) {
+    scan_batches(is_any_server_impaired);
+  }
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerId server(index);
     ServerQueue& queue = queues_[index];

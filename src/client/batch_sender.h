@@ -74,7 +74,7 @@ class BatchSender {
   void handle_tick();
   void mark_blocking_servers();
   bool has_impaired_server();
-  void scan_batches();
+  void scan_batches(bool is_any_server_impaired);
   void check_deadlines(PendingBatch& pending, Time now);
 
   Runtime& runtime_;
