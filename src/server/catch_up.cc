@@ -15,6 +15,9 @@ constexpr size_t kPipelineDepth = 3;
 // multiple of its duration. Unlike a byte rate, that needs no estimate of the disk's bandwidth.
 constexpr uint64_t kThrottlePauseFactor = 15;
 constexpr int64_t kMaxPauseHalvingCount = 3;  // The writers keep half of the time.
+// The pauses for the first parts of a transfer follow its end, when it no longer keeps segments
+// alive on both servers.
+constexpr uint64_t kBurstPartCount = 16;
 // A replica that is still behind after this many transfers gains nothing on the commits at the
 // throttled rate.
 constexpr uint32_t kMaxThrottledTransferCount = 2;
@@ -101,6 +104,20 @@ void CatchUp::schedule_start() {
   });
 }
 
+void CatchUp::pause_transfers(Duration duration) {
+  if (duration == Duration::zero()) return;
+  pause_timer_ = context_.runtime.start_timer(duration, [this] {
+    pause_timer_.reset();
+    start_transfers();
+  });
+}
+
+bool CatchUp::is_pause_due() const {
+  return pause_timer_ || std::ranges::any_of(running_jobs_, [&](const auto& entry) {
+           return jobs_.at(entry.first).deferred_pause != Duration::zero();
+         });
+}
+
 void CatchUp::rank_jobs() {
   std::erase_if(jobs_, [&](const auto& entry) {
     return !is_transferring(entry.first) && !context_.cluster.is_assigned(entry.first);
@@ -133,7 +150,7 @@ void CatchUp::start_transfers() {
     // Throttled transfers share one rate. Each keeps segments alive on both servers while it runs,
     // so large ones run one after another.
     if (!is_urgent_job && is_throttled() &&
-        estimate_running_bytes() >= context_.limits.part_bytes) {
+        (is_pause_due() || estimate_running_bytes() >= context_.limits.part_bytes)) {
       return;
     }
     tasks_.spawn(run_job(replica));
@@ -210,6 +227,7 @@ Task<> CatchUp::run_job(ReplicaId replica) {
                          replica.group, replica.container, source, status.to_string());
   }
 
+  pause_transfers(std::exchange(job.deferred_pause, {}));
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
@@ -287,8 +305,13 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
       // A small part's duration is mostly latency, which takes no bandwidth from the writers.
       const uint64_t max_factor = get_pause_factor();
       const uint64_t factor = std::min((max_factor + 1) * *part_bytes / max_part_bytes, max_factor);
-      co_await runtime.sleep_for(std::min<Duration>(factor * (runtime.get_time() - start_time),
-                                                    context_.settings.suspect_timeout));
+      const Duration pause = std::min<Duration>(factor * (runtime.get_time() - start_time),
+                                                context_.settings.suspect_timeout);
+      if (next_part_index <= kBurstPartCount) {
+        jobs_.at(replica).deferred_pause += pause;
+      } else {
+        co_await runtime.sleep_for(pause);
+      }
     }
   }
   co_return make_removed_error(replica);

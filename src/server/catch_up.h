@@ -39,6 +39,7 @@ class CatchUp {
     bool is_urgent = false;  // When the job was last ranked.
     uint32_t failure_count = 0;
     Time retry_time;
+    Duration deferred_pause{};
   };
   struct ObservedSeal {
     EpochNumber epoch = 0;
@@ -46,6 +47,9 @@ class CatchUp {
   };
 
   void schedule_start();
+  // Throttled transfers do not start for `duration`.
+  void pause_transfers(Duration duration);
+  bool is_pause_due() const;
   void rank_jobs();
   void start_transfers();
   bool have_clients_written() const;  // Since the last tick.
@@ -87,6 +91,7 @@ class CatchUp {
   Time throttle_end_time_;
   Semaphore throttle_;  // Of the bytes in flight.
   std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<Timer> pause_timer_;
   TaskScope tasks_;
 };
 

@@ -36,6 +36,17 @@ class CatchUpTest : public ServerFixture {
     }
   }
 
+  void set_disk_latency(const ServerList& servers, Duration latency) {
+    for (const uint32_t server : servers) {
+      auto& disk_options = get_node(server).get_disk().get_options();
+      disk_options.min_latency = disk_options.max_latency = latency;
+    }
+  }
+
+  void throttle_transfers(uint32_t server, EpochNumber open_epoch) {
+    write_to_servers({server}, make_put(open_epoch, "key", std::string(2000, 'x')));
+  }
+
   static constexpr size_t kKeyCount = 60;
 };
 
@@ -250,17 +261,14 @@ TEST_F(WaitingReplicaTest, KeepsEpochsThatAnEarlierProcessMayHaveCertified) {
 TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {
   commit_large_epoch(1, kMembers);
   set_members({0, 1, 2, 3});
-  for (const uint32_t server : kMembers) {
-    auto& disk_options = get_node(server).get_disk().get_options();
-    disk_options.min_latency = disk_options.max_latency = 10ms;
-  }
+  set_disk_latency(kMembers, 10ms);
   const auto rebuild_during_writes = [&] {
     crash_server(3);
     get_node(3).get_disk().restore_image({});
     start_server(3);
     const double initial_count = get_metric(3, "full_transfers_total");
     while (get_metric(3, "full_transfers_total") == initial_count) {
-      write_to_servers({3}, make_put(3, "key", std::string(2000, 'x')));
+      throttle_transfers(3, 3);
       simulation.run_for(50ms);
     }
     return std::exchange(get_node(3).get_metrics().get_series("throttled_transfer_parts_total"), 0);
@@ -272,10 +280,7 @@ TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {
 }
 
 TEST_F(CatchUpTest, ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled) {
-  for (const uint32_t server : {0, 1}) {
-    auto& disk_options = get_node(server).get_disk().get_options();
-    disk_options.min_latency = disk_options.max_latency = 20ms;
-  }
+  set_disk_latency({0, 1}, 20ms);
   const auto count_transfers = [&] {
     return get_metric(2, "full_transfers_total") + get_metric(2, "incremental_transfers_total");
   };
@@ -293,7 +298,7 @@ TEST_F(CatchUpTest, ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled) {
     const double initial_bytes = get_metric(2, "transferred_bytes_total");
     bool has_committed = false;
     while (count_transfers() == initial_count) {
-      write_to_servers({2}, make_put(9, "key", std::string(2000, 'x')));
+      throttle_transfers(2, 9);
       simulation.run_for(5ms);
       if (has_committed || get_metric(2, "transferred_bytes_total") == initial_bytes) continue;
       commit_epoch(epoch);
@@ -308,10 +313,7 @@ TEST_F(CatchUpTest, ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled) {
 
 TEST_F(CatchUpTest, ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites) {
   commit_large_epoch(1, kMembers);
-  for (const uint32_t server : kMembers) {
-    auto& disk_options = get_node(server).get_disk().get_options();
-    disk_options.min_latency = disk_options.max_latency = 20ms;
-  }
+  set_disk_latency(kMembers, 20ms);
   const auto measure_rebuild = [&](std::chrono::milliseconds rebuild_delay) {
     settings.rebuild_delay = rebuild_delay;
     crash_server(2);
@@ -320,12 +322,33 @@ TEST_F(CatchUpTest, ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites) {
     const Time start_time = get_node(2).get_time();
     const double initial_count = get_metric(2, "full_transfers_total");
     while (get_metric(2, "full_transfers_total") == initial_count) {
-      write_to_servers({2}, make_put(2, "key", std::string(2000, 'x')));
+      throttle_transfers(2, 2);
       simulation.run_for(20ms);
     }
     return get_node(2).get_time() - start_time;
   };
   EXPECT_LT(2 * measure_rebuild(200ms), measure_rebuild(300s));
+}
+
+// A running transfer keeps old segments alive, so a short one must not contain its own pauses.
+TEST_F(CatchUpTest, ShortTransfersPauseBetweenGroups) {
+  for (size_t index = 0; index < 16; ++index) {
+    write_to_servers({0, 1}, make_put(1, std::to_string(index), make_value(index), index % 2));
+  }
+  set_disk_latency({0, 1}, 20ms);
+  throttle_transfers(2, 2);
+  commit_epoch(1);
+  const auto measure_transfer = [&] {
+    const Time start_time = get_node(2).get_time();
+    const double initial_count = get_metric(2, "full_transfers_total");
+    while (get_metric(2, "full_transfers_total") == initial_count) {
+      throttle_transfers(2, 2);
+      simulation.run_for(5ms);
+    }
+    return get_node(2).get_time() - start_time;
+  };
+  const Duration first_duration = measure_transfer();
+  EXPECT_LT(3 * first_duration, measure_transfer());
 }
 
 // Any server that answers gives the value of the last commit, and all of them converge.
