@@ -232,6 +232,20 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
   return segments;
 }
 
+// Passes the unused end of a recycled file to the spare pool, which truncates it.
+void separate_tail(StoreContext& context, Segment& segment) {
+  const disk::SegmentInfo& info = segment.info;
+  if (!segment.is_durable || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) return;
+  // The trailer ends with a SegmentInfo of less than a block.
+  const uint64_t max_size =
+      round_up(info.directory_offset() + info.directory_size() + info.batch_table_size(),
+               kDiskBlockBytes) +
+      kDiskBlockBytes;
+  if (segment.get_size() <= max_size) return;
+  context.spare_pool.add_tail(segment, segment.get_size() - max_size);
+  segment.set_size(max_size);
+}
+
 }  // namespace
 
 Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
@@ -267,6 +281,8 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
     CO_RETURN_IF_ERROR(co_await recover_segment(recovery, segment));
   }
   CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());
+  for (const auto& [id, segment] : *segments) separate_tail(context, *segment);
+  for (const auto& segment : unnamed_segments) separate_tail(context, *segment);
   co_await context.measure_space();
 
   // A crash may have undone or preceded the punching.

@@ -187,7 +187,8 @@ void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
 
 Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
   Status status;
-  if (!co_await context_.recycle_file(file)) status = co_await context_.disk.remove_file(file.name);
+  if (!co_await context_.spare_pool.add_file(file))
+    status = co_await context_.disk.remove_file(file.name);
   if (status.code() == ErrorCode::kNotFound) {
     // An abandoned writer's creation of the file may still be in flight.
     co_await context_.runtime.sleep_for(kRetryDelay);

@@ -8,10 +8,6 @@
 namespace epochstore::storage {
 namespace {
 
-std::string format_segment_name(const disk::SegmentInfo& info) {
-  return fmt::format("{}-{}-{}.segment", info.id(), info.container(), info.batch_epoch());
-}
-
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 }  // namespace
@@ -38,50 +34,6 @@ Task<> StoreContext::measure_space() {
   }
 }
 
-bool StoreContext::should_keep_spare_files() const {
-  return runtime.get_time() < last_append_time + options.spare_file_retention &&
-         get_available_bytes() > get_capacity_bytes() / 4 + get_spare_bytes();
-}
-
-bool StoreContext::has_expiring_spare_files() const {
-  constexpr auto kMaxExpiryDelay = std::chrono::seconds(10);
-  return !spare_files.empty() &&
-         last_append_time + options.spare_file_retention < runtime.get_time() + kMaxExpiryDelay;
-}
-
-uint64_t StoreContext::get_spare_bytes() const {
-  uint64_t byte_count = 0;
-  for (const FileInfo& spare : spare_files) byte_count += spare.size;
-  return byte_count;
-}
-
-void StoreContext::delete_unneeded_spare_files() {
-  if (should_keep_spare_files()) return;
-  for (FileInfo& spare : std::exchange(spare_files, {})) {
-    used_bytes += spare.size;
-    on_release({.name = std::move(spare.name), .size = spare.size});
-  }
-}
-
-Task<bool> StoreContext::recycle_file(const ReleasedFile& file) {
-  // The next checkpoint is unlikely to need more than all retained ones take.
-  constexpr size_t kMinSpareFileCount = 16;
-  if (spare_files.size() >= kMinSpareFileCount && get_spare_bytes() >= used_bytes) co_return false;
-  // An unfinished segment may still have writes in flight, which would damage its successor.
-  if (!should_keep_spare_files() || !file.may_be_needed || file.has_holes ||
-      file.size < options.segment_bytes / 16) {
-    co_return false;
-  }
-  // A restart deletes a file of this name, since no manifest lists it.
-  disk::SegmentInfo info;
-  info.set_id(next_segment_id++);
-  const FileInfo spare{format_segment_name(info), file.size};
-  if (!(co_await disk.rename_file(file.name, spare.name)).is_ok()) co_return false;
-  spare_files.push_back(spare);
-  count_event("storage_recycled_segments_total");
-  co_return true;
-}
-
 Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
     : info(std::move(segment_info)), context_(context), name_(format_segment_name(info)) {
   context.runtime.get_metrics().increment("storage_segment_count");
@@ -89,6 +41,7 @@ Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
 
 Segment::~Segment() {
   context_.runtime.get_metrics().increment("storage_segment_count", -1);
+  const uint64_t tail_bytes = context_.spare_pool.remove_tail(*this);
   if (!context_.on_release) return;
   if (successor_) {
     context_.on_release({.name = name_,
@@ -99,7 +52,7 @@ Segment::~Segment() {
   }
   context_.on_release({info.id(), name_, size_ - hole_bytes_,
                        was_installed || (is_durable && info.batch_epoch() != 0),
-                       !info.holes().empty()});
+                       !info.holes().empty(), tail_bytes});
 }
 
 uint64_t Segment::get_stored_bytes() const {
@@ -113,6 +66,7 @@ std::shared_ptr<Segment> Segment::make_successor(std::string hole_map) {
   successor_->is_durable = successor_->was_installed = true;
   successor_->size_ = size_;
   successor_->hole_bytes_ = hole_bytes_ + new_hole_bytes_;
+  context_.spare_pool.add_tail(*successor_, context_.spare_pool.remove_tail(*this));
   return successor_;
 }
 
@@ -131,6 +85,10 @@ void Segment::restore_hole_bytes(uint64_t byte_count) {
 }
 
 void Segment::set_size(uint64_t size) { context_.used_bytes += size - std::exchange(size_, size); }
+
+std::string format_segment_name(const disk::SegmentInfo& info) {
+  return fmt::format("{}-{}-{}.segment", info.id(), info.container(), info.batch_epoch());
+}
 
 std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name) {
   const char* position = name.data();

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/spare_pool.h"
 #include "storage/storage.pb.h"
 #include "storage/store.h"
 
@@ -19,6 +20,7 @@ struct ReleasedFile {
   uint64_t size = 0;
   bool may_be_needed = false;  // By a restart from the manifest that is durable now.
   bool has_holes = false;
+  uint64_t tail_bytes = 0;  // Allocated after `size`; see SparePool.
   // If set, the file stays, and only the `size` bytes of this segment's new holes are released.
   std::shared_ptr<Segment> punched_segment;
 };
@@ -33,8 +35,8 @@ struct StoreContext {
   // The file system's free space plus `used_bytes`, when it was last measured.
   uint64_t file_system_bytes = 0;
   size_t buffered_bytes = 0;
-  bool can_punch_holes = true;        // Until an attempt fails.
-  std::vector<FileInfo> spare_files;  // Freed segments that new ones may overwrite.
+  bool can_punch_holes = true;  // Until an attempt fails.
+  SparePool spare_pool{*this};
   Time last_append_time = Time::min();
   Time last_read_time = Time::min();
   Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
@@ -54,14 +56,6 @@ struct StoreContext {
     return std::min(options.memory_bytes / 16, uint64_t{1} << 30);
   }
   Task<> measure_space();
-  // Spare files save allocating and discarding blocks, which only matters between writes.
-  bool should_keep_spare_files() const;
-  // Whether spare files will be deleted within seconds, which counts as background work.
-  bool has_expiring_spare_files() const;
-  uint64_t get_spare_bytes() const;  // Not part of `used_bytes`.
-  void delete_unneeded_spare_files();
-  // Moves `file` to `spare_files` if that is worthwhile, and returns whether it did.
-  Task<bool> recycle_file(const ReleasedFile& file);
 };
 
 // One file, whose live bytes never change. It is deleted after its last reference has gone.
@@ -105,6 +99,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
 
 using SegmentList = std::vector<std::shared_ptr<Segment>>;
 
+std::string format_segment_name(const disk::SegmentInfo& info);
 // Recovers `id`, `container` and `batch_epoch` from the name of a segment's file.
 std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name);
 

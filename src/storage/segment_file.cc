@@ -1,6 +1,7 @@
 #include "storage/segment_file.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/error.h"
 
@@ -116,14 +117,15 @@ void SegmentFile::record_result(const Status& status) {
 }
 
 Task<> SegmentFile::create_file(SparePolicy spare_policy) {
-  if (spare_policy == SparePolicy::kCreate || context_.spare_files.empty()) {
-    record_result(co_await context_.disk.create_file(segment_->get_name()));
-  } else {
-    const FileInfo spare = std::move(context_.spare_files.back());
-    context_.spare_files.pop_back();
-    write_limit_ = spare.size;
+  const std::optional<SparePool::File> spare = spare_policy == SparePolicy::kRecycle
+                                                   ? context_.spare_pool.take_file(segment_->info)
+                                                   : std::nullopt;
+  if (spare) {
+    write_limit_ = spare->size;
     has_preallocated_ = true;
-    record_result(co_await context_.disk.rename_file(spare.name, segment_->get_name()));
+    record_result(co_await context_.disk.rename_file(spare->name, segment_->get_name()));
+  } else {
+    record_result(co_await context_.disk.create_file(segment_->get_name()));
   }
   is_created_ = true;
   while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
@@ -136,10 +138,14 @@ Task<> SegmentFile::create_file(SparePolicy spare_policy) {
 Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
   if (end_offset <= write_limit_) co_return;
-  const uint64_t extra_bytes =
-      std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
-                context_.get_available_bytes() / 16});
-  const uint64_t limit = round_up(size_ + extra_bytes, kDiskBlockBytes);
+  // A full segment only adds its index. Powers of two give aligned extents.
+  const uint64_t step_bytes =
+      size_ >= context_.options.segment_bytes
+          ? 0
+          : std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
+                      context_.get_available_bytes() / 16});
+  const uint64_t limit =
+      round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
   is_allocating_ = has_preallocated_ = true;
   // After a failure, the writes extend the file or report the error.
   std::ignore = co_await context_.disk.allocate_file(segment_->get_name(), limit);
@@ -176,13 +182,17 @@ Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
-  if (has_preallocated_ && !has_failed()) {
+  const bool should_keep_tail = has_preallocated_ && context_.spare_pool.has_capacity();
+  if (has_preallocated_ && !should_keep_tail && !has_failed()) {
     record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
   }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
   while (!is_name_durable_) co_await progress_.wait();
   segment_->is_durable = !has_failed();
   if (has_failed()) context_.count_event("storage_failed_segments_total");
+  if (should_keep_tail && segment_->is_durable) {
+    context_.spare_pool.add_tail(*segment_, write_limit_ - size_);
+  }
   co_return status_;
 }
 

@@ -6,7 +6,7 @@
 
 namespace epochstore::storage {
 
-// Whether a new segment may overwrite a spare file, which is then truncated to the segment's size.
+// Whether a new segment may overwrite a spare file.
 enum class SparePolicy : uint8_t { kRecycle, kCreate };
 
 // Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data

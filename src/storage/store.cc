@@ -122,8 +122,9 @@ class SegmentStore final : public Store {
     return aggregator_.get_retained_bytes(container);
   }
   StoreUsage get_usage() const override {
-    return {context_.used_bytes + context_.get_spare_bytes(), context_.get_available_bytes(),
-            !aggregator_.is_idle() || !table_.is_idle() || context_.has_expiring_spare_files()};
+    return {context_.used_bytes + context_.spare_pool.get_byte_count(),
+            context_.get_available_bytes(),
+            !aggregator_.is_idle() || !table_.is_idle() || context_.spare_pool.is_expiring()};
   }
 
   Task<Status> flush_all() override {
@@ -147,7 +148,7 @@ class SegmentStore final : public Store {
   Task<> track_space() {
     while (true) {
       co_await context_.runtime.sleep_for(kSpaceInterval);
-      context_.delete_unneeded_spare_files();
+      co_await context_.spare_pool.release_unneeded_space();
       co_await context_.measure_space();
     }
   }

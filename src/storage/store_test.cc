@@ -10,17 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr ObjectId kObject{5, 5};
 constexpr ReplicaId kReplica{kContainer, GroupId(0)};
 constexpr ReplicaId kOtherReplica{kContainer, GroupId(1)};
 constexpr char kLongValue[] = "a value that is too long to be stored in its index entry";
-
-Batch make_put_batch(ReplicaId replica, EpochNumber epoch, uint32_t rank, std::string key,
-                     std::string value, ObjectId object = kObject) {
-  std::vector<OwnedRecord> records{
-      {RecordKind::kPut, object, std::move(key), {}, std::move(value)}};
-  return make_batch({replica.container, epoch, replica.group, {rank, 1, 0}}, records);
-}
 
 class StoreTest : public ::testing::Test {
  protected:
@@ -32,7 +24,7 @@ class StoreTest : public ::testing::Test {
   // Returns "absent" or the error's name if there is no value.
   std::string get_value(const TestStore& store, EpochNumber epoch, const std::string& key = "key") {
     const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
-    const auto value = simulation_.run_task(view->get_value(kObject, key));
+    const auto value = simulation_.run_task(view->get_value(kPutObject, key));
     if (!value.is_ok()) return std::string(get_error_name(value.status().code()));
     return std::string(*value ? (*value)->view() : "absent");
   }
@@ -51,40 +43,6 @@ class StoreTest : public ::testing::Test {
   simulation::Simulation simulation_{1};
   TestStore store_{simulation_, "server", {.scrub_interval = 1h}};
 };
-
-TEST_F(StoreTest, SpareFilesOutlastAPauseBelowTheirRetention) {
-  constexpr size_t kValueBytes = 1 << 20;
-  TestStore store(simulation_, "retaining", {.spare_file_retention = 15min});
-  for (EpochNumber epoch = 1; epoch <= 6; ++epoch) {
-    const Batch batch = make_put_batch(kReplica, epoch, 0, "key",
-                                       generate_bytes(simulation_.get_random(), kValueBytes));
-    ASSERT_TRUE(store.commit_batches(kReplica, epoch, {batch}).is_ok());
-    store->set_retained_epochs(kContainer, epoch, {epoch});
-    store.wait_until_idle();
-    simulation_.run_for(10min);
-  }
-  EXPECT_EQ(store.get_metric("storage_recycled_segments_total"), 5);
-  EXPECT_EQ(store.get_disk().get_used_bytes() / kValueBytes, 2);
-  simulation_.run_for(6min);
-  EXPECT_EQ(store.get_disk().get_used_bytes() / kValueBytes, 1);
-}
-
-TEST_F(StoreTest, ImportLeavesSpareFilesToEpochs) {
-  constexpr size_t kValueBytes = 1 << 20;
-  TestStore target(simulation_, "target", {.spare_file_retention = 15min});
-  for (EpochNumber epoch = 1; epoch <= 2; ++epoch) {
-    const Batch batch = make_put_batch(kReplica, epoch, 0, "key",
-                                       generate_bytes(simulation_.get_random(), kValueBytes));
-    ASSERT_TRUE(target.commit_batches(kReplica, epoch, {batch}).is_ok());
-    target->set_retained_epochs(kContainer, epoch, {epoch});
-    target.wait_until_idle();
-  }
-  const ReplicaId imported{kContainer, GroupId(kReplica.group.value + 1)};
-  ASSERT_TRUE(
-      store_.commit_batches(imported, 1, {make_put_batch(imported, 1, 0, "key", "value")}).is_ok());
-  ASSERT_TRUE(target.import_replica(store_, imported, 0).is_ok());
-  EXPECT_EQ(target.get_disk().get_used_bytes() / kValueBytes, 2);
-}
 
 TEST_F(StoreTest, InstallsOnlyDurableBatchesWithExpectedDigest) {
   const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
@@ -110,9 +68,9 @@ TEST_F(StoreTest, DiscardedBatchStaysInvisibleWhenItsEpochIsInstalled) {
 TEST_F(StoreTest, RefusesValueAboveMaxBytes) {
   commit_value(1, "value");
   const std::shared_ptr<View> view = store_->open_view(kReplica, 1);
-  EXPECT_EQ(simulation_.run_task(view->get_value(kObject, "key", 4)).status().code(),
+  EXPECT_EQ(simulation_.run_task(view->get_value(kPutObject, "key", 4)).status().code(),
             ErrorCode::kLimitExceeded);
-  EXPECT_TRUE(simulation_.run_task(view->get_value(kObject, "key", 5)).is_ok());
+  EXPECT_TRUE(simulation_.run_task(view->get_value(kPutObject, "key", 5)).is_ok());
 }
 
 TEST_F(StoreTest, StoresSmallBatchesOfOneGroupTogether) {

@@ -32,6 +32,15 @@ inline Batch make_batch(const BatchHeader& header, std::vector<OwnedRecord>& rec
   return builder.finish(header);
 }
 
+inline constexpr ObjectId kPutObject{5, 5};
+
+inline Batch make_put_batch(ReplicaId replica, EpochNumber epoch, uint32_t rank, std::string key,
+                            std::string value, ObjectId object = kPutObject) {
+  std::vector<OwnedRecord> records{
+      {RecordKind::kPut, object, std::move(key), {}, std::move(value)}};
+  return make_batch({replica.container, epoch, replica.group, {rank, 1, 0}}, records);
+}
+
 inline Digest compute_digest(const std::vector<Batch>& batches) {
   Digest digest;
   for (const Batch& batch : batches) digest.add_hash(batch.hash);
