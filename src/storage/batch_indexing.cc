@@ -18,7 +18,7 @@ void add_catalog_update(const Record& record, BatchSection& section) {
 
 struct PayloadSlot {
   uint32_t locality_key = 0;
-  uint32_t record_index = 0;
+  uint32_t entry_index = 0;
   std::string_view payload;
 };
 
@@ -49,7 +49,7 @@ void index_batch(const NumberedBatch& batch, uint64_t offset, IndexBuilder& inde
 }
 
 Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, IndexBuilder& index,
-                    BatchTable& table) {
+                    BatchTable& table, BufferPool& pool) {
   const GroupId group = batches.front().header.group;
   BatchSection& section = table[group];
   size_t record_count = 0;
@@ -57,35 +57,38 @@ Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, Ind
   std::vector<PayloadSlot> slots;
   slots.reserve(record_count);
   size_t payload_bytes = 0;
-  for (uint32_t record_index = 0; const NumberedBatch& batch : batches) {
-    // The window has left the CPU's cache, and each record's address depends on the one before.
-    if (&batch != &batches.back()) prefetch_bytes((&batch + 1)->encoded_records);
-    for (RecordReader reader(batch); reader.read_next(); ++record_index) {
-      const Record& record = reader.get_record();
-      if (is_inline_size(record.payload.size())) continue;
-      slots.push_back({get_locality_key(record), record_index, record.payload});
-      payload_bytes += record.payload.size();
-    }
-  }
-  sort_by_integer_key(slots, [](const PayloadSlot& slot) { return slot.locality_key; });
-  Buffer payloads = Buffer::allocate(payload_bytes);
-  std::vector<uint64_t> payload_offsets(record_count);
-  for (char* output = payloads.data(); const PayloadSlot& slot : slots) {
-    payload_offsets[slot.record_index] = offset + static_cast<uint64_t>(output - payloads.data());
-    output = write_bytes(output, slot.payload);
-  }
-
-  for (size_t record_index = 0; const NumberedBatch& batch : batches) {
+  for (const NumberedBatch& batch : batches) {
     section.digest.add_hash(batch.hash);
     section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.encoding.size()),
                                batch.record_count, section.entry_positions.size(),
                                batch.session_index});
-    for (RecordReader reader(batch); reader.read_next(); ++record_index) {
-      // encode_trailer() replaces the order of addition by the position.
-      section.entry_positions.push_back(static_cast<uint32_t>(index.get_entry_count()));
-      index.add_record(group, reader.get_record(), payload_offsets[record_index]);
-      add_catalog_update(reader.get_record(), section);
+    // The window has left the CPU's cache. Fetching the next batch in parts overlaps that with the
+    // work on this one.
+    std::string_view uncached = &batch != &batches.back() ? (&batch + 1)->encoded_records : "";
+    const size_t prefetch_step_bytes = uncached.size() / batch.record_count + 1;
+    for (RecordReader reader(batch); reader.read_next();) {
+      prefetch_bytes(uncached.substr(0, prefetch_step_bytes));
+      uncached.remove_prefix(std::min(prefetch_step_bytes, uncached.size()));
+      const Record& record = reader.get_record();
+      const auto entry_index = static_cast<uint32_t>(index.get_entry_count());
+      // encode_trailer() replaces it by the position.
+      section.entry_positions.push_back(entry_index);
+      index.add_record(group, record, 0);
+      add_catalog_update(record, section);
+      if (is_inline_size(record.payload.size())) continue;
+      slots.emplace_back(get_locality_key(record), entry_index, record.payload);
+      payload_bytes += record.payload.size();
     }
+  }
+
+  sort_by_integer_key(slots, [](const PayloadSlot& slot) { return slot.locality_key; });
+  const size_t block_offset = offset % kDiskBlockBytes;
+  Buffer payloads =
+      pool.allocate_aligned(block_offset + payload_bytes).slice(block_offset, payload_bytes);
+  for (char* output = payloads.data(); const PayloadSlot& slot : slots) {
+    index.set_payload_offset(slot.entry_index,
+                             offset + static_cast<uint64_t>(output - payloads.data()));
+    output = write_bytes(output, slot.payload);
   }
   return payloads;
 }

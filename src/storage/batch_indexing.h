@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/buffer_pool.h"
 #include "storage/batch_key_set.h"
 #include "storage/batch_table.h"
 #include "storage/index_builder.h"
@@ -14,9 +15,10 @@ void index_batch(const NumberedBatch& batch, uint64_t offset, IndexBuilder& inde
                  BatchTable& table);
 
 // Adds `batches`, which belong to one group, as packed. Returns the payloads that are not inline,
-// to be stored at `offset`. Those of one chunk are adjacent.
+// to be stored at `offset`. Those of one chunk are adjacent. The result has the block offset of
+// `offset`, so that it can be written without a copy.
 Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, IndexBuilder& index,
-                    BatchTable& table);
+                    BatchTable& table, BufferPool& pool);
 
 struct Trailer {
   disk::SegmentInfo info;

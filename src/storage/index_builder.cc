@@ -34,8 +34,10 @@ class IndexEncoder::BlockEncoder {
     key_ = {};
   }
 
-  // `body` is an entry that omits no field. Both views stay valid until finish().
-  void add_entry(std::string_view key, std::string_view body) {
+  // The bytes of `slot` stay valid until finish().
+  void add_entry(const IndexBuilder::Slot& slot) {
+    const std::string_view key = slot.get_key();
+    const std::string_view body = slot.get_body();
     size_t common_bytes = std::exchange(prefix_common_bytes_, kObjectPrefixBytes);
     const bool has_same_prefix = common_bytes == kObjectPrefixBytes;
     if (has_same_prefix) common_bytes += count_common_bytes(key, key_);
@@ -62,6 +64,7 @@ class IndexEncoder::BlockEncoder {
     Entry entry;
     ByteReader reader(body);
     read_entry(reader, {}, entry);
+    entry.payload_offset = slot.payload_offset;
     const bool may_omit_fields = !is_restart && version_ != IndexVersion::k3;
     output = write_entry(output, entry, may_omit_fields ? &context_ : nullptr);
     context_.add_entry(entry);
@@ -133,15 +136,15 @@ void IndexBuilder::add_record(std::string_view sort_key, Record record, uint64_t
 void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payload_offset) {
   const std::string_view payload = record.payload;
   const bool is_inline = is_inline_size(payload.size());
-  char* const data =
-      reserve_bytes(record.key.size() + kMaxEntryOverheadBytes + record.region.size() +
-                    (is_inline ? payload.size() : get_checksum_bytes(payload.size())));
-  char* const body = write_bytes(data, record.key);
+  char* const data = reserve_bytes(
+      sizeof(uint32_t) + record.key.size() + kMaxEntryOverheadBytes + record.region.size() +
+      (is_inline ? payload.size() : get_checksum_bytes(payload.size())));
+  char* const body =
+      write_bytes(write_fixed(data, static_cast<uint32_t>(record.key.size())), record.key);
   char* end = write_entry(body,
                           {.kind = record.kind,
                            .order = record.order,
                            .region = record.region,
-                           .payload_offset = payload_offset,
                            .payload_bytes = static_cast<uint32_t>(payload.size()),
                            .inline_payload = is_inline ? payload : std::string_view()},
                           nullptr);
@@ -151,9 +154,11 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
     }
     external_payload_bytes_ += payload.size();
   }
-  slots_.push_back({data, static_cast<uint32_t>(record.key.size()),
-                    static_cast<uint32_t>(end - body),
-                    prefixes_.intern_value({group, record.object})});
+  Slot& slot = slots_.emplace_back();
+  slot.data = data;
+  slot.payload_offset = payload_offset;
+  slot.body_bytes = static_cast<uint32_t>(end - body);
+  slot.prefix_index = prefixes_.intern_value({group, record.object});
   last_buffer_used_bytes_ += static_cast<size_t>(end - data);
   entry_bytes_ += static_cast<size_t>(end - data);
   cost_bytes_ += get_entry_cost(record.key.size(), payload.size());
@@ -176,7 +181,7 @@ uint64_t IndexBuilder::get_order_word(const Slot& slot) const {
 void IndexBuilder::sort_items(std::vector<SortItem>& items, size_t depth) const {
   const auto get_word = [](const SortItem& item) { return item.word; };
   const auto get_key_bytes = [&](const SortItem& item) {
-    return slots_[item.slot_index].key_bytes;
+    return slots_[item.slot_index].get_key().size();
   };
   const std::string_view first_key = slots_[items.front().slot_index].get_key();
   size_t common_bytes = first_key.size();
@@ -249,8 +254,7 @@ size_t IndexEncoder::encode_prefix(uint32_t prefix_index) {
   if (items_.size() > 1) builder_.sort_items(items_, 0);
   blocks_->set_prefix(prefix.group, prefix.object);
   for (const IndexBuilder::SortItem& item : items_) {
-    const IndexBuilder::Slot& slot = builder_.slots_[item.slot_index];
-    blocks_->add_entry(slot.get_key(), slot.get_body());
+    blocks_->add_entry(builder_.slots_[item.slot_index]);
     positions_[item.slot_index] = next_position_++;
   }
   return items_.size();

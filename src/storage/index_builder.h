@@ -18,6 +18,10 @@ class IndexBuilder {
   void add_record(GroupId group, const Record& record, uint64_t payload_offset);
   // As above, but `sort_key` replaces the group, `record.object` and `record.key`.
   void add_record(std::string_view sort_key, Record record, uint64_t payload_offset);
+  // `entry_index` counts the records in the order of addition.
+  void set_payload_offset(size_t entry_index, uint64_t payload_offset) {
+    slots_[entry_index].payload_offset = payload_offset;
+  }
   size_t get_memory_bytes() const {
     return entry_bytes_ + slots_.size() * sizeof(Slot) + prefixes_.get_memory_bytes();
   }
@@ -40,13 +44,18 @@ class IndexBuilder {
     }
   };
   struct Slot {
-    const char* data = nullptr;  // The record's key, then the entry from its kind on.
-    uint32_t key_bytes = 0;
+    const char* data = nullptr;  // The size of the record's key (4 bytes), the key, and the body.
+    uint64_t payload_offset = 0;
     uint32_t body_bytes = 0;
     uint32_t prefix_index = 0;
 
-    std::string_view get_key() const { return {data, key_bytes}; }
-    std::string_view get_body() const { return {data + key_bytes, body_bytes}; }
+    std::string_view get_key() const {
+      uint32_t size = 0;
+      std::memcpy(&size, data, sizeof size);
+      return {data + sizeof size, size};
+    }
+    // The entry from its kind on, which omits no field but has a payload offset of 0.
+    std::string_view get_body() const { return {get_key().data() + get_key().size(), body_bytes}; }
   };
   struct SortItem {
     uint64_t word = 0;

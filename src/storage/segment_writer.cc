@@ -8,10 +8,13 @@
 namespace epochstore::storage {
 namespace {
 
+// Fewer bytes are cheaper to copy than to add to a write as a buffer of their own.
+constexpr size_t kMinZeroCopyBytes = size_t{16} << 10;
+
 // A run without a copy needs half a block of padding on average, which is 0.8% of this size. The
 // limit is lower for small segments, so that tests reach it.
 size_t get_min_run_bytes(const StoreOptions& options) {
-  return std::clamp<size_t>(options.segment_bytes / 16, size_t{16} << 10, size_t{256} << 10);
+  return std::clamp<size_t>(options.segment_bytes / 16, kMinZeroCopyBytes, size_t{256} << 10);
 }
 
 }  // namespace
@@ -55,6 +58,7 @@ void SegmentWriter::append_run() {
           batch, file_.get_size() + static_cast<uint64_t>(batch.encoding.data() - bytes.data()));
     }
     file_.append_without_copy(bytes);
+    context_.count_event("storage_zero_copy_runs_total");
   }
   run_batches_.clear();
 }
@@ -72,9 +76,13 @@ void SegmentWriter::add_packed_batches(std::span<const NumberedBatch> batches) {
   for (const NumberedBatch& batch : batches) {
     batch_table_bytes_ += sizeof(StoredBatch) + batch.record_count * sizeof(uint32_t);
   }
-  const Buffer payloads =
-      pack_batches(batches, file_.get_size() + kFramePrefixBytes, index_, batch_table_);
-  if (!payloads.empty()) append_frame(FrameType::kPayloads, payloads.view());
+  const Buffer payloads = pack_batches(batches, file_.get_size() + kFramePrefixBytes, index_,
+                                       batch_table_, context_.runtime.get_buffer_pool());
+  if (payloads.empty()) return;
+  if (payloads.size() < kMinZeroCopyBytes)
+    return append_frame(FrameType::kPayloads, payloads.view());
+  file_.append_bytes(chain_.encode_prefix(FrameType::kPayloads, payloads.view()));
+  file_.append_without_copy(payloads);
 }
 
 void SegmentWriter::append_frame(FrameType type, std::string_view body) {

@@ -100,6 +100,21 @@ TEST_P(ReceivedBatchTest, SmallPartOfAPayloadDoesNotKeepItAllocated) {
   EXPECT_EQ(get_zero_copy_bytes(), 0);
 }
 
+TEST_P(ReceivedBatchTest, PackedPayloadsAreWrittenWithoutASecondCopy) {
+  for (int window_index = 0; window_index < 4; ++window_index) {
+    std::vector<size_t> sizes(window_index == 0 ? 700 : random_.pick_value<size_t>({2, 10, 300}));
+    for (size_t& size : sizes) size = random_.generate_below(4000);
+    append_batches(receive_batches(sizes));
+    append_batches(receive_batches({20'000}));  // Verbatim, and copied.
+    simulation_.run_for(300ms);
+  }
+  flush_epoch();
+  EXPECT_GT(get_zero_copy_bytes(), 1'000'000);
+  store_.crash_node();
+  store_.restart_node();
+  install_and_check_values();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReceivedBatchTest, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace
