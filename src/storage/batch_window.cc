@@ -1,6 +1,7 @@
 #include "storage/batch_window.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace epochstore::storage {
 namespace {
@@ -21,6 +22,8 @@ void BatchWindow::add_batch(const NumberedBatch& batch) {
   if (free_bytes_ < size) {
     // Whole multiples leave little unused if the following batches are similar.
     free_bytes_ = round_up(std::clamp(buffer_bytes_, size_t{1}, kMaxBufferBytes), size);
+    // malloc searches a list with one node per distinct size of large free blocks.
+    if (buffer_bytes_ >= 4 * size) free_bytes_ = std::max(size, std::bit_floor(free_bytes_));
     buffer_bytes_ += buffers_.emplace_back(Buffer::allocate(free_bytes_)).size();
   }
   char* const copy = buffers_.back().data() + buffers_.back().size() - free_bytes_;

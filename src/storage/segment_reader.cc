@@ -34,6 +34,14 @@ bool has_valid_checksums(const PayloadRange& range, std::string_view data, uint6
   return true;
 }
 
+// An extent keeps the whole blocks of its disk read. Copies are rounded, because malloc searches a
+// list with one node per distinct size of large free blocks.
+size_t get_memory_bytes(const CacheKey& key) {
+  constexpr size_t kSizeStepBytes = 512;
+  return key.kind == CacheKind::kPayloadExtent ? key.size + 2 * kDiskBlockBytes
+                                               : round_up(key.size, kSizeStepBytes);
+}
+
 CacheKey get_read_key(const DiskRead& read) {
   return {read.extents[0].segment->info.id(), read.cache_kind.value_or(CacheKind::kPayloadExtent),
           read.begin, read.end - read.begin};
@@ -82,7 +90,9 @@ Task<Result<CacheValue>> SegmentReader::read_value(std::shared_ptr<const Segment
   // Long-lived aligned buffers would fragment the heap. Most extents are soon used up.
   if (key.kind == CacheKind::kPayloadExtent) co_return CacheValue{.bytes = *data};
   if (key.kind != CacheKind::kDirectory) {
-    co_return CacheValue{.bytes = Buffer::copy_from(data->view())};
+    const Buffer copy = Buffer::allocate(get_memory_bytes(key)).slice(0, key.size);
+    write_bytes(copy.data(), data->view());
+    co_return CacheValue{.bytes = copy};
   }
   auto directory = IndexDirectory::decode(data->view());
   if (!directory) co_return report_corruption(*segment, key.offset, "malformed directory");
@@ -113,10 +123,7 @@ Task<Result<CacheValue>> SegmentReader::load_value(CacheKey key, size_t memory_b
 }
 
 Task<Result<CacheValue>> SegmentReader::load_range(const Segment& segment, CacheRequest request) {
-  // An extent keeps the whole blocks of its disk read.
-  const size_t padding_bytes =
-      request.key.kind == CacheKind::kPayloadExtent ? 2 * kDiskBlockBytes : 0;
-  return load_value(request.key, request.key.size + padding_bytes,
+  return load_value(request.key, get_memory_bytes(request.key),
                     read_value(segment.shared_from_this(), request));
 }
 
