@@ -13,6 +13,9 @@ namespace {
 // The ring is small because a machine may host a thousand servers within one memlock limit.
 constexpr unsigned kRingEntryCount = 128;
 constexpr std::array<size_t, 3> kLaneDepths = {64, 32, 16};
+// A submission that takes this long has waited for the device's queue.
+constexpr auto kMaxSubmitDuration = std::chrono::milliseconds(10);
+constexpr auto kCongestionDuration = std::chrono::seconds(10);
 
 int64_t run_blocking_request(const IoRequest& request) {
   const auto offset = static_cast<off_t>(request.offset);
@@ -106,6 +109,11 @@ void IoQueue::start_request(std::unique_ptr<IoRequest> request) {
       io_uring_prep_fsync(entry, request->file->get(), IORING_FSYNC_DATASYNC);
       break;
   }
+  // A full device queue blocks the submitting thread, and a stalled event loop looks like a failed
+  // server. Kernel workers cost 10% of the write rate, so they submit only during congestion.
+  if (std::chrono::steady_clock::now() < congestion_end_time_) {
+    io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+  }
   io_uring_sqe_set_data(entry, request.release());
   if (!submit_timer_) submit_timer_ = loop_.start_timer({}, [this] { submit_ring_entries(); });
 }
@@ -119,7 +127,10 @@ void IoQueue::post_completion(std::unique_ptr<IoRequest> request, int64_t result
 
 void IoQueue::submit_ring_entries() {
   submit_timer_.reset();
+  const Time start_time = std::chrono::steady_clock::now();
   io_uring_submit(ring_.get());
+  if (std::chrono::steady_clock::now() - start_time > kMaxSubmitDuration)
+    congestion_end_time_ = start_time + kCongestionDuration;
   // The kernel can be short of memory for requests, and then takes only some of them.
   if (io_uring_sq_ready(ring_.get()) != 0) {
     submit_timer_ =

@@ -56,6 +56,7 @@ class IoQueue final : EventHandler {
   std::unique_ptr<io_uring> ring_;
   size_t ring_request_count_ = 0;
   std::array<Lane, 3> lanes_;  // By kind.
+  Time congestion_end_time_;
   std::unique_ptr<Timer> submit_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for posted completions.
   ThreadPool threads_{16};
