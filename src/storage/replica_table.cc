@@ -144,7 +144,7 @@ disk::Manifest ReplicaTable::make_manifest() const {
     stored.set_is_damaged(replica.state.is_damaged);
     for (const auto& segment : replica.segments) {
       stored.add_segments(segment->info.id());
-      segments.emplace(segment->info.id(), segment.get());
+      segments.try_emplace(segment->info.id(), segment.get());
     }
   }
   for (const auto& [id, segment] : segments) {
