@@ -41,6 +41,7 @@ COLUMNS = [
     Column("CPU s/GB", "server_cpu_seconds_per_gb"),
     Column("read p99 ms", "read_p99_seconds", 1e3),
     Column("restart MB/s", "restart_bytes_per_second", 1e-6),
+    Column("% disk", "restart_fraction", 100),
     Column("write amp.", "write_amplification"),
     Column("space amp.", "space_amplification"),
     Column("RSS MB", "servers.peak_resident_bytes", 1e-6),
@@ -108,18 +109,24 @@ def add_derived_fields(report: Report, roofline: Report) -> None:
     report["mean_epoch_bytes"] = report["user_bytes"] / report["committed_epoch_count"]
     if roofline_rate := roofline.get("write_bytes_per_second"):
         report["roofline_fraction"] = report["write_bytes_per_second"] / roofline_rate
+    if roofline.get("restart_bytes_per_second") and report.get("restart_bytes_per_second"):
+        report["restart_fraction"] = (
+            report["restart_bytes_per_second"] / roofline["restart_bytes_per_second"]
+        )
 
 
 def run_repeat(
     arguments: argparse.Namespace, options: list[str], ceph: CephCluster, table: ResultTable
 ) -> None:
     systems = arguments.systems.split(",") + (["baseline"] if arguments.baseline else [])
-    roofline: Report = {}
-    if "roofline" in systems:
-        systems.remove("roofline")
-        roofline = measure_roofline(arguments)
-        table.add_report("roofline", roofline)
+    should_measure_roofline = "roofline" in systems
+    systems = [system for system in systems if system != "roofline"]
     for pattern in arguments.patterns.split(","):
+        roofline: Report = {}
+        # A virtual disk's bandwidth drifts by a third within minutes.
+        if should_measure_roofline:
+            roofline = measure_roofline(arguments)
+            table.add_report("roofline", roofline)
         for system in systems:
             report = run_system(system, pattern, arguments, options, ceph)
             add_derived_fields(report, roofline)
