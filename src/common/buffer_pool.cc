@@ -54,6 +54,26 @@ class BufferPool::Arena {
     return base_ + offset;
   }
 
+  // Returns null unless the page after `resident_end_` will soon be needed, and is free.
+  char* allocate_next_page() {
+    const std::scoped_lock lock(mutex_);
+    if (recent_end_ <= kHugePageBytes || recent_end_ + kHugePageBytes <= resident_end_) {
+      return nullptr;
+    }
+    const size_t start = std::max(resident_end_, round_up(recent_end_, kHugePageBytes));
+    const size_t end = resident_end_ = start + kHugePageBytes;
+    const auto next = extents_by_offset_.upper_bound(start);
+    if (next == extents_by_offset_.begin()) return nullptr;
+    const auto [offset, free_bytes] = *std::prev(next);
+    if (offset + free_bytes < end) return nullptr;
+    remove_free_extent(offset, free_bytes);
+    if (offset < start) add_free_extent(offset, start - offset);
+    if (end < offset + free_bytes) add_free_extent(end, offset + free_bytes - end);
+    touched_end_ = std::max(touched_end_, end);
+    ASAN_UNPOISON_MEMORY_REGION(base_ + start, kHugePageBytes);
+    return base_ + start;
+  }
+
   void free_extent(char* address, size_t size) {
     ASAN_POISON_MEMORY_REGION(address, size);
     const std::scoped_lock lock(mutex_);
@@ -78,10 +98,11 @@ class BufferPool::Arena {
   void release_idle_memory() {
     const std::scoped_lock lock(mutex_);
     const size_t retained_end = std::exchange(recent_end_, 0);
-    const size_t resident_end = round_up(touched_end_, kHugePageBytes);
+    const size_t touched_end = round_up(touched_end_, kHugePageBytes);
+    resident_end_ = std::min(resident_end_, round_up(retained_end, kHugePageBytes));
     for (const auto& [offset, size] : extents_by_offset_) {
       const size_t start = round_up(std::max(offset, retained_end), kHugePageBytes);
-      const size_t end = std::min(round_down(offset + size, kHugePageBytes), resident_end);
+      const size_t end = std::min(round_down(offset + size, kHugePageBytes), touched_end);
       if (start < end) madvise(base_ + start, end - start, MADV_DONTNEED);
     }
   }
@@ -119,8 +140,9 @@ class BufferPool::Arena {
   // The free extents: from offset to size, and as pairs of size and offset.
   std::pmr::map<size_t, size_t> extents_by_offset_{&node_memory_};
   std::pmr::set<std::pair<size_t, size_t>> extents_by_size_{&node_memory_};
-  size_t touched_end_ = 0;  // Of all allocations.
-  size_t recent_end_ = 0;   // Of the allocations since release_idle_memory().
+  size_t touched_end_ = 0;   // Of all allocations.
+  size_t recent_end_ = 0;    // Of the allocations since release_idle_memory().
+  size_t resident_end_ = 0;  // The pages below it need no prefault.
 };
 
 BufferPool::BufferPool(size_t capacity_bytes) : arena_(std::make_shared<Arena>(capacity_bytes)) {}
@@ -133,6 +155,15 @@ Buffer BufferPool::allocate_aligned(size_t size) {
   const size_t extent_bytes = round_up(std::max<size_t>(size, 1), kDiskBlockBytes);
   char* const address = arena_->allocate_extent(extent_bytes);
   if (address == nullptr) return Buffer::allocate_aligned(size);
+  return wrap_extent(address, extent_bytes, size);
+}
+
+Buffer BufferPool::take_page_to_prefault() {
+  char* const address = arena_->allocate_next_page();
+  return address != nullptr ? wrap_extent(address, kHugePageBytes, kHugePageBytes) : Buffer();
+}
+
+Buffer BufferPool::wrap_extent(char* address, size_t extent_bytes, size_t size) {
   const auto free_extent = [arena = arena_, extent_bytes](char* extent) {
     arena->free_extent(extent, extent_bytes);
   };

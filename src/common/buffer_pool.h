@@ -20,11 +20,19 @@ class BufferPool {
   Buffer allocate(size_t size);
   Buffer allocate_aligned(size_t size);
 
+  // While allocations approach memory that was never used, returns its next huge page, and
+  // otherwise nothing. The caller writes to it on another thread and drops it, so that no event
+  // loop waits for that page fault (journal/aggregation.md).
+  Buffer take_page_to_prefault();
+
   // Returns to the kernel the free memory above all allocations made since the previous call.
   void release_idle_memory();
 
  private:
   class Arena;
+
+  Buffer wrap_extent(char* address, size_t extent_bytes, size_t size);
+
   std::shared_ptr<Arena> arena_;
 };
 

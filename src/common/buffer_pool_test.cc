@@ -43,6 +43,32 @@ RC_GTEST_PROP(BufferPool, BuffersNeverOverlapAndFreeExtentsCoalesce, ()) {
   RC_ASSERT(pool.allocate(kCapacityBytes).data() - base == 0);
 }
 
+TEST(BufferPoolTest, OffersEachPageAboveTheAllocationsOnceForAPrefault) {
+  constexpr size_t kPageBytes = size_t{2} << 20;
+  BufferPool pool(4 * kPageBytes);
+  std::vector<Buffer> buffers{pool.allocate(kPageBytes / 2)};
+  const char* const base = buffers[0].data();
+  EXPECT_TRUE(pool.take_page_to_prefault().empty());
+  for (const size_t page_index : {2, 3}) {
+    buffers.push_back(pool.allocate(kPageBytes));
+    const Buffer page = pool.take_page_to_prefault();
+    EXPECT_TRUE(page.data() == base + page_index * kPageBytes);
+    EXPECT_TRUE(pool.take_page_to_prefault().empty());
+  }
+  buffers.push_back(pool.allocate(kPageBytes));
+  EXPECT_TRUE(pool.take_page_to_prefault().empty());
+
+  buffers.resize(1);
+  pool.release_idle_memory();
+  pool.release_idle_memory();
+  buffers.push_back(pool.allocate(kPageBytes));
+  buffers.push_back(pool.take_page_to_prefault());
+  EXPECT_TRUE(buffers.back().data() == base + 2 * kPageBytes);
+  EXPECT_TRUE(pool.allocate(kPageBytes).data() == base + 3 * kPageBytes);
+  buffers.clear();
+  EXPECT_TRUE(pool.allocate(4 * kPageBytes).data() == base);
+}
+
 TEST(BufferPoolTest, ReleasesOnlyMemoryThatWasIdleForAWholeInterval) {
   BufferPool pool(kCapacityBytes);
   Buffer buffer = pool.allocate(kCapacityBytes / 2);

@@ -250,6 +250,12 @@ class SystemDisk final : public Disk {
     co_return *written == get_total_size(data) ? Status() : make_file_error(ENOSPC, "write", name);
   }
 
+  // Reads that a cache keeps make the pool grow.
+  void prefault_buffer_pool() {
+    Buffer page = buffer_pool_.take_page_to_prefault();
+    if (!page.empty()) threads_.submit_job([page = std::move(page)] { *page.data() = 0; });
+  }
+
   Task<Result<Buffer>> read_range(std::string name, uint64_t offset, size_t size) {
     if (size > kMaxUncheckedReadBytes) {
       struct stat attributes{};
@@ -260,6 +266,7 @@ class SystemDisk final : public Disk {
     const size_t head_bytes = offset % kDiskBlockBytes;
     const Buffer buffer =
         buffer_pool_.allocate_aligned(round_up(head_bytes + size, kDiskBlockBytes));
+    prefault_buffer_pool();
     const Result<size_t> read =
         co_await transfer_buffers(IoRequest::Kind::kRead, name, offset - head_bytes, {buffer});
     CO_RETURN_IF_ERROR(read);
