@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kFilterBitsPerKey = 12;
 constexpr unsigned kFilterProbeCount = 6;
+constexpr unsigned kFirstProbeCount = 3;  // These reject 94% of absent keys.
 
 size_t get_filter_bit(uint64_t key_hash, unsigned probe, size_t filter_bytes) {
   const auto mixed = static_cast<uint32_t>(key_hash + probe * (key_hash >> 32));
@@ -62,9 +63,15 @@ uint32_t compute_piece_checksum(std::string_view piece) {
   return static_cast<uint32_t>(compute_hash64(piece));
 }
 
+void prefetch_filter(std::string_view filter, uint64_t key_hash) {
+  for (unsigned probe = 0; probe < kFirstProbeCount; ++probe) {
+    __builtin_prefetch(filter.data() + get_filter_bit(key_hash, probe, filter.size()) / 8);
+  }
+}
+
 bool may_contain_key(std::string_view filter, uint64_t key_hash) {
   if (filter.empty()) return true;
-  // Without a branch per probe, their cache misses overlap. Three reject 94% of absent keys.
+  // Without a branch per probe, their cache misses overlap.
   const auto has_bits = [&](unsigned first_probe, unsigned end_probe) {
     unsigned bits = 1;
     for (unsigned probe = first_probe; probe < end_probe; ++probe) {
@@ -73,7 +80,7 @@ bool may_contain_key(std::string_view filter, uint64_t key_hash) {
     }
     return bits != 0;
   };
-  return has_bits(0, kFilterProbeCount / 2) && has_bits(kFilterProbeCount / 2, kFilterProbeCount);
+  return has_bits(0, kFirstProbeCount) && has_bits(kFirstProbeCount, kFilterProbeCount);
 }
 
 BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key) {

@@ -108,6 +108,7 @@ inline uint64_t get_checksum_bytes(uint64_t payload_bytes) {
 }
 uint32_t compute_piece_checksum(std::string_view piece);
 std::string make_filter(std::span<const uint64_t> key_hashes);
+void prefetch_filter(std::string_view filter, uint64_t key_hash);
 bool may_contain_key(std::string_view filter, uint64_t key_hash);
 
 class BlockDecoder {

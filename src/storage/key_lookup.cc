@@ -53,23 +53,15 @@ class Lookup {
 
   std::span<BlockVisit> get_visits() { return {visits_.data(), visits_.size()}; }
 
-  void select_blocks(const SegmentIndex& index) {
-    const IndexDirectory& directory = *index.directory;
-    int block_index = -1;
-    for (size_t first_key = 0; first_key < keys_.size();) {
-      block_index = directory.find_block(keys_[first_key]->sort_key, block_index + 1);
-      if (block_index == directory.get_block_count()) return;
-      const IndexDirectory::Block& block = directory.get_block(block_index);
-      const size_t initial_probe_count = probes_.size();
-      for (size_t key = first_key; key < keys_.size(); ++key) {
-        const int comparison = keys_[key]->sort_key.compare(block.last_key);
-        if (comparison > 0) break;
-        // The versions of a block's last key can continue in the next block.
-        if (comparison < 0) first_key = key + 1;
-        if (may_contain_key(block.filter, key_hashes_[key])) probes_.push_back(keys_[key]);
-      }
-      if (probes_.size() == initial_probe_count) continue;
-      visits_.push_back({index.segment, &block, probes_.size()});
+  void select_blocks(std::span<const SegmentIndex> indexes) {
+    // All filters are prefetched before the first is tested, so that their cache misses overlap.
+    absl::InlinedVector<Candidate, 128> candidates;
+    for (const SegmentIndex& index : indexes) add_candidates(index, candidates);
+    for (const auto& [segment, block, key] : candidates) {
+      if (!may_contain_key(block->filter, key_hashes_[key])) continue;
+      if (visits_.empty() || visits_.back().block != block) visits_.push_back({segment, block});
+      probes_.push_back(keys_[key]);
+      visits_.back().probe_end = probes_.size();
     }
   }
 
@@ -87,6 +79,31 @@ class Lookup {
   }
 
  private:
+  // An index block whose range includes a key.
+  struct Candidate {
+    const Segment* segment = nullptr;
+    const IndexDirectory::Block* block = nullptr;
+    size_t key_index = 0;
+  };
+
+  void add_candidates(const SegmentIndex& index, auto& candidates) const {
+    const IndexDirectory& directory = *index.directory;
+    int block_index = -1;
+    for (size_t first_key = 0; first_key < keys_.size();) {
+      block_index = directory.find_block(keys_[first_key]->sort_key, block_index + 1);
+      if (block_index == directory.get_block_count()) return;
+      const IndexDirectory::Block& block = directory.get_block(block_index);
+      for (size_t key = first_key; key < keys_.size(); ++key) {
+        const int comparison = keys_[key]->sort_key.compare(block.last_key);
+        if (comparison > 0) break;
+        // The versions of a block's last key can continue in the next block.
+        if (comparison < 0) first_key = key + 1;
+        prefetch_filter(block.filter, key_hashes_[key]);
+        candidates.push_back({index.segment, &block, key});
+      }
+    }
+  }
+
   bool decode_block(const BlockVisit& visit, std::span<KeyVersions* const> probes) const {
     BlockDecoder decoder;
     bool has_entry = false;
@@ -135,7 +152,7 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
   if (!loads.empty()) CO_RETURN_IF_ERROR(co_await run_loads(std::exchange(loads, {})));
 
   Lookup lookup(epochs, keys);
-  for (const SegmentIndex& index : indexes) lookup.select_blocks(index);
+  lookup.select_blocks({indexes.data(), indexes.size()});
   for (BlockVisit& visit : lookup.get_visits()) {
     if (const Buffer* const bytes = reader.find_cached_block(*visit.segment, *visit.block)) {
       visit.bytes = *bytes;
