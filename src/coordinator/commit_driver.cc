@@ -116,18 +116,25 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
 }
 
 void CommitDriver::propose_decision(EpochId id, Duration start_time, stored::Command command) {
-  auto on_reply = [this, id, start_time, commit = command.commit_epoch()](const Reply& reply) {
+  auto on_reply = [this, id, start_time,
+                   commit = command.commit_epoch()](const Reply& reply) mutable {
     if (!reply.is_ok()) {
       context_.increment_metric("refused_decisions_total");
       if (find_certifier(id)) certifications_.at(id.container).is_decision_proposed = false;
-    } else if (commit.epoch() != 0 && context_.state.get_containers().contains(id.container)) {
-      monitor_.record_commit(commit);
+    } else if (commit.epoch() != 0) {
+      tasks_.spawn(record_commit(std::move(commit)));
       context_.runtime.get_metrics().observe_seconds(
           "certification_seconds",
           std::chrono::duration<double>(context_.get_time() - start_time).count());
     }
   };
   context_.proposer.propose_command(std::move(command), std::move(on_reply));
+}
+
+// This visits every replica, so it waits until the decision has been sent to the writers.
+Task<> CommitDriver::record_commit(stored::CommitEpoch commit) {
+  co_await context_.runtime.sleep_for({});
+  if (context_.state.get_containers().contains(commit.container())) monitor_.record_commit(commit);
 }
 
 void CommitDriver::add_seal_orders(uint32_t server, const Container& container,

@@ -46,6 +46,7 @@ class CommitDriver {
   void schedule_evaluation(uint64_t container);
   void evaluate_container(uint64_t container, bool is_tick);
   void propose_decision(EpochId id, Duration start_time, stored::Command command);
+  Task<> record_commit(stored::CommitEpoch commit);
 
   LeaderContext& context_;
   ServerMonitor& monitor_;
@@ -55,6 +56,7 @@ class CommitDriver {
   std::set<uint64_t> pending_containers_;
   bool may_commit_ = true;
   std::unique_ptr<Timer> timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace epochstore::coordinator

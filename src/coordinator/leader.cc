@@ -190,11 +190,12 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   for (const uint64_t credential : changes.revoked_credentials) {
     context_.connections.close_connections_of(credential);
   }
+  // First, so that a decision reaches the writers before the servers' directives are built.
+  queries_.handle_changes(changes);
   sessions_.publish_changes(changes, has_map_changed);
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
-  queries_.handle_changes(changes);
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
 }
 
