@@ -45,7 +45,6 @@ struct Channel::State : std::enable_shared_from_this<State> {
   Duration ping_delay{};  // What remains of the delay that the peer asked for.
 
   PingPacer* ping_pacer = nullptr;
-  uint64_t caller_received_bytes = 0;
   Time caller_contact_time = runtime.get_time();  // In the future while the peer delays its pings.
 
   State(Runtime& loop, std::unique_ptr<Connection> transport, Duration interval, Handlers callbacks)
@@ -62,6 +61,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
   void receive_frame(std::string_view header, Buffer payload) {
     const auto self = shared_from_this();
     silence = {};
+    caller_contact_time = std::max(caller_contact_time, runtime.get_time());
     Envelope envelope{.payload = std::move(payload)};
     wire::Message& message = envelope.message;
     if (!message.ParseFromArray(header.data(), static_cast<int>(header.size()))) {
@@ -203,15 +203,8 @@ Duration Channel::get_silence() const {
   return state_->calls.empty() ? Duration::zero() : state_->silence;
 }
 
-Duration Channel::measure_caller_silence() {
-  State& state = *state_;
-  if (!state.connection) return {};
-  const Time now = state.runtime.get_time();
-  const uint64_t received_bytes = state.connection->get_received_bytes();
-  if (std::exchange(state.caller_received_bytes, received_bytes) != received_bytes) {
-    state.caller_contact_time = std::max(state.caller_contact_time, now);
-  }
-  return std::max(now - state.caller_contact_time, Duration::zero());
+Duration Channel::get_caller_silence() const {
+  return std::max(state_->runtime.get_time() - state_->caller_contact_time, Duration::zero());
 }
 
 size_t Channel::get_queued_bytes() const {

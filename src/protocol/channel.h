@@ -53,9 +53,8 @@ class Channel {
   // How long calls have been outstanding with no byte received; zero if none is outstanding.
   // Time during which this process itself did not run is not counted.
   Duration get_silence() const;
-  // For how long a peer that awaits a response has sent nothing although it could have pinged. The
-  // resolution is the time between two calls.
-  Duration measure_caller_silence();
+  // How long a peer that awaits a response has sent no frame, although it could have pinged.
+  Duration get_caller_silence() const;
   size_t get_queued_bytes() const;
   const Principal& get_principal() const;
 

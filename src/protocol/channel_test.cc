@@ -76,9 +76,7 @@ TEST_F(ChannelTest, MeasuresSilenceOnlyWhileThePeerDoesNotRun) {
 
 TEST_F(ChannelTest, MeasuresTheSilenceOfAWaitingCaller) {
   call_server();
-  const auto is_silent = [&] {
-    return server_->measure_caller_silence() >= settings_.suspect_timeout;
-  };
+  const auto is_silent = [&] { return server_->get_caller_silence() >= settings_.suspect_timeout; };
   EXPECT_FALSE(simulation_.run_until(is_silent, 10s));
   client_node_.pause();
   simulation_.run_for(10ms);
@@ -108,7 +106,7 @@ TEST_F(ChannelTest, PacerBoundsThePingRateOfManyCallers) {
   for (int tick = 0; tick < 20; ++tick) {
     simulation_.run_for(100ms);
     EXPECT_LE(callers.back().get_silence(), settings_.heartbeat_interval);
-    EXPECT_LE(accepted_channels.back().measure_caller_silence(), settings_.heartbeat_interval);
+    EXPECT_LE(accepted_channels.back().get_caller_silence(), settings_.heartbeat_interval);
   }
   const uint64_t ping_count =
       (simulation_.get_network().get_frame_count() - previous_frame_count) / 2;

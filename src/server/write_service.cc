@@ -39,14 +39,34 @@ Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
     credit->consume_credit(connection.id, request.returned_byte_count());
     credit->admit_waiters();
   }
-  if ((request.may_relay() &&
-       !co_await relay_credit_.acquire_credit(connection.id, request.byte_count())) ||
-      !co_await store_credit_.acquire_credit(connection.id, request.byte_count())) {
-    co_return make_closed_error();
-  }
+  if (!co_await acquire_credit(connection, request)) co_return make_closed_error();
   Reply reply;
   reply.message.mutable_empty();
   co_return reply;
+}
+
+// Writers that were cut off while they waited would each hold the budget until their grant expires,
+// so a silent one queues again once it is heard.
+Task<bool> WriteService::acquire_credit(const InboundConnection& connection,
+                                        const wire::WriteCreditRequest& request) {
+  const size_t byte_count = request.byte_count();
+  const auto is_heard_or_closed = [&] {
+    return connection.is_closed() ||
+           connection.channel->get_caller_silence() < context_.settings.suspect_timeout;
+  };
+  while (!connection.is_closed()) {
+    if ((request.may_relay() &&
+         !co_await relay_credit_.acquire_credit(connection.id, byte_count)) ||
+        !co_await store_credit_.acquire_credit(connection.id, byte_count)) {
+      break;
+    }
+    if (is_heard_or_closed()) co_return true;
+    context_.increment_metric("write_credit_deferrals_total");
+    store_credit_.consume_credit(connection.id, byte_count);
+    relay_credit_.consume_credit(connection.id, byte_count);
+    while (!is_heard_or_closed()) co_await context_.state_changed.wait();
+  }
+  co_return false;
 }
 
 void WriteService::expire_credit() {

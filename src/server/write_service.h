@@ -29,6 +29,9 @@ class WriteService {
   void remove_connection(uint64_t connection_id);
 
  private:
+  // The result is false if the connection closed first.
+  Task<bool> acquire_credit(const InboundConnection& connection,
+                            const wire::WriteCreditRequest& request);
   Result<std::vector<Batch>> append_batches(const Principal& principal,
                                             const wire::WriteRequest& request,
                                             const Buffer& payload, wire::WriteResponse& response);

@@ -114,6 +114,20 @@ class PartitionTest : public testing::Test {
     }
   }
 
+  // Runs `action` when `node` receives its `count`th message of type `body`.
+  void run_at_message(const SimulatedNode& node, wire::Message::BodyCase body, uint32_t count,
+                      Callback<> action) {
+    simulation_.get_network().set_frame_observer(
+        [&node, body, remaining_count = int64_t{count}, action = std::move(action)](
+            const auto& /*source*/, const auto& target, std::string_view header) mutable {
+          wire::Message message;
+          if (&target == &node.get_host() && message.ParseFromString(std::string(header)) &&
+              message.body_case() == body && --remaining_count == 0) {
+            action();
+          }
+        });
+  }
+
   wire::ClusterMap fetch_map() {
     wire::Message request;
     request.mutable_get_cluster_map();
@@ -205,6 +219,16 @@ TEST_F(PartitionTest, ServerCutOffFromOnePeerAndSomeWriters) {
   block_links(*members[0], get_eighth_of_writers());
   EXPECT_LT(measure_max_added_seconds(), 1);
   EXPECT_EQ(sum_metric("degraded_commits_total"), 0);
+}
+
+TEST_F(PartitionTest, ServerCutOffFromWritersThatAwaitCredit) {
+  cluster_.settings.server_memory_bytes = 8 << 20;
+  start_cluster(
+      {.server_count = 4, .writer_count = 128, .chunks_per_writer = 4, .chunk_bytes = 16 << 10});
+  run_at_message(*server_nodes_[0], wire::Message::kWriteCredit, 100,
+                 [this] { block_links(*server_nodes_[0], std::span(writer_nodes_).first(96)); });
+  EXPECT_LT(measure_max_added_seconds(), 1);
+  EXPECT_GT(sum_metric("write_credit_deferrals_total"), 0);
 }
 
 TEST_F(PartitionTest, SilentRelay) {
