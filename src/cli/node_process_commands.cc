@@ -125,6 +125,7 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   RETURN_IF_ERROR(config);
   RETURN_IF_ERROR(check_node_config(*config, options.node));
   retain_freed_memory(config->settings.server_memory_bytes / 4);
+  reserve_descriptor_table();
   std::signal(SIGPIPE, SIG_IGN);
   const std::string name = get_node_name(options.node);
   const auto runtime = SystemRuntime::create({.credentials = config->credentials,

@@ -1,7 +1,9 @@
 #include "runtime/process_limits.h"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -13,6 +15,13 @@ uint64_t raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
   return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+}
+
+void reserve_descriptor_table() {
+  constexpr uint64_t kMaxReservedCount = 32'768;  // At 8 bytes each.
+  const auto count = static_cast<int>(std::min(raise_descriptor_limit(), kMaxReservedCount));
+  const int descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, count - 1);
+  if (descriptor >= 0) close(descriptor);
 }
 
 void retain_freed_memory(uint64_t retained_bytes) {

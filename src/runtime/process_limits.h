@@ -8,6 +8,10 @@ namespace epochstore {
 // Raises the soft RLIMIT_NOFILE to the hard limit and returns the limit in force.
 uint64_t raise_descriptor_limit();
 
+// Sizes the kernel's descriptor table for the raised limit, or for 32,768 descriptors. Once a
+// process has threads, each doubling blocks for an RCU grace period (journal/aggregation.md).
+void reserve_descriptor_table();
+
 // Makes malloc keep up to `retained_bytes` of freed memory, so that a stream of large buffers does
 // not fault in new pages (journal/event-loop.md). For executables: a library leaves the allocator
 // to its application.
