@@ -8,7 +8,7 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
-constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
+constexpr size_t kMaxReadAheadBytes = size_t{512} << 10;
 
 // Appends `block` to the first `block_count` of `blocks`, unless it is their last. Successive keys
 // mostly have the same blocks, whose reference counts then stay unchanged.
@@ -17,6 +17,12 @@ void add_block(const Buffer& block, BufferList& blocks, size_t& block_count) {
   if (block_count == blocks.size()) blocks.emplace_back();
   Buffer& slot = blocks[block_count++];
   if (slot.data() != block.data()) slot = block;
+}
+
+Task<Status> wait_for_success(std::vector<Task<Status>> tasks) {
+  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
+  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
+  co_return Status();
 }
 
 }  // namespace
@@ -46,25 +52,44 @@ bool VersionCursor::select_first_block(Source& source) const {
   return source.next_block_index != source.directory->get_block_count();
 }
 
-// A scan still takes its first and last block from the cache: the scans of other groups share them.
+// A range within one block is left to the cache, since the scans of other groups share that block.
+Task<Status> VersionCursor::read_ahead(Source& source) {
+  const IndexDirectory& directory = *source.directory;
+  const size_t max_bytes = std::min(kMaxReadAheadBytes, kTotalReadAheadBytes / sources_.size());
+  size_t byte_count = get_total_size(source.prefetched_blocks);
+  if (byte_count > max_bytes / 2) co_return Status();
+  const int first_index =
+      source.next_block_index + static_cast<int>(source.prefetched_blocks.size());
+  int last_index = first_index;
+  while (byte_count < max_bytes && last_index + 1 < directory.get_block_count() &&
+         is_in_range(directory.get_block(last_index).last_key)) {
+    byte_count += directory.get_block(last_index++).size;
+  }
+  if (last_index == first_index) co_return Status();
+  const Result<BufferList> blocks =
+      co_await reader_.read_blocks(*source.segment, directory, first_index, last_index + 1);
+  CO_RETURN_IF_ERROR(blocks);
+  source.prefetched_blocks.insert(source.prefetched_blocks.begin(), blocks->rbegin(),
+                                  blocks->rend());
+  co_return Status();
+}
+
+// A read waits tens of milliseconds behind a checkpoint's writes. With one source at a time, an
+// analysis would slow down as the segments that it must free accumulate.
+Task<Status> VersionCursor::read_all_ahead() {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(merged_sources_.size());
+  for (Source* source : merged_sources_) tasks.push_back(read_ahead(*source));
+  return wait_for_success(std::move(tasks));
+}
+
 Task<Status> VersionCursor::load_next_block(Source& source) {
+  if (range_.pattern == AccessPattern::kScan && source.prefetched_blocks.empty()) {
+    // The sources are opened concurrently, each by a task of its own.
+    CO_RETURN_IF_ERROR(co_await (merger_.is_empty() ? read_ahead(source) : read_all_ahead()));
+  }
   const IndexDirectory& directory = *source.directory;
   const int block_index = source.next_block_index++;
-  if (range_.pattern == AccessPattern::kScan && !source.block.empty() &&
-      source.prefetched_blocks.empty()) {
-    const size_t max_bytes = std::min(kMaxReadAheadBytes, kTotalReadAheadBytes / sources_.size());
-    int end_index = block_index;
-    for (size_t bytes = 0; bytes < max_bytes && end_index < directory.get_block_count() &&
-                           is_in_range(directory.get_block(end_index).last_key);) {
-      bytes += directory.get_block(end_index++).size;
-    }
-    if (end_index != block_index) {
-      const Result<BufferList> blocks =
-          co_await reader_.read_blocks(*source.segment, directory, block_index, end_index);
-      CO_RETURN_IF_ERROR(blocks);
-      source.prefetched_blocks.assign(blocks->rbegin(), blocks->rend());
-    }
-  }
   if (source.prefetched_blocks.empty()) {
     Result<Buffer> block =
         co_await reader_.load_block(*source.segment, directory.get_block(block_index));
@@ -110,8 +135,7 @@ Task<Status> VersionCursor::open_sources() {
   std::vector<Task<Status>> tasks;
   tasks.reserve(sources_.size());
   for (Source& source : sources_) tasks.push_back(open_source(source));
-  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
-  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(tasks)));
   std::vector<const BlockDecoder*> decoders;
   decoders.reserve(merged_sources_.size());
   for (const Source* source : merged_sources_) decoders.push_back(&source->decoder);

@@ -67,6 +67,8 @@ class VersionCursor {
 
   // Returns whether the segment can have a key in the range.
   bool select_first_block(Source& source) const;
+  Task<Status> read_ahead(Source& source);
+  Task<Status> read_all_ahead();
   Task<Status> load_next_block(Source& source);
   Task<Status> open_source(Source& source);
   Task<Status> open_sources();
