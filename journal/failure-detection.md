@@ -61,3 +61,39 @@ one run, in GB/s. All had three copies and no violation. The machines' speeds dr
 The last combination is the default. Its write rate is within the noise of the first row, but its median commit took
 0.17 s against 0.52 s, because fewer batches need a repair. It keeps no timing state, and waiting costs nothing while
 another server is busy. The cap (`TCP_RTO_MAX_MS` with `TCP_THIN_LINEAR_TIMEOUTS`) gained nothing by itself and is not in.
+
+## Silent and partial cuts
+
+On 400 machines, three overlapping server faults made four epochs take 14 to 22 s instead of 3 to 4.6 s. The first guess
+was the server that was cut off from the coordinators and from an eighth of the writers. Alone, it adds 0.6 s.
+
+`tests/client_faults/partition_test.cc` runs such cuts on the simulated runtime. Each figure is the most that was added to
+one of twelve checkpoints, in simulated seconds, with one seed, 12 servers and 16 writer processes unless stated.
+
+| Fault | Before | After | Cause |
+|---|---|---|---|
+| a server is isolated, or cut off from coordinators, some writers or both | 0.5 to 0.6 | the same | |
+| the three faults, two of them in one group; 400 servers, 400 writers, 30 MB/s from the leader | 9.3, and an election | 0.73 | The group needs a learner, and each change sent the map of 100 kB to 800 processes. Now only changed entries are sent. |
+| the same at 10 MB/s | abort after 300 | 0.70 | |
+| a server is cut off from some writers and one peer | 15.6, and 15 in three later epochs | 0.60 | The repair order named only the peer that reported first. |
+| the same, with both peers of a group | 15.6, and 15 in four later epochs | 1.22 | The flush after each failed fetch counted as progress. |
+| one member is down, another cut off from some writers | abort after 300 | 1.23 | The leader sees two live members, and the writers one. They now relay through it. |
+| 96 of 128 writers are cut off while they await credit; 4 servers | 1.8 | 0.71 | Each grant held the budget until it expired. |
+| the leader is cut off from all writers | no commit | 3.7 | It now hands over. |
+
+The map broadcast is the likely cause on the 400 machines: their commits took 8 to 12 s, and the slowest of them received
+under 30 MB/s. That run was not repeated, and it is not known whether two of its servers shared a group.
+
+Three rows miss 1 s. At 1.2 s, the second cut link is first used when the first has been silent for `suspect_timeout`, so
+two timeouts of 0.6 s add up, once. A writer leaves a silent leader only after four of them, which is the price of
+tolerating congestion. Links other than the leader's have no rate limit here, so the bytes of a repair cost no time.
+
+A cut of only the direction from the leader to a server adds 2.4 s in the simulation, whose streams need no
+acknowledgements. Over real TCP between network namespaces, the last heartbeat arrived 0.2 s after such a cut, so the
+leader would suspect the server after 0.8 s. Nothing was changed for it.
+
+## Ping rate
+
+20,000 processes that wait for credit, or for a decision, pinged one node 100,000 times a second (calculated). A backoff in
+the caller was only reasoned about: it gives no bound, and slows detection in small jobs too. The node now tells each caller
+when to ping next. With 20,000 simulated callers it receives 20,000 pings a second, and all notice a pause within 1.6 s.

@@ -48,5 +48,5 @@ On 400 two-core machines, one run of four 30 GB epochs each:
 
 Returning credit and skipping later therefore show no gain beyond the noise at this size, and the longer timeouts are still
 better. The slowest machines received under 30 MB/s. Whether the remaining repairs come from the writers' silence rule or
-from the coordinator's suspicion was not measured. Nor was the cause of the 8 to 12 s commits in the run with three
-server faults; the cut of a server from only some hosts is the first thing to repeat alone.
+from the coordinator's suspicion was not measured. The 8 to 12 s commits in the run with three server faults are
+examined in [failure detection](failure-detection.md#silent-and-partial-cuts).
