@@ -49,9 +49,9 @@ core per server, the same work is 1.3 MB and 9 to 28 ms.
 
 | Option | Result |
 |---|---|
-| answer the writers before building the servers' directives | From replication to the last decision: a median of 73 ms (12 epochs) became 50 (9). Before, the writers competed with 400 servers that install the epoch. Taken. |
-| also record the certificates in the monitor only after that | 50 became 34 ms (12 epochs). Taken. |
-| both | Commit time 233, 242 and 218 ms, against 276 and 284 in runs that alternated with them; 392 ms on 1,000 servers. The worst epoch took 446 ms. Checkpoint time did not improve: 1.36 to 1.53 s against 1.28 and 1.40. |
+| answer the writers before building the servers' directives | From replication to the last decision: a median of 62 ms (12 epochs) became 52 (9). The writers probably competed with 400 servers that install the epoch. Taken. |
+| also record the certificates in the monitor only after that | 52 became 34 ms (12 epochs). Taken. |
+| both, with map deltas and faster index merges | Commit time 233, 242 and 218 ms, against 276 and 284 in runs that alternated with them; 392 ms on 1,000 servers. The worst epoch took 446 ms. Checkpoint time did not improve: 1.36 to 1.53 s against 1.28 and 1.40. |
 | serialize group histories instead of copying them | The median server has the seal order after 20 ms instead of 22. Not taken. |
 | send 32 directives per loop iteration | 26 ms instead of 20. Not taken. |
 | a staging delay of 20 ms instead of 100 | 213 and 210 against 229 ms, within the noise. Not taken. |
