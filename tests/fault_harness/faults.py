@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -27,6 +27,8 @@ class Fault(NamedTuple):
 
     def permits_commits(self) -> bool:
         """Whether commits must continue while this fault alone lasts."""
+        if self in SELECTIVE_CUTS:
+            return True
         return self.target in (*NODE_ROLES, "host", "reader") and self.action != "cut_some_links"
 
 
@@ -46,7 +48,9 @@ PROCESS_FAULTS = [
 ]
 # "drain" and "remove" add a replacement on the same host. "remove" first destroys the server.
 MEMBERSHIP_FAULTS = [Fault(action, "server") for action in ("add", "drain", "remove")]
-LEADER_CUT = Fault("cut_from_servers", "coordinator")
+LEADER_CUTS = [Fault(action, "coordinator") for action in ("cut_from_servers", "cut_from_clients")]
+DOMAIN_CUT = Fault("cut_from_two_domains", "client_host")
+SELECTIVE_CUTS = [*LEADER_CUTS, DOMAIN_CUT]  # They need coordinators on hosts without servers.
 SIGNALS = {"pause": signal.SIGSTOP, "terminate": signal.SIGTERM}
 NETWORK_FAULTS = [
     Fault(action, target)
@@ -66,7 +70,7 @@ class FaultInjector:
         self.faults = list(PROCESS_FAULTS)
         if deployment.network.uses_namespaces:
             self.faults += NETWORK_FAULTS + MEMBERSHIP_FAULTS
-            self.faults += [LEADER_CUT] * deployment.options.separate_coordinators
+            self.faults += SELECTIVE_CUTS * deployment.options.separate_coordinators
         self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
         self.counts: Counter[str] = Counter()
         self.corrupted_servers: set[str] = set()
@@ -128,8 +132,10 @@ class FaultInjector:
         self.deployment.check_processes()
         if fault in NETWORK_FAULTS:
             return self.cut_links(fault)
-        if fault == LEADER_CUT:
-            return self.cut_leader_from_servers()
+        if fault in LEADER_CUTS:
+            return self.cut_leader(fault)
+        if fault == DOMAIN_CUT:
+            return self.cut_client_host_from_two_domains()
         if fault in MEMBERSHIP_FAULTS:
             self.change_membership(fault)
             return lambda: None
@@ -193,13 +199,16 @@ class FaultInjector:
             self.save_image(process)
 
     def corrupt_files(self, directory: Path) -> None:
-        """Overwrites 64 random bytes in about half of the segments and manifests."""
+        """Overwrites two ranges of 64 bytes in about half of the segments and manifests."""
         generator = random.Random(self.random.random())  # The file count varies between runs.
         for path in [*directory.glob("*.segment"), *directory.glob("MANIFEST-*")]:
             if generator.random() < 0.5 and (size := path.stat().st_size) > 64:
                 with path.open("r+b") as file:
-                    file.seek(generator.randrange(size - 64))
-                    file.write(generator.randbytes(64))
+                    # The second offset is log-uniform, since most of a recycled file can be unused.
+                    limit = size - 64
+                    for offset in (generator.randrange(limit), int(limit ** generator.random())):
+                        file.seek(offset)
+                        file.write(generator.randbytes(64))
 
     def check_for_spontaneous_damage(self) -> None:
         """A repair from a peer would otherwise hide a server that damages its own data."""
@@ -239,13 +248,27 @@ class FaultInjector:
         self.record_fault(fault, f"host {host}, {len(links)} links, first {links[0]}, {peers=}")
         return self.block_links(links)
 
-    def cut_leader_from_servers(self) -> Callable[[], None]:
-        """The leader still reaches the clients and the other coordinators."""
-        leader = None if self.affected_processes else self.deployment.find_leader()
-        leader = leader or self.random.choice(self.deployment.list_processes("coordinator"))
-        self.record_fault(LEADER_CUT, leader.get_name())
-        links = [(leader.host, host) for host in range(self.deployment.options.hosts)]
-        return self.block_links(links + [(target, source) for source, target in links])
+    def cut_leader(self, fault: Fault) -> Callable[[], None]:
+        """The leader still reaches the other coordinators. The driver counts as a client."""
+        deployment = self.deployment
+        leader = None if self.affected_processes else deployment.find_leader()
+        leader = leader or self.random.choice(deployment.list_processes("coordinator"))
+        self.record_fault(fault, leader.get_name())
+        if fault.action == "cut_from_servers":
+            return self.cut_host(leader.host, range(deployment.options.hosts))
+        client_hosts = range(deployment.node_host_count, deployment.driver_host + 1)
+        return self.cut_host(leader.host, client_hosts)
+
+    def cut_client_host_from_two_domains(self) -> Callable[[], None]:
+        """Its writers reach one member of some groups, which must relay their batches."""
+        deployment = self.deployment
+        host = self.random.randrange(deployment.node_host_count, deployment.driver_host)
+        peers = self.random.sample(range(deployment.options.hosts), 2)
+        self.record_fault(DOMAIN_CUT, f"host {host}, {peers=}")
+        return self.cut_host(host, peers)
+
+    def cut_host(self, host: int, peers: Iterable[int]) -> Callable[[], None]:
+        return self.block_links([link for peer in peers for link in ((host, peer), (peer, host))])
 
     def block_links(self, links: list[tuple[int, int]]) -> Callable[[], None]:
         self.deployment.network.set_links_blocked(links, True)
