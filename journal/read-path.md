@@ -113,3 +113,76 @@ Reads during a rebuild did not improve.
 - **p99 of `keys`.** A read waits for the slowest of 12 servers, each of which spends a fifth of its time
   in iterations above 15 ms, over half of that waiting for a core. The slowest 1% are mostly each
   reader's first read, with 12 new connections and cold caches.
+
+## On 32 cores
+
+The restart reached 53% (`blocks`) and 39% (`tiles`) of the disk's 4.7 GB/s, and the section above blamed the event loops.
+**For these two patterns the limit is the disk's rate for random requests.** `/sys/block/vda/stat`, sampled every 25 ms, shows
+the device queue at or near its 256 requests from 50 ms after the start until the last 50 to 150 ms. The roofline reads
+sequentially in 4 MiB requests. Twelve threads that only issue random `O_DIRECT` reads through io_uring, into huge pages and
+16 deep each, get this in three to five runs:
+
+| Request | 4 KiB | 36 KiB | 56 KiB | 332 KiB | 1 MiB |
+|---|---|---|---|---|---|
+| GB/s | 0.25-0.31 | 1.9-2.2 | 2.3-2.6 | 3.2-3.5 | 3.7; once 5.3 |
+
+So a request costs the device about 13 µs before its first byte, and the submitter 25 to 45 µs of CPU. Depths of 2, 4 and 64
+were no faster beyond the noise.
+
+One run per row. The first three ran in the same minute as a roofline of 4,548 MB/s. The bound is the random rate of that
+minute for the request size, divided by the disk bytes per user byte. The last column has the data on tmpfs.
+
+| Restart | MB/s | Mean request, KB | Disk bytes per user byte | Bound, MB/s | On tmpfs |
+|---|---|---|---|---|---|
+| `blocks`, 1 GB | 2,512 | 336 | 1.04 | 3,290 | 5,459 |
+| `tiles`, 1 GB | 1,687 | 56 | 1.17 | 2,100 | 3,136 |
+| `scatter`, 1 GB | 1,254 | 55 | 1.53 | 1,610 | 1,973 |
+| `keys`, 1 GB, before the changes below | 350 | 35 | 3.2 | 610 | 475, after them |
+| `blocks`, 4 GB; 5 GB | 2,773; 3,210 | 950; 1,110 | 1.04; 1.02 | 3,550; 3,620 | |
+| `tiles`, 5 GB | 1,735 | 160 | 1.73 | between 1,420 and 1,980 | |
+
+- Even the bounds miss 85% of the sequential rate. Pins, catalog reads and the last requests take another 70 to 100 ms, which
+  is most of the remaining gap in a restart of 0.4 to 0.6 s.
+- Replica choice is even: in `tiles`, the servers' CPU times lie between 0.39 and 0.45 s.
+- **A larger `tiles` checkpoint overflows the extent cache.** The benchmark's 200 threads take the 1,334 ranks in turn, so
+  the boxes that cut one record read it far apart in time, and each reads all of it. Ranks that all read at once were not
+  measured.
+- `keys` is limited by CPU, at 5 to 7 µs per key in a server.
+
+### The p99 of `keys` and `scatter`
+
+The 1,752 and 614 ms came from runs with epochs of 5 to 7 s, and did not recur without such epochs. The p99 follows the disk:
+
+| Storage | `keys`: epoch, s; read p99, ms | `scatter` |
+|---|---|---|
+| the disk, writing new files at 3 GB/s | 1.7-1.9; 462-548 | 1.3-1.4; 104-119 |
+| the disk, at 1.5 to 2 GB/s | 2.4-2.6; 748-841 | 1.8-2.0; 154-164 |
+| tmpfs | 2.0; 128 | 0.9; 68 |
+
+After a commit, 30 readers ask for 7,680 cold keys at once. Their pages and index blocks are up to 12,000 requests, or 200 ms of
+the whole device, and they share its one queue with the writes of 12 servers. No change below shortened that.
+
+### Each change
+
+On the 8-core VM, with `keys` unless stated.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Directories in contiguous memory, an open-addressing table in the cache, and a radix sort of a request's items | Restart CPU 33 and 36 s before, 26 and 29 after. **That overstates it**: the runs did not alternate, and the VM became faster. See the total below. | yes |
+| All Bloom filters of a lookup are prefetched before the first test | the functions concerned: 1.94 to 1.11 s of a restart's 22 | yes |
+| Reading a span of 256 KiB at its second page miss | Worse: 3.7 to 13.4 GB from disk in the restart, and no fewer requests. A span mixes groups and ranks that are read far apart in time, so it is evicted before its use. | no |
+| Reading two pages at each miss | a fifth fewer requests and a third more bytes, in the same time | no |
+| Prefetching indexes of up to 8 MiB at a commit, in requests of 512 KiB | none: p99 461 and 520 ms before, 519 and 493 after | no |
+| `scatter`: images for reads of 1/256 of a chunk instead of 1/16 | 12% fewer disk bytes in the same time; a 4 KiB read would cost 1 MiB | no |
+| `scatter`: looking for an image again after the index lookup; twice the memory for loads | 3% fewer disk bytes; none | no |
+| `scatter`: prefetching entries and payloads before their verification | none: 5.44 s of CPU before, 5.51 after | no |
+
+Commit 73dfcab against 62eba88, alternating, median (range) of six runs for `keys` and three for `scatter`. The chunk overlay
+also changed between them ([aggregation](aggregation.md)).
+
+| | Restart, MB/s | Server CPU of the restart, s | Read p99, ms |
+|---|---|---|---|
+| `keys` before | 264 (231-309) | 22.6 (18.9-25.9) | 403 (341-434) |
+| `keys` after | 285 (255-357) | 20.2 (16.1-22.5) | 393 (340-417) |
+| `scatter` before | 1,047 (1,044-1,126) | 5.9 (5.6-6.1) | 230 (175-230) |
+| `scatter` after | 1,161 (1,079-1,235) | 5.1 (4.8-5.4) | 201 (177-220) |

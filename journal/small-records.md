@@ -100,3 +100,69 @@ A long analysis now starts 0.3 to 0.8 s after a commit ([aggregation](aggregatio
 of one run took 0.97 to 1.18 s, against 1.6 to 8.2 s; three runs of earlier steps had 1.3 to 2.5 s. The target of 250 ms on
 32 cores is probably still missed. A seal costs each server about 10 ms of CPU for 35,000 entries, which is 125 ms for 400
 servers on 32 cores, on top of the 235 ms of `tiles`. With a core per server it adds only those 10 ms.
+
+## Against the corrected roofline
+
+On 32 cores, `scatter` and `keys` wrote 17 and 22% of a roofline of 1,476 MB/s, at 12 to 14 server CPU s/GB. The guess was
+that the 12 event loops were the limit. **It was wrong**: they were 40 to 65% busy, and `/sys/block/vda/stat`, sampled every
+25 ms, showed requests in flight for all of an epoch but the 100 to 150 ms around its commit.
+
+Standard shape, one run per row, on 32 cores. The disk's rate for new files drifted between 1.5 and 3 GB/s within the hour.
+
+| Run | Write, MB/s | Server CPU s/GB | Disk writes + reads, GB/s | Requests in the device queue of 256 |
+|---|---|---|---|---|
+| `blocks`, for reference | 1,001 | 2.7 | | |
+| `keys` without readers | 829 | 8.1 | 2.9 + 0 | 20 to 45 |
+| `keys` | 560 | 13.6 | | |
+| `scatter` | 738 | 10.2 | 2.6 + 0.4 | 50 to 250 |
+| `keys`, 30 minutes later | 407 | 13.2 | 1.3 + 0.55 | 256 |
+| `scatter`, the same | 519 | 9.2 | 1.9 + 0.4 | 50 to 240 |
+| `keys` on tmpfs: the first epoch, without reads; the second | 1,320; 800 | | | |
+| `scatter` on tmpfs: the first epoch; eight epochs | 1,190; 971 | | | |
+
+The later epochs of `keys` on tmpfs wrote only 480 MB/s. They bound nothing, since 38% of their CPU time zeroed new pages.
+
+### Bounds
+
+- **The readers of `keys` take a quarter to a third of the disk.** Their "64 KiB read" is 256 keys, each in another
+  page. The disk serves 49,000 to 59,000 pages a second, or 1.8 to 2.2 GB/s ([read path](read-path.md#on-32-cores)), and the
+  readers took 0.55 GB/s while achieving only 150 of their 600 reads a second. That leaves the writes at most 70 to 75% of the
+  disk's time. The readers of `scatter` take a sixth by the same calculation.
+- **The disk idles around a commit** for 100 to 150 ms, against the 680 ms that the roofline needs for an epoch. With the
+  readers' share, that allows about 65% (`keys`) and 72% (`scatter`) of the roofline for 1 GB epochs. This is computed.
+- **CPU is the next limit.** With the disk replaced by tmpfs, both patterns exceed 75% of the roofline (1,107 MB/s) only
+  without readers. A cold get costs a server 45 µs per key, two fifths of it in the kernel, so the readers of `keys`
+  add 4.8 s/GB.
+- **A record of `keys` costs 690 ns per replica**, and no part dominates: kernel 135, index sort and encoding 115, copies 78,
+  packing and index entries 76, payload and batch hashes 60, `malloc` 40, per-batch bookkeeping 40, aggregation 25,
+  validation 25.
+
+### Each change
+
+On the 8-core VM, whose speed drifted by up to 50% between runs of one binary. Gains are therefore those of the functions
+concerned, in profiles of alternating runs. No change alters the stored bytes.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Packing indexes each record in its only pass over the window, and prefetches the next batch in parts | `pack_batches`, s per 3 GB: `keys` 1.58 to 0.97, `scatter` 1.30 to 0.88 | yes |
+| The packed buffer is written without the staging copy | `memmove`: `keys` 2.43 to 1.98, `scatter` 2.61 to 2.10 | yes |
+| Window buffers in powers of two, cached blocks in multiples of 512 bytes. glibc walks a list with one node per distinct size of large free blocks. | the allocator in `keys` with readers: 4.7 and 5.2 to 3.9 and 4.2 s of 36. Coalesced blocks keep the walks at 40% of `_int_malloc`. | yes |
+| Window buffers from the buffer pool | none | no |
+| jemalloc, preloaded | The allocator's 5.3 to 6.1 s of 39 became 1.8, but kernel time grew by as much: 13.1 and 13.6 s/GB became 14.3 and 12.9, with 15% more RSS. mimalloc, `tcache_count=1000`, `mxfast=0` and `hugetlb=1` were within the noise too. | no |
+| Inline copies of short keys and regions, and a later key hash, in the index encoder | 5% in a microbenchmark of 100 ns per entry, but `add_entry` took 15 to 25% longer in a server | no |
+| A key buffer that never shrinks in `BlockDecoder` | none, at 17 to 26 ns per entry | no |
+| Yielding during the seal's index encoding, so that the last windows are written meanwhile | none on 32 cores: commits of 140 and 104 ms became 135 and 110 | no |
+
+Together, with the changes to lookups ([read path](read-path.md#on-32-cores)), aggregation and disk submission: commit
+73dfcab against 62eba88, alternating, `--epochs 3`, median (range) of six runs for `keys` and three for `scatter`.
+
+| | MB/s before | after | Server CPU s/GB before | after | Commit, ms, before | after |
+|---|---|---|---|---|---|---|
+| `keys` | 410 (380-461) | 418 (387-475) | 12.2 (10.5-13.6) | 11.7 (10.5-12.9) | 129 (113-154) | 146 (124-157) |
+| `scatter` | 428 (419-454) | 420 (416-466) | 11.0 (10.0-11.3) | 10.5 (8.8-10.5) | 97 (77-112) | 121 (106-122) |
+
+The 4% of CPU is within the noise, and the write rate did not move. The longer commits are unexplained. Packing alone did not
+lengthen them (100 and 104 ms before, 87 to 104 after, without readers).
+
+Not built: packing and encoding on a second thread, which could take 2.3 s/GB off the event loop once a disk is faster than
+that loop; and caching pages when they are written, which helps only while an epoch fits the cache.
