@@ -93,12 +93,74 @@ median (range) of three seeds. No run had a violation. Equal runs differ by more
 | `partial`, 200 | 1.11 | 1.18 | 1.92 (1.57-2.19) | 1.74 (1.38-2.37) |
 | `partial`, 200, 10 reads per second | 1.12 | 1.18 | 1.20 (1.17-1.43) | 0.67 (0.57-0.83) |
 
-`partial` still grows. A chunk at epoch 96 has visible rows of most earlier epochs, so each read overlays
-and fetches many records, on the cores that the writers use; the benchmark's own verification grows too.
-The earlier policy, which merged eight segments at a time, had checkpoint ratios of 1.21 and 1.33 at
-200 MB, with a write amplification of 1.34, when other code differed too. Rewriting chunks that are both
-fragmented and often read is the next thing to try. `keys` with 30 MB compares epochs before the first
-compaction with epochs beside one. With 4 s between its epochs, its write amplification is 1.055.
+The earlier policy, which merged eight segments at a time, had checkpoint ratios of 1.21 and 1.33 for
+`partial` with 200 MB, and a write amplification of 1.34, when other code differed too. With 4 s between
+its epochs, the write amplification of `keys` with 30 MB is 1.055.
+
+## What else grew
+
+Five checkpoints and a hundred reads cannot resolve 10%, so `suite.py aging` now pools the samples of all
+seeds. Two views found the causes: a profile of late epochs minus one of early epochs, and each epoch's
+times averaged over seeds. We had blamed the overlay in reads for `partial`. With 5 reads per second instead
+of 100, the overlay's CPU time was the same: it belonged to the analysis.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| The benchmark replayed the history of `partial` for each row that it verified. | once per read | Not timed alone. The benchmark's growth is now 3 of the 138 ms of CPU that a late epoch added. |
+| An analysis overlaid a chunk's whole history once per retained epoch, with a bit per byte. | each write once, with a bit per element (measured together) | Bitmap CPU per late epoch 13.5 to 4.5 ms. Checkpoint ratio on 8 cores 1.59 to 1.42, five seeds, with overlapping intervals. |
+| The filling extent cache made the buffer pool fault huge pages on the event loop, 23 ms of CPU per epoch. | a disk thread faults the next page | 32 cores, epochs 67-79: `partial` checkpoint 34 to 30 ms; slowest `append` read of an epoch 12-15 to 10 ms. On 8 cores the late ratios moved within the noise. |
+| The kernel doubles the descriptor table at 64 and 128 descriptors, and waits for an RCU grace period. Every run stalled at epochs 26, 34, 89 and 96. | size it before threads start | The stalls of 15-20 ms are gone. Late p99 of `partial` on 32 cores 11.0 to 7.6 ms. |
+
+These failed, or were not worth their cost:
+
+| Attempt | Result |
+|---|---|
+| No extent cache for older epochs | `partial` checkpoint ratio 1.41 to 1.19, but `append` 1.21 to 1.84 |
+| Cached extents on the heap, to avoid huge pages | `partial` 1.57 to 1.25, but `append` 1.32 to 1.62, and 13% more server CPU in the restart of `tiles` |
+| Free lists of coroutine frames; `malloc` is a fifth of the growth of `append` | no change in CPU per GB |
+| One or four disk reads at a time in a compaction, instead of 32 | Ratio 1.15 and 1.25 against 1.18. It postpones the work, and a compaction that falls behind costs space. |
+
+Caching or rewriting the chunks that are often read was only reasoned about. Under the Zipf distribution
+about a third of the reads go to positions that recur less than once in 60 epochs, and those set the p99.
+
+### Result
+
+`suite.py aging`: late over early, with the 90% confidence interval. The code is that of b7f02d9, except
+that rows marked † lack the descriptor table and a few changes of the write path. No run had a violation.
+The 32-core runs and those marked ‡ did not wait for idle aggregation.
+
+| Pattern, MB per epoch | Cores | Seeds | Checkpoint ratio | Read p99 ratio | Write amp. | Space amp. |
+|---|---|---|---|---|---|---|
+| `tiles`, 100 † | 8 | 5 | 0.78 (0.72-0.85) | 0.84 (0.83-0.90) | 1.01 | 1.02 |
+| `keys`, 30 † | 8 | 5 | 0.95 (0.90-0.99) | 1.10 (1.05-1.21) | 1.03 | 1.04 |
+| `keys`, 30 | 8 | 5 | 1.04 (0.93-1.09) | 1.02 (0.94-1.13) | 1.03 | 1.04 |
+| `keys`, 150 | 8 | 3 | 1.05 | 0.92 | 1.02 | 1.03 |
+| `partial`, 200 | 32 | 10 | 1.27 (1.20-1.36) | 1.04 (0.85-1.22) | | |
+| `partial`, 200 | 8 | 8 | 1.35 (1.31-1.44) | 1.26 (0.96-1.37) | 1.11 | 1.17 |
+| `partial`, 200, 10 reads per second ‡ | 8 | 5 | 1.18 (1.13-1.23) | 0.80 (0.50-1.01) | | |
+| `partial`, 1,000 | 8 | 5 | 1.18 (0.97-1.34) | 1.00 | 1.10 | 1.17 |
+| `append`, 10 | 32 | 7 | 1.08 (0.93-1.26) | 0.99 (0.85-1.32) | | |
+| `append`, 10 | 8 | 8 | 1.32 (1.26-1.37) | 1.56 (1.39-1.80) | 1.01 | 1.01 |
+| `append`, 10, 10 reads per second ‡ | 8 | 5 | 1.06 (0.98-1.13) | 0.74 (0.64-0.97) | | |
+| `append`, 10, `--series-steps 3` † | 8 | 5 | 1.05 (0.98-1.08) | 0.92 (0.69-1.36) | 1.01 | 1.01 |
+| `append`, 10, `--series-steps 24` ‡ | 8 | 5 | 1.12 (1.06-1.19) | 1.09 (0.93-1.32) | | |
+| `append`, 50 | 8 | 5 | 1.26 (1.21-1.48) | 1.55 (1.21-1.74) | 1.01 | 1.01 |
+
+Two runs of `partial` with 1,000 MB ended with `no_space` after about 90 epochs: probably with the unused
+tails of segment files, 15 GB of data took all 25 GB of the disk. Epochs 3 to 7 still include warm-up, which
+flatters the ratios: `append` on 32 cores has 1.26 against epochs 11 to 15.
+
+### Bounds on what is still missed
+
+- **The checkpoint time of `partial`** stays within 10% up to about epoch 85 on 32 cores. The container
+  then reaches twice its live size, and its first compaction adds 8 ms to a checkpoint of 30 ms, mostly
+  in the commit. By calculation, it lasts until the writes make the next one due. So the ratio
+  compares epochs beside a compaction with epochs that need none; a higher space limit would only move
+  the step past epoch 96.
+- **A whole series of `append`** is 96 chunks on all 12 servers, against 5 chunks at epoch 5. In the same
+  late epochs the median read takes 1.6 ms for 3 steps, 3.7 for 24 and 6.1 for 96. The cost follows the
+  series' length, not the store's age, and on 8 cores it is taken from the writers. Only a layout by time
+  avoids it, and rewriting each byte once doubles the write amplification.
 
 ## A wrong guess: merging a subset
 
@@ -123,6 +185,23 @@ Shares of the whole benchmark's samples, one run each on a shared, loaded machin
 An analysis now skips the overlay where each epoch replaces a key as a whole: a value, or a chunk whose
 disjoint regions repeat. A cache of hashes remembers which region lists are disjoint. Its gain was not
 measured alone; the overlay had taken a tenth of the servers' samples for `tiles`.
+
+## Cost of the merge
+
+With 1 GB epochs of `keys`, the cursor's heap and its `memcmp` calls had a fifth of the servers' samples.
+A tree of losers with offset-value codes compares integers instead. One run each on 8 cores, together
+with the flat index directory and the overlay changes above:
+
+| Server CPU | Before | After |
+|---|---|---|
+| `keys`, seven epochs, s/GB | 9.5 | 8.4 |
+| `scatter`, six epochs, s/GB | 7.0 | 7.5 |
+| restart of `scatter`, s | 5.4 | 4.0 |
+| aggregation in `epochstore-index-benchmark --records 7500000`, mostly compaction, s | 9.2 | 8.6 |
+
+While clients write, decoding and merging now have 9% of the servers' samples for `keys`, and 5% for
+`scatter`. A compaction could skip the epochs after its inputs' first view; that would save about 2%, so it
+was left out.
 
 ## Checks
 
