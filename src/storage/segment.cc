@@ -31,6 +31,7 @@ Task<> StoreContext::measure_space() {
   const Result<DiskSpace> space = co_await disk.get_space();
   if (space.is_ok()) {
     file_system_bytes = space->available_bytes + subtract_saturating(used_bytes, buffered_bytes);
+    max_capacity_bytes = std::max(max_capacity_bytes, get_capacity_bytes());
   }
 }
 
@@ -66,7 +67,7 @@ std::shared_ptr<Segment> Segment::make_successor(std::string hole_map) {
   successor_->is_durable = successor_->was_installed = true;
   successor_->size_ = size_;
   successor_->hole_bytes_ = hole_bytes_ + new_hole_bytes_;
-  context_.spare_pool.add_tail(*successor_, context_.spare_pool.remove_tail(*this));
+  context_.spare_pool.move_tail(*successor_);
   return successor_;
 }
 

@@ -34,6 +34,8 @@ struct StoreContext {
   uint64_t used_bytes = 0;
   // The file system's free space plus `used_bytes`, when it was last measured.
   uint64_t file_system_bytes = 0;
+  // Since the start. The capacity shrinks while other stores fill a shared file system.
+  uint64_t max_capacity_bytes = 0;
   size_t buffered_bytes = 0;
   bool can_punch_holes = true;  // Until an attempt fails.
   SparePool spare_pool{*this};

@@ -15,6 +15,8 @@ constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
 constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
 // Staged bytes are written after this long, so that little is left for the flush at seal.
 constexpr auto kStagingDelay = std::chrono::milliseconds(100);
+// Blocks that were never written gain nothing from reuse, but freeing them would delay the commit.
+constexpr auto kPreallocationRetention = std::chrono::milliseconds(500);
 
 std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
                                       EpochNumber batch_epoch) {
@@ -122,7 +124,7 @@ Task<> SegmentFile::create_file(SparePolicy spare_policy) {
                                                    : std::nullopt;
   if (spare) {
     write_limit_ = spare->size;
-    has_preallocated_ = true;
+    is_recycled_ = true;
     record_result(co_await context_.disk.rename_file(spare->name, segment_->get_name()));
   } else {
     record_result(co_await context_.disk.create_file(segment_->get_name()));
@@ -182,8 +184,9 @@ Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
-  const bool should_keep_tail = has_preallocated_ && context_.spare_pool.has_capacity();
-  if (has_preallocated_ && !should_keep_tail && !has_failed()) {
+  const bool has_tail = is_recycled_ || has_preallocated_;
+  const bool should_keep_tail = has_tail && context_.spare_pool.has_capacity();
+  if (has_tail && !should_keep_tail && !has_failed()) {
     record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
   }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
@@ -191,7 +194,9 @@ Task<Status> SegmentFile::finish() {
   segment_->is_durable = !has_failed();
   if (has_failed()) context_.count_event("storage_failed_segments_total");
   if (should_keep_tail && segment_->is_durable) {
-    context_.spare_pool.add_tail(*segment_, write_limit_ - size_);
+    context_.spare_pool.add_tail(
+        *segment_, write_limit_ - size_,
+        has_preallocated_ ? context_.runtime.get_time() + kPreallocationRetention : Time::max());
   }
   co_return status_;
 }

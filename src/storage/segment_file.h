@@ -60,6 +60,7 @@ class SegmentFile {
   // A write that ends beyond this waits for a preallocation.
   uint64_t write_limit_ = 0;
   bool is_allocating_ = false;
+  bool is_recycled_ = false;
   bool has_preallocated_ = false;
   bool is_created_ = false;
   bool is_name_durable_ = false;

@@ -9,7 +9,7 @@ namespace epochstore::storage {
 bool SparePool::is_needed() const {
   return context_.runtime.get_time() <
              context_.last_append_time + context_.options.spare_file_retention &&
-         context_.get_available_bytes() > context_.get_capacity_bytes() / 4 + byte_count_;
+         context_.get_available_bytes() > context_.max_capacity_bytes / 4 + byte_count_;
 }
 
 // The next checkpoint is unlikely to need more than all retained ones take.
@@ -58,10 +58,15 @@ std::optional<SparePool::File> SparePool::take_file(const disk::SegmentInfo& inf
   return file;
 }
 
-void SparePool::add_tail(Segment& segment, uint64_t byte_count) {
+void SparePool::add_tail(Segment& segment, uint64_t byte_count, Time expiry_time) {
   if (byte_count == 0) return;
-  tails_[segment.info.id()] = {&segment, byte_count};
+  tails_[segment.info.id()] = {&segment, byte_count, expiry_time};
   byte_count_ += byte_count;
+}
+
+void SparePool::move_tail(Segment& successor) {
+  const auto position = tails_.find(successor.info.id());
+  if (position != tails_.end()) position->second.segment = &successor;
 }
 
 uint64_t SparePool::remove_tail(const Segment& segment) {
@@ -82,10 +87,14 @@ Task<> SparePool::release_unneeded_space() {
     }
   }
   // The tails of long-lived segments must not keep whole files out of the pool.
-  while (!tails_.empty() && (!is_needed() || is_full())) {
+  const auto is_unneeded = [this](const auto& entry) {
+    return entry.second.expiry_time <= context_.runtime.get_time() || !has_capacity();
+  };
+  for (auto tail = std::ranges::find_if(tails_, is_unneeded); tail != tails_.end();
+       tail = std::ranges::find_if(tails_, is_unneeded)) {
     // The reference keeps the file from being recycled before it is truncated.
-    const std::shared_ptr<Segment> segment = tails_.begin()->second.segment->shared_from_this();
-    const uint64_t tail_bytes = tails_.extract(tails_.begin()).mapped().byte_count;
+    const std::shared_ptr<Segment> segment = tail->second.segment->shared_from_this();
+    const uint64_t tail_bytes = tails_.extract(tail).mapped().byte_count;
     // After a failure, the tail is freed with the file.
     std::ignore = co_await context_.disk.resize_file(segment->get_name(), segment->get_size());
     byte_count_ -= tail_bytes;

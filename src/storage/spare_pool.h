@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/task.h"
+#include "runtime/runtime.h"
 #include "storage/storage.pb.h"
 
 namespace epochstore::storage {
@@ -32,7 +33,8 @@ class SparePool {
   Task<bool> add_file(const ReleasedFile& file);
   std::optional<File> take_file(const disk::SegmentInfo& info);
   // Records that the file of a durable `segment` has `byte_count` unused bytes after it.
-  void add_tail(Segment& segment, uint64_t byte_count);
+  void add_tail(Segment& segment, uint64_t byte_count, Time expiry_time = Time::max());
+  void move_tail(Segment& successor);
   // Returns the size of the removed tail, or 0.
   uint64_t remove_tail(const Segment& segment);
 
@@ -45,6 +47,7 @@ class SparePool {
   struct Tail {
     Segment* segment = nullptr;
     uint64_t byte_count = 0;
+    Time expiry_time;
   };
 
   bool is_needed() const;

@@ -22,7 +22,7 @@ class SparePoolTest : public ::testing::Test {
     ASSERT_TRUE(
         store_.commit_batches(kReplica, epoch, {make_random_batch(epoch, value_bytes)}).is_ok());
     store_->set_retained_epochs(kContainer, epoch, {epoch});
-    store_.wait_until_idle();
+    simulation_.run_for(3s);
   }
 
   bool has_last_value(EpochNumber epoch) {
@@ -38,19 +38,30 @@ class SparePoolTest : public ::testing::Test {
   std::string last_value_;
 };
 
-// Each of these epochs allocates a file of 4 MiB.
 TEST_F(SparePoolTest, SpaceOutlastsAPauseBelowTheRetention) {
   for (EpochNumber epoch = 1; epoch <= 6; ++epoch) {
     overwrite_value(epoch, (1 + epoch % 3) * kMebibyte);
     simulation_.run_for(10min);
   }
   EXPECT_EQ(store_.get_metric("storage_recycled_segments_total"), 5);
-  EXPECT_EQ(get_used_mebibytes(), 8);
-  EXPECT_EQ(store_->get_usage().used_bytes / kMebibyte, 8);
+  EXPECT_EQ(get_used_mebibytes(), 6);
+  EXPECT_EQ(store_->get_usage().used_bytes / kMebibyte, 6);
   simulation_.run_for(6min);
   EXPECT_EQ(get_used_mebibytes(), 1);
   EXPECT_EQ(store_->get_usage().used_bytes / kMebibyte, 1);
   EXPECT_TRUE(has_last_value(6));
+}
+
+TEST_F(SparePoolTest, ReleasesSpaceWhenAnotherStoreFillsTheFileSystem) {
+  store_.get_disk().get_options().capacity_bytes = 400 * kMebibyte;
+  store_.crash_node();
+  store_.restart_node();
+  overwrite_value(1, kMebibyte);
+  overwrite_value(2, kMebibyte);
+  ASSERT_EQ(get_used_mebibytes(), 2);
+  store_.get_disk().get_options().capacity_bytes = 90 * kMebibyte;
+  simulation_.run_for(500ms);
+  EXPECT_EQ(get_used_mebibytes(), 1);
 }
 
 TEST_F(SparePoolTest, RestartTruncatesTailsAndKeepsPendingBatches) {
@@ -59,7 +70,7 @@ TEST_F(SparePoolTest, RestartTruncatesTailsAndKeepsPendingBatches) {
   const Batch batch = make_random_batch(3, 10'000);
   ASSERT_TRUE(store_->append_batch(batch).is_ok());
   ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 3)).is_ok());
-  ASSERT_EQ(get_used_mebibytes(), 8);
+  ASSERT_EQ(get_used_mebibytes(), 2);
   for (int restart = 0; restart < 2; ++restart) {
     store_.crash_node(simulation::CrashKind::kProcess);
     store_.restart_node();
@@ -100,9 +111,9 @@ TEST_F(SparePoolTest, ImportLeavesSpareFilesToEpochs) {
   const ReplicaId imported{kContainer, GroupId(1)};
   const Batch batch = make_put_batch(imported, 1, 0, "key", last_value_);
   ASSERT_TRUE(source.commit_batches(imported, 1, {batch}).is_ok());
-  ASSERT_EQ(get_used_mebibytes(), 8);
+  ASSERT_EQ(get_used_mebibytes(), 2);
   ASSERT_TRUE(store_.import_replica(source, imported, 0).is_ok());
-  EXPECT_GT(get_used_mebibytes(), 8);
+  EXPECT_GT(get_used_mebibytes(), 2);
 }
 
 }  // namespace

@@ -13,7 +13,9 @@ constexpr size_t kScrubPartBytes = size_t{1} << 20;
 constexpr auto kScrubPartDelay = std::chrono::milliseconds(10);
 constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
 constexpr auto kReaderTimeout = std::chrono::seconds(10);
-constexpr auto kSpaceInterval = std::chrono::seconds(2);
+constexpr auto kSpaceInterval = std::chrono::milliseconds(2000);
+// Spare space must be released before a checkpoint can fill the rest of the disk.
+constexpr auto kSpareSpaceInterval = std::chrono::milliseconds(200);
 
 class SegmentStore final : public Store {
  public:
@@ -147,7 +149,8 @@ class SegmentStore final : public Store {
   // Other programs can fill the file system too.
   Task<> track_space() {
     while (true) {
-      co_await context_.runtime.sleep_for(kSpaceInterval);
+      co_await context_.runtime.sleep_for(
+          context_.spare_pool.get_byte_count() == 0 ? kSpaceInterval : kSpareSpaceInterval);
       co_await context_.spare_pool.release_unneeded_space();
       co_await context_.measure_space();
     }
