@@ -10,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "epochstore/status.h"
+
 // Coroutines for one event loop; nothing here is thread-safe. A coroutine takes its parameters by
 // value unless the caller awaits it in the same expression, and is never a capturing lambda.
 namespace epochstore {
@@ -219,6 +221,15 @@ Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {
   results.reserve(tasks.size());
   for (Task<T>& task : tasks) results.push_back(task.await_resume());
   co_return results;
+}
+
+// Waits for all of `tasks`, and returns the error of the first one that failed.
+inline Task<Status> wait_for_success(std::vector<Task<Status>> tasks) {
+  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
+  for (const Status& status : results) {
+    if (!status.is_ok()) co_return status;
+  }
+  co_return Status();
 }
 
 inline Task<> wait_for_all(std::vector<Task<>> tasks) {

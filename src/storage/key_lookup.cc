@@ -40,9 +40,7 @@ Task<Status> load_block(SegmentReader& reader, BlockVisit& visit) {
 }
 
 Task<Status> run_loads(std::vector<Task<Status>> loads) {
-  const std::vector<Status> results = co_await wait_for_all(std::move(loads));
-  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  co_return Status();
+  co_return co_await wait_for_success(std::move(loads));
 }
 
 class Lookup {

@@ -275,9 +275,7 @@ Task<Status> PendingBatches::flush_all() {
   std::vector<Task<Status>> flushes;
   flushes.reserve(epochs_.size());
   for (const auto& [key, epoch] : epochs_) flushes.push_back(flush_epoch(key.first, key.second));
-  const std::vector<Status> results = co_await wait_for_all(std::move(flushes));
-  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  co_return Status();
+  co_return co_await wait_for_success(std::move(flushes));
 }
 
 Digest PendingBatches::get_durable_digest(ReplicaId replica, EpochNumber epoch) const {

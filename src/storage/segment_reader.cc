@@ -252,9 +252,7 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
   while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
     tasks.push_back(run_reads(ranges, remaining_reads, visit));
   }
-  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
-  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  co_return Status();
+  co_return co_await wait_for_success(std::move(tasks));
 }
 
 Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,

@@ -19,12 +19,6 @@ void add_block(const Buffer& block, BufferList& blocks, size_t& block_count) {
   if (slot.data() != block.data()) slot = block;
 }
 
-Task<Status> wait_for_success(std::vector<Task<Status>> tasks) {
-  const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
-  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  co_return Status();
-}
-
 }  // namespace
 
 // A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
