@@ -74,7 +74,7 @@ def measure_roofline(arguments: argparse.Namespace) -> Report:
     report = run_benchmark(
         BINARY_DIRECTORY / "epochstore-bench",
         *("roofline", "--directory", arguments.directory),
-        *("--disk-bytes", arguments.roofline_bytes, "--disk-seconds", arguments.seconds),
+        *("--disk-bytes", arguments.roofline_bytes, "--disk-seconds", arguments.seconds / 2),
     )
     report["write_bytes_per_second"] = report.get("roofline_bytes_per_second")
     report["restart_bytes_per_second"] = report.get("disk_read_bytes_per_second")

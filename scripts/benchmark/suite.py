@@ -45,7 +45,7 @@ FAULTS = Suite(
         "kill-leader": "--fault kill-leader",
         "pause-writer": f"--fault pause-writer {WRITER_FAULT}",
         "kill-writer": f"--fault kill-writer {WRITER_FAULT}",
-        "lose-server": "--fault lose-server --epochs 15",
+        "lose-server": "--fault lose-server --epochs 30",
         "tail-zipf": FREQUENT_READS,
         "tail-hot": f"{FREQUENT_READS} --hot-positions 4",
         "tail-slow-server": f"{FREQUENT_READS} --fault slow-server",
