@@ -27,6 +27,11 @@ done
 [[ $preset == release ]] || dependency_set="test"
 scripts/install_dependencies.sh "$dependency_set"
 
+# test.sh also builds in the background.
+mkdir -p "build/$preset"
+exec 9>"build/$preset/build.lock"
+flock 9
+
 if [[ $dependency_set == test ]]; then
   cmake --preset "$preset" --log-level=WARNING -DEPOCHSTORE_BUILD_TESTS=ON
 elif [[ ! -f build/$preset/build.ninja ]]; then

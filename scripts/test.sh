@@ -28,6 +28,26 @@ run_fuzzers() {
   done
 }
 
+has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
+
+# The tests mostly wait for timeouts, so idle cores compile and lint for the later stages. A stage
+# repeats a failed build, and reports it.
+prepare_later_stages() {
+  {
+    ! has_stage asan || nice -n 19 scripts/build.sh --preset asan || true
+    ! has_stage tsan || nice -n 19 scripts/build.sh --preset tsan || true
+    ! has_stage fuzz || nice -n 19 scripts/build.sh --preset fuzz fuzzers || true
+  } &>/dev/null
+  ! has_stage lint || nice -n 19 scripts/lint.sh &>build/lint.log
+}
+
+report_lint() {
+  local lint_exit_code=0
+  wait "$preparation_pid" || lint_exit_code=$?
+  cat build/lint.log
+  return "$lint_exit_code"
+}
+
 run_stage() {
   case $1 in
     release) run_tests release ;;
@@ -37,7 +57,7 @@ run_stage() {
       ;;
     asan | tsan) run_tests "$1" --label-exclude release_only ;;
     fuzz) run_fuzzers ;;
-    lint) scripts/lint.sh ;;
+    lint) report_lint ;;
   esac
 }
 
@@ -48,6 +68,12 @@ for stage in "${stages[@]}"; do
     exit 2
   fi
 done
+
+# Installs the dependencies before two processes can try to.
+scripts/install_dependencies.sh test
+! has_stage lint || scripts/python.sh -c ''
+prepare_later_stages &
+readonly preparation_pid=$!
 
 exit_code=0
 summary=()
