@@ -211,3 +211,17 @@ horizon in an export, and skipping the manifest's sync.
 
 Over 35,040 epochs the tests bound the segment count at 16 when overwriting and 64 when appending, the
 bytes read by a restart at 16 KiB, and the entries examined per appending epoch at 200.
+
+## Falling behind a saturated disk
+
+With 1 GB epochs back to back on 32 cores, each index read waited 20 to 30 ms behind the writes. An analysis made them
+one segment at a time, so it slowed as segments accumulated. A scan now reads ahead in all segments at once. One run each,
+of 16 epochs before and 12 after:
+
+| | Peak space | MB/s | Worst epoch, s |
+|---|---|---|---|
+| `scatter` | 11.1 to 4.3 | 349 to 514 | 6.6 to 2.6 |
+| `keys` | 8.3 to 6.2 | 401 to 410 | 4.9 to 2.7 |
+
+`keys` freed nothing in either run, because its segments need a compaction, which yields to writers. With 400 MB epochs,
+its space stopped growing after about 30 s of writes.

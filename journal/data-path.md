@@ -75,12 +75,17 @@ older checkpoint early would break `retain_count`. Full recycling is therefore a
 `spare_segment_retention_ms`, and the default keeps the space target. Any new segment takes a spare, so small epochs
 between the checkpoints use them up.
 
-## What remains of the write rate
+## Discards
 
-`blocks` sustained 75% of the roofline although the disk was never idle. The file system discarded 44% of the bytes that
-it wrote, against 17% for `tiles`, so many of its writes go to new blocks. A server's share is about one segment here. We
-suspect that an epoch's first segment starts before the last commit has freed a file, and that its short second segment
-then takes that file and trims it. That is not confirmed. With hundreds of segments per epoch it would not matter.
+`blocks` sustained 75% of the roofline although the disk was never idle, and the file system discarded 44% of the bytes
+that it wrote. [Spare space](spare-space.md) has the cause and the fix, and [the disk](disk-roofline.md) what remains.
+
+## Submitting from kernel workers
+
+With a full device queue, `io_uring_submit` blocked the event loops of 400 servers for up to 750 ms
+([commit time](commit-time.md)). `IOSQE_ASYNC` on every write ends that, but on 12 servers `tiles` then wrote 773 and 758 MB/s
+against 825 and 829, at 2.7 to 2.9 s/GB against 2.6. So requests get the flag only for 10 s after a submission that took
+10 ms. The first stall of a congestion remains.
 
 ## What remains of the server's CPU
 
@@ -96,6 +101,3 @@ GB. Each of 12 servers on one disk is idle most of the time, and runs each wake-
 | epoll, io_uring, scheduling, interrupts | 0.43 |
 | the first touch of memory, once per process | 0.28 |
 | other user code, mostly per batch and per record: decoding, indexing, aggregation, `malloc` | 0.93 |
-
-Pings are the part that grows with the client count: a connection that waits for credit sends about five a second.
-With 20,000 client processes that all wait, a server would answer 100,000 a second. That was not measured.

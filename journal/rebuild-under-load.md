@@ -13,21 +13,35 @@ epochstore-bench checkpoint --writers 2000 --writer-processes 50 --readers 30 --
     --epochs 15 --skip-restart --fault lose-server
 ```
 
-## Result
+## First result
 
 | Median of four runs | Epoch of the fault | Worst epoch | Mean of eight epochs (range) | Peak space |
 |---|---|---|---|---|
 | `becde27` | +21% | +70% | +41% (39 to 57) | 4.0 |
 | `49b087a` | +11% | +62% | +33% (32 to 61) | 4.1 |
 
-**The target is missed** for back-to-back checkpoints, and the gain is within the noise. The same VM gave means of +11%
+**The target was missed** for back-to-back checkpoints, and the gain was within the noise. The same VM gave means of +11%
 earlier in the hour, for the old throttle too. An idle rebuild moves 722 to 940 MB/s, against 535 to 740 before.
 
 The throttle is not the cause. Transfers were 3% of the bytes written, and halving their rate changed little. A
 running transfer keeps old epoch segments alive, on the source for its snapshot and on the target for the epochs that
 wait. So no spare file is freed, and the next epoch writes a fresh one: the +60% is exactly that cost. It recurs until
-the pool of spare files has grown. Meeting the target needs spare files for two or three more epochs, or segments that
-can be freed per group. Neither is built.
+the pool of spare files has grown. We concluded that the target needed spare files for two or three more epochs, or
+segments that can be freed per group. It needed neither.
+
+## Pausing between groups
+
+A transfer kept its segments for so long only because it slept after each part: a group of 8 MB took about three
+epochs. The pauses of a transfer's first 16 parts now follow its end. One run each on 32 cores, with 1 GB epochs and
+[spare tails](spare-space.md):
+
+| Pauses | Median checkpoint during the rebuild | Worst, s | Rebuild, s | Peak space |
+|---|---|---|---|---|
+| after each part | +21% | 2.29 | 15.8 | 5.3 |
+| after the transfer | +9% | 1.26 | 10.2 | 3.9 |
+
+In that build the next transfer could start during the last part of the previous one, and so escape the pause; a unit test
+found it. A group above 16 parts still pauses while it holds segments, so that no burst takes long.
 
 ## Steps
 

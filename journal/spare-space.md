@@ -1,0 +1,37 @@
+# Spare files and their tails
+
+## Problem
+
+A recycled file was truncated to its new segment's size. With `discard`, that cost 1.2 GB/s of discards beside 3.1 GB/s
+of writes for `blocks`, a third of [the device's time](disk-roofline.md), and it was on the commit path. A server's
+share was about one segment, so a short second segment often took and cut a full file.
+
+## Options
+
+`blocks` on 32 cores with the standard shape, one run of 16 to 25 epochs each. The disk drifts by more than the
+differences between the last two rows.
+
+| Option | MB/s | Commit, ms | Discards, MB/s | Peak space |
+|---|---|---|---|---|
+| truncate before the sync | 1,053 | 73 | 1,200 | 2.0 |
+| keep the tail of a recycled file while clients write | 1,190 | 13 | 260 to 640, of unwritten blocks | 2.4 |
+| keep preallocated tails too | 1,147 | 17 | 0 | 2.7 |
+
+Smaller segments would also waste less, but were only reasoned about: the manifest grows with their count.
+
+## The last option aborted epochs
+
+It was on main for half an hour. Files only ever grew, so the peak space of small epochs rose from 3.5 to 14 (`keys`) and
+from 2.5 to 5.1 (`partial`). Two of five runs with 15 GB of data on a 24 GB disk ended in `no_space`. The rule to release
+spare space below a quarter of the capacity had failed: a store's capacity is the free space plus its own data, so with
+twelve stores on one file system the threshold shrank as they filled it.
+
+Three changes were made together: a preallocated tail goes 500 ms after its segment, the threshold uses the largest capacity
+since the start, and a store with spare space measures every 200 ms. Six of six such runs then passed. Peak space is 8.9
+for `keys` and 4.1 for `partial`, which is the price while the disk has room; at idle it is unchanged.
+
+## Stale batches
+
+The scan after a crash accepts any valid batch of the file's container and epoch. A segment that was discarded and whose
+file went to the same epoch could thus yield a batch twice, and a wrong digest that needed a repair. A file now never
+returns to its previous epoch; `ScanFindsNoDiscardedBatchOfTheSameEpoch` fails without that rule.
