@@ -111,8 +111,17 @@ class FaultInjector:
             time.sleep(self.random.uniform(0, 0.2))
         log_message("  repaired")
         deployment.wait_for_progress()
+        self.remove_retiring_servers()
+
+    def remove_retiring_servers(self) -> None:
+        """A drain ends only when its groups have three other complete replicas. A destroyed server
+        is therefore removed first, unless rebuild_delay replaces it within the timeout."""
+        options = self.deployment.options
+        settings = dict(setting.split("=", 1) for setting in options.settings)
+        if int(settings["rebuild_delay_ms"]) >= 1000 * options.timeout_seconds:
+            self.retiring_servers.sort(key=lambda server: server.child is None)
         while self.retiring_servers:
-            deployment.remove_server(self.retiring_servers.pop())
+            self.deployment.remove_server(self.retiring_servers.pop())
 
     def choose_processes(self, target: str) -> list[Process]:
         if target in ("host", "cluster"):
