@@ -297,7 +297,7 @@ void EpochTracker::fill_heartbeat(wire::HeartbeatRequest& heartbeat) {
     entry.set_container(key.first.value);
     entry.set_epoch(key.second);
     entry.set_has_progress(session.has_progress.exchange(false) ||
-                           session.pending_batch_count != 0 || session.lookup_count != 0);
+                           session.pending_batch_count != 0 || session.server_wait_count != 0);
   }
 }
 

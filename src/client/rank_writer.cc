@@ -1,6 +1,8 @@
 // The lifecycle and the data records of a rank. Its catalog is in rank_writer_catalog.cc.
 #include "client/rank_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/context.h"
 #include "client/rank_buffer.h"
 #include "client/selection.h"
@@ -58,8 +60,10 @@ Status RankWriter::check_object(const WritableObject& object) const {
 }
 
 Task<Status> RankWriter::wait_for_space() {
-  CO_RETURN_IF_ERROR(
-      co_await context_.dispatcher.run(context_.write_buffer.wait_for_space(*session_->epoch)));
+  EpochSession& epoch = *session_->epoch;
+  ++epoch.server_wait_count;
+  const absl::Cleanup end_wait = [&] { --epoch.server_wait_count; };
+  CO_RETURN_IF_ERROR(co_await context_.dispatcher.run(context_.write_buffer.wait_for_space(epoch)));
   co_return is_writable() ? Status() : co_await get_closed_error();
 }
 

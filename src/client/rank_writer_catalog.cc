@@ -64,8 +64,8 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
   if (min_epoch == 0) co_return ObjectState();
   if (auto cached = session.catalog.find_committed(name, min_epoch)) co_return *std::move(cached);
 
-  ++session.lookup_count;
-  const absl::Cleanup end_lookup = [&] { --session.lookup_count; };
+  ++session.server_wait_count;
+  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
   const auto value = co_await context.reads.get_value(
       context.dispatcher,
       {session.container->id, min_epoch, /*is_lower_bound=*/true, kCatalogObject},

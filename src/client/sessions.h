@@ -42,7 +42,8 @@ struct EpochSession {
   // The epoch is decided, or cannot commit because a rank of this client will never finish.
   std::atomic<bool> is_closed = false;
   std::atomic<bool> has_progress = false;  // Since the last heartbeat.
-  std::atomic<size_t> lookup_count = 0;    // Catalog lookups that wait for servers.
+  // Calls that wait for servers: for a catalog lookup, or for buffer space that any epoch holds.
+  std::atomic<size_t> server_wait_count = 0;
 
   // The remaining fields belong to the loop.
   Duration writer_timeout{};

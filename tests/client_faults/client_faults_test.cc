@@ -235,6 +235,28 @@ TEST_F(ClientFaultsTest, UnreachableQuorumAbortsWritesAndFailsReads) {
   EXPECT_EQ(verify_array().code(), ErrorCode::kTimeout);
 }
 
+TEST_F(ClientFaultsTest, WaitForBufferSpaceOfAnotherEpochIsNotAStall) {
+  start_cluster(3);
+  auto container =
+      *run(core_->create_container("other", {.writer_timeout = 3s, .stall_timeout = 4s}));
+  const auto finished_rank = *run(container.open_epoch(1, {"run", 0, 2}));
+  const auto waiting_rank = *run(container.open_epoch(1, {"run", 1, 2}));
+  const auto filling_rank = open_epoch(1);
+  for (const SimulatedNode* node : server_nodes_) disconnect_from_client(*node);
+  const std::string bytes(kArrayBytes, 1);
+  const MemoryView source{bytes.data(), bytes.size()};
+  const auto filling_array = *run(filling_rank->require_array("array", kSpec));
+  const auto waiting_array = *run(waiting_rank->require_array("array", kSpec));
+  TaskScope tasks;
+  tasks.spawn(finished_rank->commit(), [](const Result<CommitResult>&) {});
+  tasks.spawn(filling_rank->write(*filling_array, kEverything, source), [](const Status&) {});
+  const auto heal_timer =
+      client_node_.start_timer(20s, [this] { simulation_.get_network().unblock_all_links(); });
+  const Status status = run(waiting_rank->write(*waiting_array, kEverything, source));
+  ASSERT_TRUE(status.is_ok()) << status.to_string();
+  EXPECT_TRUE(run(waiting_rank->commit()).is_ok());
+}
+
 // The parameter is whether the client's map predates the move.
 class GroupMoveTest : public ClientFaultsTest, public testing::WithParamInterface<bool> {
  protected:
