@@ -39,10 +39,6 @@ Task<Status> load_block(SegmentReader& reader, BlockVisit& visit) {
   co_return Status();
 }
 
-Task<Status> run_loads(std::vector<Task<Status>> loads) {
-  co_return co_await wait_for_success(std::move(loads));
-}
-
 class Lookup {
  public:
   Lookup(EpochRange epochs, std::span<KeyVersions* const> keys) : epochs_(epochs), keys_(keys) {
@@ -147,7 +143,7 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
   for (SegmentIndex& index : indexes) {
     if (!index.directory) loads.push_back(load_directory(reader, index));
   }
-  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await run_loads(std::exchange(loads, {})));
+  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
 
   Lookup lookup(epochs, keys);
   lookup.select_blocks({indexes.data(), indexes.size()});
@@ -158,7 +154,7 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
       loads.push_back(load_block(reader, visit));
     }
   }
-  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await run_loads(std::move(loads)));
+  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(loads)));
 
   CO_RETURN_IF_ERROR(lookup.decode_blocks());
   for (BlockVisit& visit : lookup.get_visits()) blocks.push_back(std::move(visit.bytes));
