@@ -292,6 +292,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
       record_failure(server, batches[index], decode_error(*refusals[index]));
     } else {
       target->delivery = Delivery::kAcknowledged;
+      target->was_unavailable = false;
       evaluate_batch(*batches[index]);
     }
   }
@@ -364,6 +365,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
       static_cast<size_t>(std::ranges::count_if(pending.targets, [](const BatchTarget& target) {
         return target.delivery == Delivery::kAcknowledged && !target.is_departing;
       })) >= quorum_count;
+  if (!has_quorum) pending.quorum_time.reset();  // A map change can end a quorum.
   if (has_quorum && acknowledged_count == pending.targets.size()) {
     complete_batch(pending, {});
   } else if (has_quorum) {

@@ -257,8 +257,7 @@ TEST_F(ClientFaultsTest, WaitForBufferSpaceOfAnotherEpochIsNotAStall) {
   EXPECT_TRUE(run(waiting_rank->commit()).is_ok());
 }
 
-// The parameter is whether the client's map predates the move.
-class GroupMoveTest : public ClientFaultsTest, public testing::WithParamInterface<bool> {
+class MembershipFaultsTest : public ClientFaultsTest {
  protected:
   wire::Message call_leader(const std::string& text) {
     wire::Message request;
@@ -280,6 +279,43 @@ class GroupMoveTest : public ClientFaultsTest, public testing::WithParamInterfac
     start_server(index);
   }
 };
+
+TEST_F(MembershipFaultsTest, BatchIsRelayedAfterADepartureEndsItsQuorum) {
+  cluster_.settings.suspect_timeout = 4s;  // The departure precedes the skip of a silent server.
+  start_cluster(4, /*unreachable_timeout=*/30s, /*group_count=*/1);
+  const uint32_t drained_server = get_group().members(0).server();
+  const uint32_t kept_server = get_group().members(1).server();
+  ASSERT_TRUE(commit_array(1).is_ok());
+  const auto writer = open_epoch(2);
+  ASSERT_TRUE(run(writer->require_key_value("values")).is_ok());
+  for (uint32_t server = 0; server < 4; ++server) {
+    if (server == drained_server || server == kept_server) continue;
+    disconnect_from_client(*server_nodes_[server]);
+  }
+  writer->finish();
+  call_leader(fmt::format("set_server_state <server: {} state: DRAINING>", drained_server));
+  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
+  EXPECT_GT(get_counter("client_quorum_relays_total"), 0);
+}
+
+TEST_F(MembershipFaultsTest, MemberThatFirstDeclinedABatchRelaysIt) {
+  start_cluster(3, /*unreachable_timeout=*/30s, /*group_count=*/1);
+  const auto writer = open_epoch(1);
+  ASSERT_TRUE(run(writer->require_key_value("values")).is_ok());
+  disconnect_from_client(*server_nodes_[0]);
+  disconnect_from_client(*server_nodes_[1]);
+  // Until it has registered, server 2 answers with kUnavailable.
+  simulation_.get_network().block_link(server_nodes_[2]->get_host(), coordinator_node_.get_host());
+  restart_server_on_empty_disk(2);
+  writer->finish();
+  simulation_.run_for(2s);
+  simulation_.get_network().unblock_link(server_nodes_[2]->get_host(),
+                                         coordinator_node_.get_host());
+  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
+}
+
+// The parameter is whether the client's map predates the move.
+class GroupMoveTest : public MembershipFaultsTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(GroupMoveTest, RemovalAndOneServerLossKeepAnAcknowledgedBatch) {
   start_cluster(4, 5min, /*group_count=*/1);
