@@ -88,3 +88,47 @@ only after two server outages in that epoch, which matches the documented behavi
 
 A first final run at `6e7fd2c` was stopped after six minutes, without a failure, because two more fixes
 landed. No limit, seed or workload was changed to make a run pass.
+
+## Third round
+
+A third checker read every product change after `73dfcab` and found no fault that loses data or gives a
+wrong answer. The manual had two new promises, and one change weakened an existing fault:
+
+| Change | Added to the harness |
+|---|---|
+| a leader that reaches no writer hands over | a cut of the leader from all clients, during which an epoch must commit |
+| a writer that reaches one member of a group relays through it | a cut of a client host from two failure domains, with the same requirement |
+| a recycled file keeps an unused tail, where corruption has no effect | a second corrupted range, at a log-uniform offset |
+
+The runs then found three faults of progress and one defect of the harness. No read was wrong.
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A departure stopped the quorum relay.** A batch had its quorum, and then one acknowledging member began to depart. The batch kept its quorum time, so it was never relayed. | Seed 7129, 1 of 22 small runs before the fix: no commit for 180 s. The map changed 0.56 s after the cut. | Losing the quorum resets that time. `BatchIsRelayedAfterADepartureEndsItsQuorum` |
+| **A member that had once answered `unavailable` could not be the relay**, even after it acknowledged the batch. | The first guess for seed 7129. It fitted that run less well, but a scripted test aborted by `unreachable_timeout`. | An acknowledgement clears the mark. `MemberThatFirstDeclinedABatchRelaysIt` |
+| **A wait for buffer space counted as a stall** if another epoch's batches held the space, so a server outage aborted the epoch. | Simulator seed 335902, the only failure in more than 70,000 seeds at `1e31ebc`. | The wait counts as progress. `WaitForBufferSpaceOfAnotherEpochIsNotAStall` |
+| **The harness waited for a drain that only its next command could unblock.** The draining server held the third live copy of 13 groups whose other member was destroyed but not yet removed. | Seed 7107, with a `rebuild_delay` of 300 s and a timeout of 180 s. Keeping that copy is documented and correct. | With such a delay the destroyed server is removed first. A second developer checked that the test is as strict. |
+
+Each new test fails without its fix. All three kinds of run were repeated at `eb9b83a`, the failed seeds
+included. Simulator seeds 300,001 to 360,000, and 300,001 to 330,000 of the membership profile, pass there
+too. At `1e31ebc`, a run on separate machines had passed with 1,224 commits, and a large run was stopped
+for the fixes in its 27th episode, without a failure.
+
+The review had missed both relay faults, and so had a rehearsal of the new cuts without other faults.
+One case was seen in the code but not tested or changed: a member that answered `unavailable` and is then
+cut off is not relayed to. A batch for which that holds of both other members waits for the links.
+
+Single faults on the separate machines, one measurement each:
+
+| Fault | Longest time without a commit |
+|---|---|
+| the leader cut from all clients | 2.9 s |
+| a server machine cut from the coordinators and half of the clients | 0.65 s |
+| a client machine cut from two server machines | 0.75 s |
+| a server machine cut from two others and from a client machine | 1.3 s |
+| a paused server machine, a paused leader | 0.71 s, 0.69 s |
+
+The README's demo and example ran at `62eba88` as a user with `sudo` in a minimal Debian 12 root;
+`scripts/test.sh` was not run there. Without conda, `scripts/python.sh` created its venv and built the
+package for Debian's Python 3.11. Its `pip install` is untested, because PyPI was unreachable: numpy and
+nanobind were supplied by hand.
