@@ -156,7 +156,8 @@ flatters the ratios: `append` on 32 cores has 1.26 against epochs 11 to 15.
   then reaches twice its live size, and its first compaction adds 8 ms to a checkpoint of 30 ms, mostly
   in the commit. By calculation, it lasts until the writes make the next one due. So the ratio
   compares epochs beside a compaction with epochs that need none; a higher space limit would only move
-  the step past epoch 96.
+  the step past epoch 96. With 4 s between epochs, compaction runs in the pauses: five runs had checkpoint ratios of
+  0.84 to 1.14, with a median of 0.98, at a write amplification of 1.48 to 1.52.
 - **A whole series of `append`** is 96 chunks on all 12 servers, against 5 chunks at epoch 5. In the same
   late epochs the median read takes 1.6 ms for 3 steps, 3.7 for 24 and 6.1 for 96. The cost follows the
   series' length, not the store's age, and on 8 cores it is taken from the writers. Only a layout by time

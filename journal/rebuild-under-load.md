@@ -43,6 +43,10 @@ epochs. The pauses of a transfer's first 16 parts now follow its end. One run ea
 In that build the next transfer could start during the last part of the previous one, and so escape the pause; a unit test
 found it. A group above 16 parts still pauses while it holds segments, so that no burst takes long.
 
+A peak of 3.9 is 23 GB, which fitted that VM's [disk cache](disk-roofline.md). On a VM with a smaller one, the same run added
+57 to 410%. With 400 MB epochs there, three alternating runs added 14% (0 to 21) at commit 73dfcab and 2% (-8 to 5) at
+eb9b83a, and the worst checkpoint fell from 0.84 to 0.69 s.
+
 ## Steps
 
 | Change | By itself |

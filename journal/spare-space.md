@@ -30,6 +30,21 @@ Three changes were made together: a preallocated tail goes 500 ms after its segm
 since the start, and a store with spare space measures every 200 ms. Six of six such runs then passed. Peak space is 8.9
 for `keys` and 4.1 for `partial`, which is the price while the disk has room; at idle it is unchanged.
 
+## A loss on a disk with a smaller cache
+
+Commit 73dfcab against eb9b83a, alternating runs of 15 s on a VM whose disk slows between 12 and 16 GB:
+
+| | Before | After |
+|---|---|---|
+| `tiles`, MB/s | 1,023 (903-1,149) | 1,168 (975-1,213) |
+| `blocks`, MB/s | 993 (923-1,010) | **733 (654-776)** |
+| `blocks`, commit, ms | 84 (84-89) | 13 (12-14) |
+| `blocks`, worst checkpoint, s | 1.37 | 2.58 |
+
+The short second segments of `blocks` keep whole files, so its files take about 16 GB instead of 12, which is the likely cause.
+The waste is at most one file per epoch and server, so it vanishes at hundreds of segments per epoch, and the tails stay.
+Giving a segment the spare file nearest to its expected size should remove the loss; that was not tried.
+
 ## Stale batches
 
 The scan after a crash accepts any valid batch of the file's container and epoch. A segment that was discarded and whose
