@@ -47,6 +47,17 @@ class CatchUpTest : public ServerFixture {
     write_to_servers({server}, make_put(open_epoch, "key", std::string(2000, 'x')));
   }
 
+  // Returns the time until server 2 ends its next full transfer.
+  Duration measure_throttled_transfer(Duration write_interval) {
+    const Time start_time = get_node(2).get_time();
+    const double initial_count = get_metric(2, "full_transfers_total");
+    while (get_metric(2, "full_transfers_total") == initial_count) {
+      throttle_transfers(2, 2);
+      simulation.run_for(write_interval);
+    }
+    return get_node(2).get_time() - start_time;
+  }
+
   static constexpr size_t kKeyCount = 60;
 };
 
@@ -319,13 +330,7 @@ TEST_F(CatchUpTest, ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites) {
     crash_server(2);
     get_node(2).get_disk().restore_image({});
     start_server(2);
-    const Time start_time = get_node(2).get_time();
-    const double initial_count = get_metric(2, "full_transfers_total");
-    while (get_metric(2, "full_transfers_total") == initial_count) {
-      throttle_transfers(2, 2);
-      simulation.run_for(20ms);
-    }
-    return get_node(2).get_time() - start_time;
+    return measure_throttled_transfer(20ms);
   };
   EXPECT_LT(2 * measure_rebuild(200ms), measure_rebuild(300s));
 }
@@ -338,17 +343,8 @@ TEST_F(CatchUpTest, ShortTransfersPauseBetweenGroups) {
   set_disk_latency({0, 1}, 20ms);
   throttle_transfers(2, 2);
   commit_epoch(1);
-  const auto measure_transfer = [&] {
-    const Time start_time = get_node(2).get_time();
-    const double initial_count = get_metric(2, "full_transfers_total");
-    while (get_metric(2, "full_transfers_total") == initial_count) {
-      throttle_transfers(2, 2);
-      simulation.run_for(5ms);
-    }
-    return get_node(2).get_time() - start_time;
-  };
-  const Duration first_duration = measure_transfer();
-  EXPECT_LT(3 * first_duration, measure_transfer());
+  const Duration first_duration = measure_throttled_transfer(5ms);
+  EXPECT_LT(3 * first_duration, measure_throttled_transfer(5ms));
 }
 
 // Any server that answers gives the value of the last commit, and all of them converge.
