@@ -24,6 +24,13 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 // Rounding a smaller buffer up to whole blocks would waste over a third of them.
 constexpr size_t kMinPooledBytes = 2 * kDiskBlockBytes;
 
+// How far resident memory should reach past `used_bytes`. A burst of writes must fit before the
+// page that is being faulted, since it would skip that page and fault the next one.
+size_t get_headroom_bytes(size_t used_bytes) {
+  if (used_bytes <= kHugePageBytes) return 0;
+  return std::clamp(used_bytes / 2, kHugePageBytes, 4 * kHugePageBytes);
+}
+
 }  // namespace
 
 // A best-fit allocator, which takes from the untouched end of the range last.
@@ -57,9 +64,8 @@ class BufferPool::Arena {
   // Returns null unless the page after `resident_end_` will soon be needed, and is free.
   char* allocate_next_page() {
     const std::scoped_lock lock(mutex_);
-    if (recent_end_ <= kHugePageBytes || recent_end_ + kHugePageBytes <= resident_end_) {
-      return nullptr;
-    }
+    const size_t headroom_bytes = get_headroom_bytes(recent_end_);
+    if (headroom_bytes == 0 || recent_end_ + headroom_bytes <= resident_end_) return nullptr;
     const size_t start = std::max(resident_end_, round_up(recent_end_, kHugePageBytes));
     const size_t end = resident_end_ = start + kHugePageBytes;
     const auto next = extents_by_offset_.upper_bound(start);
@@ -97,7 +103,8 @@ class BufferPool::Arena {
 
   void release_idle_memory() {
     const std::scoped_lock lock(mutex_);
-    const size_t retained_end = std::exchange(recent_end_, 0);
+    const size_t retained_end = recent_end_ + get_headroom_bytes(recent_end_);
+    recent_end_ = 0;
     const size_t touched_end = round_up(touched_end_, kHugePageBytes);
     resident_end_ = std::min(resident_end_, round_up(retained_end, kHugePageBytes));
     for (const auto& [offset, size] : extents_by_offset_) {

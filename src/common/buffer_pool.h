@@ -25,7 +25,8 @@ class BufferPool {
   // loop waits for that page fault (journal/aggregation.md).
   Buffer take_page_to_prefault();
 
-  // Returns to the kernel the free memory above all allocations made since the previous call.
+  // Returns to the kernel the free memory above all allocations made since the previous call,
+  // except what take_page_to_prefault() would offer again.
   void release_idle_memory();
 
  private:

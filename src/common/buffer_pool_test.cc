@@ -69,6 +69,19 @@ TEST(BufferPoolTest, OffersEachPageAboveTheAllocationsOnceForAPrefault) {
   EXPECT_TRUE(pool.allocate(4 * kPageBytes).data() == base);
 }
 
+TEST(BufferPoolTest, LargePoolKeepsSeveralPrefaultedPagesWhileItIsUsed) {
+  constexpr size_t kUsedBytes = size_t{32} << 20;
+  BufferPool pool(2 * kUsedBytes);
+  const Buffer buffer = pool.allocate(kUsedBytes);
+  std::vector<char*> pages;
+  for (Buffer page; !(page = pool.take_page_to_prefault()).empty();) {
+    *page.data() = 1;
+    pages.push_back(page.data());
+  }
+  pool.release_idle_memory();
+  EXPECT_EQ(std::ranges::count_if(pages, is_resident), 4);
+}
+
 TEST(BufferPoolTest, ReleasesOnlyMemoryThatWasIdleForAWholeInterval) {
   BufferPool pool(kCapacityBytes);
   Buffer buffer = pool.allocate(kCapacityBytes / 2);
