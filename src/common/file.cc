@@ -1,7 +1,9 @@
 #include "common/file.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -86,6 +88,14 @@ Status ensure_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   return error ? make_system_error(error.value(), "create directory " + path.native()) : Status();
+}
+
+void spread_subdirectories(const std::filesystem::path& path) {
+  const auto directory = open_file(path, O_RDONLY | O_DIRECTORY);
+  int flags = 0;
+  if (!directory.is_ok() || ::ioctl(directory->get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_TOPDIR_FL;
+  ::ioctl(directory->get(), FS_IOC_SETFLAGS, &flags);
 }
 
 Result<ScopedDescriptor> lock_directory(const std::filesystem::path& path) {

@@ -42,6 +42,9 @@ Status write_all(int descriptor, std::string_view bytes, std::string_view descri
 Status replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode);
 Status sync_directory(const std::filesystem::path& path);
 Status ensure_directory(const std::filesystem::path& path);
+// Asks the file system to put each new subdirectory into a block group of its own, as `chattr +T`
+// does. It is a hint, which only ext4 supports.
+void spread_subdirectories(const std::filesystem::path& path);
 // Waits for an exclusive lock on the directory, which lasts as long as the result.
 Result<ScopedDescriptor> lock_directory(const std::filesystem::path& path);
 bool does_path_exist(const std::filesystem::path& path);

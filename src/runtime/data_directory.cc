@@ -15,13 +15,15 @@ namespace {
 
 constexpr uint32_t kDirectoryVersion = 1;
 
-Status create_directories_durably(const std::filesystem::path& directory) {
+Status create_directories_durably(const std::filesystem::path& directory, bool is_ancestor) {
   std::error_code error;
   if (std::filesystem::exists(directory, error)) return {};
-  RETURN_IF_ERROR(create_directories_durably(directory.parent_path()));
+  RETURN_IF_ERROR(create_directories_durably(directory.parent_path(), /*is_ancestor=*/true));
   if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_system_error(errno, "create " + directory.string());
   }
+  // Nodes on one disk would otherwise contend for one inode bitmap (journal/aggregation.md).
+  if (is_ancestor) spread_subdirectories(directory);
   return sync_directory(directory.parent_path());
 }
 
@@ -82,7 +84,7 @@ Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& direct
   std::error_code error;
   const std::filesystem::path path = std::filesystem::absolute(directory, error);
   if (error) return make_system_error(error.value(), "resolve " + directory.string());
-  RETURN_IF_ERROR(create_directories_durably(path));
+  RETURN_IF_ERROR(create_directories_durably(path, /*is_ancestor=*/false));
   ScopedDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_open()) return make_system_error(errno, "open " + path.string());
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 
 #include <array>
 #include <csignal>
@@ -184,6 +186,20 @@ TEST_P(SystemDiskTest, OpeningSyncsFilesThatWereCopiedIntoTheDirectory) {
   }
   ASSERT_TRUE(runtime_->open_disk(path_, "server-0").is_ok());
   EXPECT_FALSE(has_delayed_allocation(path_ / "restored"));
+}
+
+TEST_P(SystemDiskTest, NewParentDirectorySpreadsItsSubdirectories) {
+  struct statfs file_system{};
+  ASSERT_EQ(statfs(path_.c_str(), &file_system), 0);
+  if (file_system.f_type != EXT4_SUPER_MAGIC) GTEST_SKIP() << path_ << " is not on ext4";
+  const auto has_flag = [](const std::filesystem::path& directory) {
+    int flags = 0;
+    EXPECT_EQ(ioctl(open_file(directory, O_RDONLY)->get(), FS_IOC_GETFLAGS, &flags), 0);
+    return (flags & FS_TOPDIR_FL) != 0;
+  };
+  ASSERT_TRUE(runtime_->open_disk(path_ / "data" / "server-1", "server-1").is_ok());
+  EXPECT_TRUE(has_flag(path_ / "data"));
+  EXPECT_FALSE(has_flag(path_));
 }
 
 INSTANTIATE_TEST_SUITE_P(IoUringAndThreads, SystemDiskTest, ::testing::Bool());
