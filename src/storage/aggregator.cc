@@ -12,9 +12,6 @@ constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kRetryDelay = std::chrono::seconds(2);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
-// In payload bytes. A scan yields to the event loop after about half a millisecond.
-constexpr uint64_t kScanCostPerYield = uint64_t{4} << 20;
-constexpr uint64_t kScanCostPerKey = uint64_t{8} << 10;
 
 // A scan leaves the core to a stream of reads, such as a restart, unless dead space is growing or
 // the disk is nearly full.
@@ -180,29 +177,28 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
   co_return true;
 }
 
-Task<Status> Aggregator::scan_replica(GroupId group, LivenessScan& scan, LiveSpaceCounter* counter,
+Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
                                       Compactor* compactor) {
+  const uint64_t generation = table_.get_replica(id).generation;
   LiveKey key;
   while (true) {
+    const uint64_t entry_count = scan.get_entry_count();
     const Result<bool> has_key = co_await scan.read_next(key);
+    if (!has_key.is_ok()) table_.check_for_damage(id, generation, has_key.status());
     CO_RETURN_IF_ERROR(has_key);
     if (!*has_key) break;
-    scan_cost_ += kScanCostPerKey;
-    for (const LiveVersion& version : key.versions) {
-      scan_cost_ += version.payload_bytes + kScanCostPerKey;
-    }
-    if (counter != nullptr) counter->add_key(group, key);
+    uint64_t cost = (1 + scan.get_entry_count() - entry_count) * WorkSlicer::kEntryCost;
+    for (const LiveVersion& version : key.versions) cost += version.entry.payload_bytes;
+    if (counter != nullptr) counter->add_key(id.group, key);
     if (compactor != nullptr) {
-      compactor->add_key(group, key);
+      compactor->add_key(id.group, key);
       if (compactor->should_copy()) CO_RETURN_IF_ERROR(co_await compactor->copy_queued_versions());
     }
-    if (scan_cost_ < kScanCostPerYield) continue;
-    scan_cost_ = 0;
-    co_await context_.runtime.sleep_for(get_scan_delay(context_));
+    if (slicer_.add_cost(cost)) co_await context_.runtime.sleep_for(get_scan_delay(context_));
   }
   context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
                                            static_cast<double>(scan.get_entry_count()));
-  co_return compactor != nullptr ? co_await compactor->copy_queued_versions() : Status();
+  co_return Status();
 }
 
 bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements) {
@@ -237,9 +233,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     if (replica.state.is_damaged) continue;
     const std::vector<EpochNumber> views = list_views(state, replica);
     LivenessScan scan(reader_, replica.segments, id.group, views, &region_cache_);
-    const Status status = co_await scan_replica(id.group, scan, &counter, nullptr);
-    table_.check_for_damage(id, replica.generation, status);
-    if (!status.is_ok()) continue;
+    if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
 
     Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
     for (const auto& segment : replica.segments) {
@@ -290,7 +284,8 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
 
 Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState& state,
                                           std::set<uint64_t> input_ids, bool should_scan_all) {
-  Compactor compactor(context_, reader_, container, input_ids);
+  Compactor compactor(context_, table_, reader_, container, input_ids,
+                      estimate_output_bytes(list_usages(container, state), input_ids));
   const auto is_other = [&](const auto& segment) {
     return !input_ids.contains(segment->info.id());
   };
@@ -306,11 +301,11 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
       std::erase_if(replica.segments, is_other);
     }
     LivenessScan scan(reader_, replica.segments, id.group, std::move(views));
-    const Status status = co_await scan_replica(id.group, scan, nullptr, &compactor);
-    table_.check_for_damage(id, replica.generation, status);
-    CO_RETURN_IF_ERROR(status);
+    compactor.add_replica(id.group, replica);
+    CO_RETURN_IF_ERROR(co_await scan_replica(id, scan, nullptr, &compactor));
     removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});
   }
+  CO_RETURN_IF_ERROR(co_await compactor.copy_queued_versions());
   CO_RETURN_IF_ERROR(co_await compactor.get_sink().finish());
   transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
                       should_scan_all);

@@ -41,7 +41,7 @@ class Aggregator {
   Task<> analyze_container(ContainerId container, ContainerState& state);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);
-  Task<Status> scan_replica(GroupId group, LivenessScan& scan, LiveSpaceCounter* counter,
+  Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
                             Compactor* compactor);
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);
@@ -56,7 +56,7 @@ class Aggregator {
   DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
   std::map<ContainerId, ContainerState> containers_;
   bool is_running_ = false;
-  uint64_t scan_cost_ = 0;  // Since the last yield, across replicas.
+  WorkSlicer slicer_;
   TaskScope tasks_;
 };
 

@@ -12,11 +12,13 @@ constexpr uint32_t kMaxRangeGapBytes = 2 * kPieceBytes;
 
 }  // namespace
 
-ChunkAssembler::ChunkAssembler(const RunList& output_runs) : output_runs_(output_runs) {
+void ChunkAssembler::begin_region(const RunList& output_runs) {
+  output_runs_ = output_runs;
+  output_index_ = 0;
+  output_starts_.clear();
   output_starts_.reserve(output_runs.size());
-  uint32_t start = 0;
   for (const Run& run : output_runs) {
-    output_starts_.push_back(std::exchange(start, start + run.length));
+    output_starts_.push_back(std::exchange(output_bytes_, output_bytes_ + run.length));
   }
 }
 

@@ -3,14 +3,31 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "storage/chunk_assembler.h"
+#include "storage/compaction_policy.h"
 
 namespace epochstore::storage {
 namespace {
 
-constexpr size_t kOutputsPerYield = 2048;
 constexpr auto kBusyDelay = std::chrono::milliseconds(20);
+// A live run's memory: in its version, in the output's region, and as a copy in the assembler.
+constexpr size_t kRunCost = 32;
 
 }  // namespace
+
+void Compactor::add_replica(GroupId group, const Replica& replica) {
+  generations_[group] = replica.generation;
+  for (const auto& segment : replica.segments) {
+    if (input_ids_.contains(segment->info.id())) inputs_.try_emplace(segment->info.id(), segment);
+  }
+}
+
+std::string_view Compactor::copy_to_arena(std::string_view bytes) {
+  if (bytes.empty()) return {};
+  char* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
+  write_bytes(copy, bytes);
+  return {copy, bytes.size()};
+}
 
 void Compactor::queue_output(GroupId group, const std::string& sort_key) {
   if (queued_count_ == outputs_.size()) outputs_.emplace_back();
@@ -20,83 +37,114 @@ void Compactor::queue_output(GroupId group, const std::string& sort_key) {
 }
 
 void Compactor::add_key(GroupId group, const LiveKey& key) {
-  const size_t first_index = queued_count_;
   std::map<int, size_t> merge_indexes;  // By view.
   for (const LiveVersion& version : key.versions) {
     if (!input_ids_.contains(version.entry.segment->info.id())) continue;
-    queued_bytes_ += get_read_cost(version.entry);
+    // Hidden bytes are not kept in memory.
+    queued_bytes_ += get_read_cost(version.entry) + version.payload_bytes -
+                     version.entry.payload_bytes + version.runs.size() * kRunCost;
     size_t index = queued_count_;
     if (is_mergeable(key, version)) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
     }
     if (index == queued_count_) queue_output(group, key.sort_key);
-    outputs_[index].versions.push_back(version);
-  }
-  if (queued_count_ != first_index) {
-    for (const Buffer& block : key.blocks) blocks_.try_emplace(block.data(), block);
+    Entry& entry = outputs_[index].versions.emplace_back(version).entry;
+    for (std::string_view* bytes : {&entry.region, &entry.checksums, &entry.inline_payload}) {
+      *bytes = copy_to_arena(*bytes);
+    }
   }
 }
 
 // The live parts are disjoint from every other live part of their view, so they can all take the
 // highest order key among them.
-Task<Status> Compactor::write_assembled_record(const Output& output) {
-  std::vector<VisiblePart> parts;
-  Record record{.kind = output.versions.front().entry.kind};
-  for (const LiveVersion& version : output.versions) {
-    VisiblePart& part = parts.emplace_back(&version.entry, get_runs(version.entry), version.runs);
-    if (part.runs.empty()) part.runs = part.entry_runs;
-    record.order = std::max(record.order, version.entry.order);
+Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, AccessPattern pattern) {
+  ChunkAssembler assembler;
+  std::vector<std::pair<Record*, size_t>> payload_sizes;
+  for (Output& output : outputs) {
+    if (output.is_verbatim()) continue;
+    std::vector<VisiblePart> parts;
+    Record& record = output.record = {.kind = output.versions.front().entry.kind};
+    uint64_t cost = 0;
+    for (const LiveVersion& version : output.versions) {
+      VisiblePart& part = parts.emplace_back(&version.entry, get_runs(version.entry), version.runs);
+      if (part.runs.empty()) part.runs = part.entry_runs;
+      record.order = std::max(record.order, version.entry.order);
+      cost += WorkSlicer::kEntryCost + version.entry.payload_bytes;
+    }
+    const bool is_write = record.kind == RecordKind::kWrite;
+    const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
+    record.region = copy_to_arena(encode_region(runs));
+    if (is_write) {
+      assembler.begin_region(runs);
+      for (const VisiblePart& part : parts) assembler.add_part(part);
+      payload_sizes.emplace_back(&record, count_bytes(runs));
+    }
+    if (slicer_.add_cost(cost)) co_await context_.runtime.sleep_for({});
   }
-  const bool is_write = record.kind == RecordKind::kWrite;
-  const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
-  const Buffer payload = Buffer::allocate(is_write ? count_bytes(runs) : 0);
-  CO_RETURN_IF_ERROR(
-      co_await read_parts(reader_, parts, runs, payload.data(), AccessPattern::kLookup));
-  const std::string region = encode_region(runs);
-  record.region = region;
-  record.payload = payload.view();
-  sink_.add_record(output.group, output.sort_key, record);
-  context_.count_event(parts.size() > 1 ? "storage_merged_chunks_total"
-                                        : "storage_trimmed_records_total");
-  co_return Status();
+  const Buffer payloads = Buffer::allocate(assembler.get_output_bytes());
+  CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern));
+  for (size_t offset = 0; const auto& [record, size] : payload_sizes) {
+    record->payload = payloads.view().substr(std::exchange(offset, offset + size), size);
+  }
+  co_return payloads;
+}
+
+Task<Result<BufferList>> Compactor::read_records(std::span<Output> outputs) {
+  const AccessPattern pattern =
+      should_yield_to_writes(context_) ? AccessPattern::kBackgroundScan : AccessPattern::kScan;
+  const Result<Buffer> assembled_payloads = co_await assemble_records(outputs, pattern);
+  CO_RETURN_IF_ERROR(assembled_payloads);
+  std::vector<Entry> entries;
+  entries.reserve(outputs.size());
+  for (const Output& output : outputs) {
+    if (output.is_verbatim()) entries.push_back(output.versions.front().entry);
+  }
+  Result<BufferList> payloads = co_await read_whole_payloads(reader_, entries, pattern);
+  CO_RETURN_IF_ERROR(payloads);
+  for (size_t index = 0; Output & output : outputs) {
+    if (!output.is_verbatim()) continue;
+    const Entry& entry = entries[index];
+    output.record = {.kind = entry.kind,
+                     .order = entry.order,
+                     .region = entry.region,
+                     .payload = (*payloads)[index++].view()};
+  }
+  payloads->push_back(*assembled_payloads);
+  co_return payloads;
+}
+
+// A read does not tell whose record failed, so each replica's records are read again separately.
+Task<> Compactor::flag_damaged_replicas(std::span<Output> outputs) {
+  for (const auto& [group, generation] : generations_) {
+    const Result<BufferList> payloads =
+        co_await read_records(std::ranges::equal_range(outputs, group, {}, &Output::group));
+    table_.check_for_damage({container_, group}, generation, payloads.status());
+  }
 }
 
 Task<Status> Compactor::copy_queued_versions() {
   if (context_.is_busy()) co_await context_.runtime.sleep_for(kBusyDelay);
-  const auto is_verbatim = [](const Output& output) {
-    return output.versions.size() == 1 && output.versions.front().runs.empty();
-  };
   const std::span<Output> queue = std::span(outputs_).first(queued_count_);
-  std::vector<Entry> entries;
-  entries.reserve(queue.size());
-  for (const Output& output : queue) {
-    if (is_verbatim(output)) entries.push_back(output.versions.front().entry);
+  const Result<BufferList> payloads = co_await read_records(queue);
+  if (!payloads.is_ok()) {
+    co_await flag_damaged_replicas(queue);
+    co_return payloads.status();
   }
-  const Result<BufferList> payloads =
-      co_await read_whole_payloads(reader_, entries, AccessPattern::kScan);
-  CO_RETURN_IF_ERROR(payloads);
-
-  size_t index = 0;
-  size_t output_count = 0;
   for (Output& output : queue) {
-    if (is_verbatim(output)) {
-      const Entry& entry = entries[index];
-      sink_.add_record(output.group, output.sort_key,
-                       {.kind = entry.kind,
-                        .order = entry.order,
-                        .region = entry.region,
-                        .payload = (*payloads)[index++].view()});
-    } else {
-      CO_RETURN_IF_ERROR(co_await write_assembled_record(output));
+    sink_.add_record(output.group, output.sort_key, output.record);
+    if (!output.is_verbatim()) {
+      context_.count_event(output.versions.size() > 1 ? "storage_merged_chunks_total"
+                                                      : "storage_trimmed_records_total");
     }
     if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
-    if (++output_count % kOutputsPerYield == 0) co_await context_.runtime.sleep_for({});
+    if (slicer_.add_cost(WorkSlicer::kEntryCost + output.record.payload.size())) {
+      co_await context_.runtime.sleep_for({});
+    }
     output.versions.clear();
     if (output.versions.capacity() > 1) output.versions.shrink_to_fit();
   }
-  queued_count_ = 0;
-  blocks_.clear();
-  queued_bytes_ = 0;
+  queued_count_ = queued_bytes_ = 0;
+  arena_.release();
   co_return Status();
 }
 

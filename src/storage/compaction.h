@@ -1,28 +1,34 @@
 #pragma once
 
+#include <memory_resource>
 #include <set>
-#include <unordered_map>
 
 #include "storage/liveness.h"
+#include "storage/replica_table.h"
 #include "storage/segment_writer.h"
+#include "storage/work_slicer.h"
 
 namespace epochstore::storage {
 
 // Copies the live versions out of some segments, trimming partly hidden records and merging the
-// small records of a chunk.
+// small records of a chunk. A step spans replicas, whose records are interleaved in a segment.
 class Compactor {
  public:
-  Compactor(StoreContext& context, SegmentReader& reader, ContainerId container,
-            std::set<uint64_t> input_ids)
+  Compactor(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
+            ContainerId container, std::set<uint64_t> input_ids, uint64_t expected_bytes)
       : context_(context),
+        table_(table),
         reader_(reader),
+        container_(container),
         input_ids_(std::move(input_ids)),
-        sink_(context, container) {}
+        sink_(context, container, {.expected_bytes = expected_bytes}) {}
 
+  // Precedes the replica's keys. The groups ascend.
+  void add_replica(GroupId group, const Replica& replica);
   // Takes the versions of `key` that are in the input segments.
   void add_key(GroupId group, const LiveKey& key);
   bool should_copy() const { return queued_bytes_ >= kScanReadBytes; }
-  // Copies what add_key() took. The scan's segments must still be alive.
+  // Copies what add_key() took. A failed read flags the replicas that it belongs to.
   Task<Status> copy_queued_versions();
   RecordSink& get_sink() { return sink_; }
 
@@ -31,19 +37,33 @@ class Compactor {
     GroupId group;
     std::string sort_key;
     std::vector<LiveVersion> versions;  // More than one are merged.
+    Record record;                      // Set by read_records().
+
+    bool is_verbatim() const { return versions.size() == 1 && versions.front().runs.empty(); }
   };
 
+  std::string_view copy_to_arena(std::string_view bytes);
   void queue_output(GroupId group, const std::string& sort_key);
-  Task<Status> write_assembled_record(const Output& output);
+  // Returns the buffers that the payloads point into.
+  Task<Result<BufferList>> read_records(std::span<Output> outputs);
+  Task<Result<Buffer>> assemble_records(std::span<Output> outputs, AccessPattern pattern);
+  Task<> flag_damaged_replicas(std::span<Output> outputs);
 
   StoreContext& context_;
+  ReplicaTable& table_;
   SegmentReader& reader_;
+  const ContainerId container_;
   const std::set<uint64_t> input_ids_;
+  std::map<uint64_t, std::shared_ptr<Segment>>
+      inputs_;  // By id. A replica may be dropped meanwhile.
+  std::map<GroupId, uint64_t> generations_;
   RecordSink sink_;
+  WorkSlicer slicer_;
   std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
   size_t queued_count_ = 0;
-  std::unordered_map<const char*, Buffer> blocks_;  // Keeps them alive; never iterated.
   size_t queued_bytes_ = 0;
+  // What the queued entries point to. Their index blocks would take far more memory.
+  std::pmr::monotonic_buffer_resource arena_;
 };
 
 }  // namespace epochstore::storage

@@ -15,8 +15,7 @@ constexpr double kIdleSpaceRatio = 1.19;  // The target of 1.2 includes manifest
 constexpr double kFullDiskSpaceRatio = 1.1;
 // Compaction frees this fraction of the live size more than it must, so that it does not follow
 // every small epoch.
-constexpr double kBusyHysteresisFraction = 0.5;
-constexpr double kIdleHysteresisFraction = 0.01;
+constexpr double kHysteresisFraction = 0.01;
 constexpr double kMinDeadFraction = 0.02;
 // So many holes take as long to punch as a full segment takes to copy.
 constexpr uint64_t kHolesPerSegmentCopy = 1024;
@@ -131,6 +130,15 @@ uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint
   return count;
 }
 
+uint64_t estimate_output_bytes(std::span<const SegmentUsage> usages,
+                               const std::set<uint64_t>& ids) {
+  uint64_t byte_count = 0;
+  for (const SegmentUsage& usage : usages) {
+    if (ids.contains(usage.segment->info.id())) byte_count += get_output_bytes(usage);
+  }
+  return byte_count;
+}
+
 bool is_nearly_full(const StoreContext& context) {
   return context.get_available_bytes() < context.get_capacity_bytes() / 16;
 }
@@ -171,9 +179,7 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
   const SpaceTotals totals = sum_analyzed_space(usages);
   double excess_bytes = totals.stored_bytes - get_space_limit(context, totals);
   if (excess_bytes <= 0) return {};
-  excess_bytes +=
-      (should_yield_to_writes(context) ? kBusyHysteresisFraction : kIdleHysteresisFraction) *
-      totals.rewritten_bytes;
+  excess_bytes += kHysteresisFraction * totals.rewritten_bytes;
 
   std::vector<SegmentUsage> sorted(usages.begin(), usages.end());
   std::ranges::sort(sorted, std::greater(), [](const SegmentUsage& usage) {

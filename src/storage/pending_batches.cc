@@ -147,7 +147,9 @@ void PendingBatches::write_expired_windows() {
 SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch, Group& group) {
   if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
   if (!epoch.writer) {
-    epoch.writer = std::make_unique<SegmentWriter>(context_, key.first, key.second);
+    const AllocationPolicy policy{.expected_bytes =
+                                      last_segment_sizes_[key.first][epoch.closed_segment_count]};
+    epoch.writer = std::make_unique<SegmentWriter>(context_, key.first, key.second, policy);
   }
   const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
   // The open segment usually has the highest id, which spares a search among hundreds of parts.
@@ -217,11 +219,12 @@ void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSectio
 
 void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
   closing_segments_[{key, epoch.writer->get_segment()->info.id()}];
-  tasks_.spawn(finish_segment(key, std::move(epoch.writer)));
+  tasks_.spawn(finish_segment(key, epoch.closed_segment_count++, std::move(epoch.writer)));
   epoch.close_timer.reset();
 }
 
-Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
+Task<> PendingBatches::finish_segment(EpochKey key, size_t segment_index,
+                                      std::unique_ptr<SegmentWriter> writer) {
   // Any other segment usually ends at a seal, so it is pending only briefly.
   const bool should_list = writer->is_full();
   // Reads go first, unless a flush waits or the indexes of several segments are in memory.
@@ -232,6 +235,9 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
   Segment& segment = *writer->get_segment();
+  if (const auto sizes = last_segment_sizes_.find(key.first); sizes != last_segment_sizes_.end()) {
+    sizes->second[segment_index] = segment.get_size();
+  }
   if (!status.is_ok()) {
     context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
                          status.to_string());
@@ -375,6 +381,11 @@ void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochN
     }
     epoch = epoch->second.groups.empty() ? epochs_.erase(epoch) : std::next(epoch);
   }
+}
+
+void PendingBatches::drop_replica(ReplicaId replica) {
+  discard_epochs(replica, 0, ~EpochNumber{0});
+  last_segment_sizes_.erase(replica.container);
 }
 
 }  // namespace epochstore::storage

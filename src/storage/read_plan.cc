@@ -64,13 +64,15 @@ std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPat
 }
 
 std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern) {
+  const bool should_cache =
+      pattern == AccessPattern::kLookup || pattern == AccessPattern::kSharedRead;
   std::vector<DiskRead> reads;
   for (const Extent& extent : extents) {
     if (!reads.empty() && can_join(reads.back(), extent)) {
       DiskRead& last = reads.back();
       last.end = std::max(last.end, extent.end);
       last.extents = {last.extents.data(), last.extents.size() + 1};
-    } else if (const auto page = get_page_key(extent); page && pattern != AccessPattern::kScan) {
+    } else if (const auto page = get_page_key(extent); page && should_cache) {
       reads.push_back({page->offset, page->offset + page->size, page->kind, {&extent, 1}});
     } else {
       reads.push_back({extent.begin, extent.end, std::nullopt, {&extent, 1}});

@@ -22,9 +22,10 @@ struct PayloadRange {
 };
 
 enum class AccessPattern : uint8_t {
-  kLookup,      // Index blocks and small payloads go through the cache.
-  kSharedRead,  // So do larger payloads that are used in part, since neighbours need the rest.
-  kScan,        // Reads ahead and leaves the cache to the lookups.
+  kLookup,          // Index blocks and small payloads go through the cache.
+  kSharedRead,      // So do larger payloads that are used in part, since neighbours need the rest.
+  kScan,            // Reads ahead and leaves the cache to the lookups.
+  kBackgroundScan,  // The same, with few bytes in flight.
 };
 
 // Bytes [begin, end) of a segment's file, which hold whole checksummed pieces of one range.

@@ -15,8 +15,11 @@ constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
 constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
 // Staged bytes are written after this long, so that little is left for the flush at seal.
 constexpr auto kStagingDelay = std::chrono::milliseconds(100);
-// Blocks that were never written gain nothing from reuse, but freeing them would delay the commit.
-constexpr auto kPreallocationRetention = std::chrono::milliseconds(500);
+// Equal epochs differ by less than 1/kSizeMarginDivisor in their padding and framing.
+constexpr uint64_t kSizeMarginDivisor = 32;
+// A tail of more than 1/kLongTailDivisor of its segment is freed, late enough to follow the commit.
+constexpr uint64_t kLongTailDivisor = 4;
+constexpr auto kLongTailRetention = std::chrono::milliseconds(500);
 
 std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
                                       EpochNumber batch_epoch) {
@@ -30,11 +33,13 @@ std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId contain
 }  // namespace
 
 SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-                         SparePolicy spare_policy)
+                         AllocationPolicy policy)
     : context_(context),
       segment_(make_segment(context, container, batch_epoch)),
+      max_expected_bytes_(round_up(
+          policy.expected_bytes + policy.expected_bytes / kSizeMarginDivisor, kDiskBlockBytes)),
       write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
-  tasks_.spawn(create_file(spare_policy));
+  tasks_.spawn(create_file(policy));
 }
 
 SegmentFile::~SegmentFile() {
@@ -118,13 +123,13 @@ void SegmentFile::record_result(const Status& status) {
   });
 }
 
-Task<> SegmentFile::create_file(SparePolicy spare_policy) {
-  const std::optional<SparePool::File> spare = spare_policy == SparePolicy::kRecycle
-                                                   ? context_.spare_pool.take_file(segment_->info)
-                                                   : std::nullopt;
+Task<> SegmentFile::create_file(AllocationPolicy policy) {
+  const std::optional<SparePool::File> spare =
+      policy.may_recycle ? context_.spare_pool.take_file(segment_->info, policy.expected_bytes)
+                         : std::nullopt;
   if (spare) {
     write_limit_ = spare->size;
-    is_recycled_ = true;
+    has_tail_ = true;
     record_result(co_await context_.disk.rename_file(spare->name, segment_->get_name()));
   } else {
     record_result(co_await context_.disk.create_file(segment_->get_name()));
@@ -135,20 +140,28 @@ Task<> SegmentFile::create_file(SparePolicy spare_policy) {
   is_name_durable_ = true;
 }
 
+uint64_t SegmentFile::choose_allocation_limit() const {
+  const bool is_expected_size = size_ <= max_expected_bytes_;
+  // A full segment only adds its index.
+  if (!is_expected_size && size_ >= context_.options.segment_bytes) {
+    return round_up(size_, kDiskBlockBytes);
+  }
+  const uint64_t step_bytes = std::min(
+      {is_expected_size ? UINT64_MAX : 7 * (size_ - max_expected_bytes_), kMaxPreallocationBytes,
+       context_.options.segment_bytes, context_.get_available_bytes() / 16});
+  // Powers of two give aligned extents.
+  const uint64_t limit =
+      round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
+  return is_expected_size ? std::min(limit, max_expected_bytes_) : limit;
+}
+
 // ext4 serializes direct writes that extend a file, so all but small files are allocated ahead of
 // their writes (journal/storage-layout.md).
 Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
   if (end_offset <= write_limit_) co_return;
-  // A full segment only adds its index. Powers of two give aligned extents.
-  const uint64_t step_bytes =
-      size_ >= context_.options.segment_bytes
-          ? 0
-          : std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
-                      context_.get_available_bytes() / 16});
-  const uint64_t limit =
-      round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
-  is_allocating_ = has_preallocated_ = true;
+  const uint64_t limit = choose_allocation_limit();
+  is_allocating_ = has_tail_ = true;
   // After a failure, the writes extend the file or report the error.
   std::ignore = co_await context_.disk.allocate_file(segment_->get_name(), limit);
   is_allocating_ = false;
@@ -184,9 +197,8 @@ Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
-  const bool has_tail = is_recycled_ || has_preallocated_;
-  const bool should_keep_tail = has_tail && context_.spare_pool.has_capacity();
-  if (has_tail && !should_keep_tail && !has_failed()) {
+  const bool should_keep_tail = has_tail_ && context_.spare_pool.has_capacity();
+  if (has_tail_ && !should_keep_tail && !has_failed()) {
     record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
   }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
@@ -194,9 +206,11 @@ Task<Status> SegmentFile::finish() {
   segment_->is_durable = !has_failed();
   if (has_failed()) context_.count_event("storage_failed_segments_total");
   if (should_keep_tail && segment_->is_durable) {
+    const uint64_t tail_bytes = write_limit_ - size_;
+    const bool is_long = tail_bytes > size_ / kLongTailDivisor;
     context_.spare_pool.add_tail(
-        *segment_, write_limit_ - size_,
-        has_preallocated_ ? context_.runtime.get_time() + kPreallocationRetention : Time::max());
+        *segment_, tail_bytes,
+        is_long ? context_.runtime.get_time() + kLongTailRetention : Time::max());
   }
   co_return status_;
 }

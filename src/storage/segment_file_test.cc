@@ -17,7 +17,8 @@ TEST(SegmentFileTest, FileEqualsTheAppendedBytes) {
     StoreContext context{node, disk, {.segment_bytes = uint64_t{1} << (seed % 2 == 0 ? 20 : 28)}};
     context.on_drain = [] {};
     simulation.run_task(context.measure_space());
-    SegmentFile file(context, ContainerId(1), 1, SparePolicy::kCreate);
+    SegmentFile file(context, ContainerId(1), 1,
+                     {.expected_bytes = seed % 3 == 0 ? 0 : random.generate_below(8 << 20)});
 
     std::string expected;
     for (int step = 0; step < 4; ++step) {

@@ -47,6 +47,15 @@ CacheKey get_read_key(const DiskRead& read) {
           read.begin, read.end - read.begin};
 }
 
+// A deep queue of reads would delay the flush of each epoch. `reads` is not empty.
+size_t choose_background_concurrency(std::span<const DiskRead> reads) {
+  constexpr uint64_t kMaxBytesInFlight = uint64_t{512} << 10;
+  uint64_t byte_count = 0;
+  for (const DiskRead& read : reads) byte_count += read.end - read.begin;
+  return std::clamp<size_t>(kMaxBytesInFlight * reads.size() / byte_count, 1,
+                            kMaxConcurrentReadCount);
+}
+
 }  // namespace
 
 SegmentReader::SegmentReader(StoreContext& context)
@@ -249,7 +258,10 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
   if (reads.empty()) co_return Status();
   std::span<const DiskRead> remaining_reads = reads;
   std::vector<Task<Status>> tasks;
-  while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
+  const size_t concurrency = pattern == AccessPattern::kBackgroundScan
+                                 ? choose_background_concurrency(reads)
+                                 : kMaxConcurrentReadCount;
+  while (tasks.size() < std::min(reads.size(), concurrency)) {
     tasks.push_back(run_reads(ranges, remaining_reads, visit));
   }
   co_return co_await wait_for_success(std::move(tasks));

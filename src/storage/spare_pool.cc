@@ -37,21 +37,28 @@ Task<bool> SparePool::add_file(const ReleasedFile& file) {
   info.set_id(context_.next_segment_id++);
   File spare{format_segment_name(info), size, *std::move(previous_info)};
   if (!(co_await context_.disk.rename_file(file.name, spare.name)).is_ok()) co_return false;
-  files_.insert(std::ranges::upper_bound(files_, size, std::greater(), &File::size),
-                std::move(spare));
+  files_.push_back(std::move(spare));
   byte_count_ += size;
   context_.count_event("storage_recycled_segments_total");
   co_return true;
 }
 
-// Takes the largest file, which is the least likely to need more blocks.
-std::optional<SparePool::File> SparePool::take_file(const disk::SegmentInfo& info) {
+std::optional<SparePool::File> SparePool::take_file(const disk::SegmentInfo& info,
+                                                    uint64_t expected_bytes) {
+  constexpr uint64_t kMaxSizeRatio = 2;
   // The scan after a crash tells old batches from new ones only by their container and epoch.
-  const auto position = std::ranges::find_if(files_, [&](const File& file) {
+  const auto is_safe = [&](const File& file) {
     return info.batch_epoch() == 0 || file.previous_info.batch_epoch() != info.batch_epoch() ||
            file.previous_info.container() != info.container();
+  };
+  const uint64_t target_bytes = expected_bytes != 0 ? expected_bytes : UINT64_MAX;
+  const auto position = std::ranges::min_element(files_, {}, [&](const File& file) {
+    return std::pair(!is_safe(file),
+                     std::max(file.size, target_bytes) - std::min(file.size, target_bytes));
   });
-  if (position == files_.end()) return std::nullopt;
+  if (position == files_.end() || !is_safe(*position)) return std::nullopt;
+  // A far larger file is left for a larger segment, unless it keeps other files out of the pool.
+  if (position->size / kMaxSizeRatio > target_bytes && !is_full()) return std::nullopt;
   File file = std::move(*position);
   files_.erase(position);
   byte_count_ -= file.size;

@@ -31,7 +31,8 @@ class SparePool {
   bool has_capacity() const { return is_needed() && !is_full(); }
   // Adds `file` if that is worthwhile, and returns whether it did.
   Task<bool> add_file(const ReleasedFile& file);
-  std::optional<File> take_file(const disk::SegmentInfo& info);
+  // Takes the file whose size is nearest to `expected_bytes`, or the largest if that is 0.
+  std::optional<File> take_file(const disk::SegmentInfo& info, uint64_t expected_bytes);
   // Records that the file of a durable `segment` has `byte_count` unused bytes after it.
   void add_tail(Segment& segment, uint64_t byte_count, Time expiry_time = Time::max());
   void move_tail(Segment& successor);
@@ -54,7 +55,7 @@ class SparePool {
   bool is_full() const;
 
   StoreContext& context_;
-  std::vector<File> files_;         // Largest first.
+  std::vector<File> files_;
   std::map<uint64_t, Tail> tails_;  // By segment id.
   uint64_t byte_count_ = 0;
 };

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {
@@ -44,12 +46,42 @@ TEST_F(SparePoolTest, SpaceOutlastsAPauseBelowTheRetention) {
     simulation_.run_for(10min);
   }
   EXPECT_EQ(store_.get_metric("storage_recycled_segments_total"), 5);
-  EXPECT_EQ(get_used_mebibytes(), 6);
-  EXPECT_EQ(store_->get_usage().used_bytes / kMebibyte, 6);
+  EXPECT_EQ(get_used_mebibytes(), 5);
+  EXPECT_EQ(store_->get_usage().used_bytes / kMebibyte, 5);
   simulation_.run_for(6min);
   EXPECT_EQ(get_used_mebibytes(), 1);
   EXPECT_EQ(store_->get_usage().used_bytes / kMebibyte, 1);
   EXPECT_TRUE(has_last_value(6));
+}
+
+// Each epoch has a full segment of 4 MiB, and one of 1/4 MiB.
+TEST_F(SparePoolTest, ShortSegmentsLeaveLargeFilesToFullOnes) {
+  for (EpochNumber epoch = 1; epoch <= 4; ++epoch) {
+    std::vector<Batch> batches;
+    for (uint32_t rank = 0; rank < 17; ++rank) {
+      batches.push_back(make_put_batch(kReplica, epoch, rank, std::to_string(rank),
+                                       std::string(kMebibyte / 4, 'x')));
+    }
+    ASSERT_TRUE(store_.commit_batches(kReplica, epoch, batches).is_ok());
+    if (epoch != 3) continue;
+    store_->set_retained_epochs(kContainer, epoch, {epoch});
+    simulation_.run_for(3s);
+    ASSERT_EQ(store_.get_metric("storage_recycled_segments_total"), 4);
+  }
+  std::multiset<size_t> mebibyte_counts;
+  for (const auto& [name, contents] : store_.get_disk().capture_image()) {
+    if (name.ends_with("-4.segment")) mebibyte_counts.insert(contents.size() / kMebibyte);
+  }
+  EXPECT_EQ(mebibyte_counts, (std::multiset<size_t>{0, 4}));
+}
+
+TEST_F(SparePoolTest, PreallocatesWhatThePreviousEpochNeeded) {
+  constexpr size_t kValueBytes = 2 * kMebibyte;
+  ASSERT_TRUE(store_.commit_batches(kReplica, 1, {make_random_batch(1, kValueBytes)}).is_ok());
+  const uint64_t used_bytes = store_.get_disk().get_used_bytes();
+  ASSERT_TRUE(store_.commit_batches(kReplica, 2, {make_random_batch(2, kValueBytes)}).is_ok());
+  EXPECT_LT(store_.get_disk().get_used_bytes() - used_bytes, kValueBytes * 11 / 10);
+  EXPECT_TRUE(has_last_value(2));
 }
 
 TEST_F(SparePoolTest, ReleasesSpaceWhenAnotherStoreFillsTheFileSystem) {

@@ -91,7 +91,7 @@ class SegmentStore final : public Store {
 
   void drop_replica(ReplicaId replica) override {
     table_.drop_replica(replica);
-    pending_.discard_epochs(replica, 0, ~EpochNumber{0});
+    pending_.drop_replica(replica);
     aggregator_.release_container(replica.container);
   }
 

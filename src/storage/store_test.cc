@@ -29,15 +29,6 @@ class StoreTest : public ::testing::Test {
     return std::string(*value ? (*value)->view() : "absent");
   }
 
-  void flip_bit_in(std::string_view text) {
-    for (const auto& [name, contents] : store_.get_disk().capture_image()) {
-      if (const size_t offset = contents.find(text); offset != std::string::npos) {
-        return store_.get_disk().flip_bit(name, offset);
-      }
-    }
-    FAIL() << "no file contains " << text;
-  }
-
   bool is_damaged() const { return store_->get_replica_state(kReplica).is_damaged; }
 
   simulation::Simulation simulation_{1};
@@ -123,7 +114,7 @@ TEST_F(StoreTest, ScrubFindsDamageAndFullImportRepairsIt) {
   commit_value(1, kLongValue);
   TestStore peer(simulation_, "peer");
   ASSERT_TRUE(peer.import_replica(store_, kReplica, 0).is_ok());
-  flip_bit_in(kLongValue);
+  store_.flip_bit_in(kLongValue);
   ASSERT_TRUE(simulation_.run_until([&] { return is_damaged(); }, 2h));
   EXPECT_EQ(get_value(store_, 1), "corruption");
 
@@ -150,7 +141,7 @@ TEST_F(StoreTest, CorruptPendingBatchIsForgotten) {
   const Batch batch = make_put_batch(kReplica, 1, 0, "key", "pending value");
   ASSERT_TRUE(store_->append_batch(batch).is_ok());
   ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
-  flip_bit_in("pending value");
+  store_.flip_bit_in("pending value");
   const auto read = simulation_.run_task(store_->read_batches(kReplica, 1, {batch.header.key}, 1));
   EXPECT_EQ(read.status().code(), ErrorCode::kCorruption);
   EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());

@@ -77,6 +77,15 @@ class TestStore {
     open_store();
   }
 
+  void flip_bit_in(std::string_view text) const {
+    for (const auto& [name, contents] : get_disk().capture_image()) {
+      if (const size_t offset = contents.find(text); offset != std::string::npos) {
+        return get_disk().flip_bit(name, offset);
+      }
+    }
+    FAIL() << "no file contains " << text;
+  }
+
   void wait_until_idle() {
     ASSERT_TRUE(simulation_.run_until([&] { return !store_->get_usage().has_background_work; },
                                       std::chrono::minutes(1)));

@@ -118,7 +118,7 @@ class ReplicaImport final : public Import {
         generation_(table.change_replica(id).generation),
         on_install_(std::move(on_install)),
         // One group would fill a fraction of a spare file that the next epoch needs whole.
-        sink_(context, id.container, SparePolicy::kCreate) {}
+        sink_(context, id.container, {.may_recycle = false}) {}
 
   Task<Status> add_part(Buffer part) override {
     if (status_.is_ok()) status_ = co_await store_part(std::move(part));

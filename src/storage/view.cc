@@ -81,7 +81,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     ChunkOverlay overlay(*object_versions, epoch_, runs);
-    ChunkAssembler assembler(runs);
+    ChunkAssembler assembler;
+    assembler.begin_region(runs);
     const auto add_part = [&](const VisiblePart& part) { assembler.add_part(part); };
     overlay.add_versions(newest_versions, add_part);
     KeyVersions older_versions;

@@ -136,7 +136,8 @@ void track_object(const KeyVersions& versions, KeyVersions& object_versions) {
 
 Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
                         const RunList& output_runs, char* output, AccessPattern pattern) {
-  ChunkAssembler assembler(output_runs);
+  ChunkAssembler assembler;
+  assembler.begin_region(output_runs);
   for (const VisiblePart& part : parts) assembler.add_part(part);
   co_return co_await assembler.read_data(reader, output, pattern);
 }

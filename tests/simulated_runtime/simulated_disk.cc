@@ -77,6 +77,7 @@ Completion<Result<Buffer>> SimulatedDisk::read_file(const std::string& name, uin
     const std::string_view contents = (*file)->contents;
     const std::string_view bytes = contents.substr(std::min(offset, contents.size()), size);
     read_bytes_ += bytes.size();
+    ++read_count_;
     return Buffer::copy_from(bytes);
   });
 }

@@ -53,6 +53,7 @@ class SimulatedDisk final : public Disk {
   uint64_t get_used_bytes() const;
   uint64_t get_written_bytes() const { return written_bytes_; }
   uint64_t get_read_bytes() const { return read_bytes_; }
+  uint64_t get_read_count() const { return read_count_; }
   uint64_t get_sync_count() const { return sync_count_; }
 
   // The current contents, synced or not.
@@ -111,6 +112,7 @@ class SimulatedDisk final : public Disk {
   uint64_t next_sequence_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t read_bytes_ = 0;
+  uint64_t read_count_ = 0;
   uint64_t sync_count_ = 0;
 };
 
