@@ -237,10 +237,7 @@ void separate_tail(StoreContext& context, Segment& segment) {
   const disk::SegmentInfo& info = segment.info;
   if (!segment.is_durable || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) return;
   // The trailer ends with a SegmentInfo of less than a block.
-  const uint64_t max_size =
-      round_up(info.directory_offset() + info.directory_size() + info.batch_table_size(),
-               kDiskBlockBytes) +
-      kDiskBlockBytes;
+  const uint64_t max_size = round_up(segment.get_end_offset(), kDiskBlockBytes) + kDiskBlockBytes;
   if (segment.get_size() <= max_size) return;
   context.spare_pool.add_tail(segment, segment.get_size() - max_size);
   segment.set_size(max_size);

@@ -56,8 +56,8 @@ Segment::~Segment() {
                        !info.holes().empty(), tail_bytes});
 }
 
-uint64_t Segment::get_stored_bytes() const {
-  return info.directory_offset() + info.directory_size() + info.batch_table_size() - hole_bytes_;
+uint64_t Segment::get_end_offset() const {
+  return info.directory_offset() + info.directory_size() + info.batch_table_size();
 }
 
 std::shared_ptr<Segment> Segment::make_successor(std::string hole_map) {

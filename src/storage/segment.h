@@ -71,8 +71,10 @@ class Segment : public std::enable_shared_from_this<Segment> {
   const std::string& get_name() const { return name_; }
   uint64_t get_size() const { return size_; }
   void set_size(uint64_t size);
+  // Where the index directory and the batch table end.
+  uint64_t get_end_offset() const;
   // Without holes, and without the padding of the last block.
-  uint64_t get_stored_bytes() const;
+  uint64_t get_stored_bytes() const { return get_end_offset() - hole_bytes_; }
   // Returns a segment of the same file with more holes, which replaces this one in the replicas.
   // They are punched after the last reference to this one has gone, so that no reader meets them.
   std::shared_ptr<Segment> make_successor(std::string hole_map);
