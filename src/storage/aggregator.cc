@@ -194,7 +194,7 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
       compactor->add_key(id.group, key);
       if (compactor->should_copy()) CO_RETURN_IF_ERROR(co_await compactor->copy_queued_versions());
     }
-    if (slicer_.add_cost(cost)) co_await context_.runtime.sleep_for(get_scan_delay(context_));
+    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice(get_scan_delay(context_));
   }
   context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
                                            static_cast<double>(scan.get_entry_count()));

@@ -56,7 +56,7 @@ class Aggregator {
   DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
   std::map<ContainerId, ContainerState> containers_;
   bool is_running_ = false;
-  WorkSlicer slicer_;
+  WorkSlicer slicer_{context_.runtime};
   TaskScope tasks_;
 };
 

@@ -79,7 +79,7 @@ Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, Acce
       for (const VisiblePart& part : parts) assembler.add_part(part);
       payload_sizes.emplace_back(&record, count_bytes(runs));
     }
-    if (slicer_.add_cost(cost)) co_await context_.runtime.sleep_for({});
+    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
   }
   const Buffer payloads = Buffer::allocate(assembler.get_output_bytes());
   CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern));
@@ -138,7 +138,7 @@ Task<Status> Compactor::copy_queued_versions() {
     }
     if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
     if (slicer_.add_cost(WorkSlicer::kEntryCost + output.record.payload.size())) {
-      co_await context_.runtime.sleep_for({});
+      co_await slicer_.start_next_slice();
     }
     output.versions.clear();
     if (output.versions.capacity() > 1) output.versions.shrink_to_fit();

@@ -58,7 +58,7 @@ class Compactor {
       inputs_;  // By id. A replica may be dropped meanwhile.
   std::map<GroupId, uint64_t> generations_;
   RecordSink sink_;
-  WorkSlicer slicer_;
+  WorkSlicer slicer_{context_.runtime};
   std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
   size_t queued_count_ = 0;
   size_t queued_bytes_ = 0;
