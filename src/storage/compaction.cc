@@ -22,6 +22,15 @@ void Compactor::add_replica(GroupId group, const Replica& replica) {
   }
 }
 
+size_t Compactor::estimate_memory_bytes(const LiveVersion& version, bool is_merged) {
+  size_t run_count = version.runs.size();
+  if (run_count == 0 && is_merged && decode_region(version.entry.region, decoded_runs_)) {
+    run_count = decoded_runs_.size();
+  }
+  const size_t hidden_bytes = version.entry.payload_bytes - version.payload_bytes;
+  return get_read_cost(version.entry) - hidden_bytes + run_count * kRunCost;
+}
+
 std::string_view Compactor::copy_to_arena(std::string_view bytes) {
   if (bytes.empty()) return {};
   char* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
@@ -34,20 +43,21 @@ void Compactor::queue_output(GroupId group, const std::string& sort_key) {
   Output& output = outputs_[queued_count_++];
   output.group = group;
   output.sort_key = sort_key;
+  output.memory_bytes = 0;
 }
 
 void Compactor::add_key(GroupId group, const LiveKey& key) {
   std::map<int, size_t> merge_indexes;  // By view.
   for (const LiveVersion& version : key.versions) {
     if (!input_ids_.contains(version.entry.segment->info.id())) continue;
-    // Hidden bytes are not kept in memory.
-    queued_bytes_ += get_read_cost(version.entry) + version.payload_bytes -
-                     version.entry.payload_bytes + version.runs.size() * kRunCost;
     size_t index = queued_count_;
     if (is_mergeable(key, version)) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
     }
     if (index == queued_count_) queue_output(group, key.sort_key);
+    const size_t memory_bytes = estimate_memory_bytes(version, is_mergeable(key, version));
+    outputs_[index].memory_bytes += memory_bytes;
+    queued_bytes_ += memory_bytes;
     Entry& entry = outputs_[index].versions.emplace_back(version).entry;
     for (std::string_view* bytes : {&entry.region, &entry.checksums, &entry.inline_payload}) {
       *bytes = copy_to_arena(*bytes);
@@ -122,15 +132,14 @@ Task<> Compactor::flag_damaged_replicas(std::span<Output> outputs) {
   }
 }
 
-Task<Status> Compactor::copy_queued_versions() {
+Task<Status> Compactor::copy_outputs(std::span<Output> outputs) {
   if (context_.is_busy()) co_await context_.runtime.sleep_for(kBusyDelay);
-  const std::span<Output> queue = std::span(outputs_).first(queued_count_);
-  const Result<BufferList> payloads = co_await read_records(queue);
+  const Result<BufferList> payloads = co_await read_records(outputs);
   if (!payloads.is_ok()) {
-    co_await flag_damaged_replicas(queue);
+    co_await flag_damaged_replicas(outputs);
     co_return payloads.status();
   }
-  for (Output& output : queue) {
+  for (Output& output : outputs) {
     sink_.add_record(output.group, output.sort_key, output.record);
     if (!output.is_verbatim()) {
       context_.count_event(output.versions.size() > 1 ? "storage_merged_chunks_total"
@@ -142,6 +151,19 @@ Task<Status> Compactor::copy_queued_versions() {
     }
     output.versions.clear();
     if (output.versions.capacity() > 1) output.versions.shrink_to_fit();
+  }
+  co_return Status();
+}
+
+// One key can queue a whole chunk for each retained epoch, which may not fit into memory at once.
+Task<Status> Compactor::copy_queued_versions() {
+  for (auto queue = std::span(outputs_).first(queued_count_); !queue.empty();) {
+    size_t output_count = 0;
+    for (size_t byte_count = 0; output_count < queue.size() && byte_count < kScanReadBytes;) {
+      byte_count += queue[output_count++].memory_bytes;
+    }
+    CO_RETURN_IF_ERROR(co_await copy_outputs(queue.first(output_count)));
+    queue = queue.subspan(output_count);
   }
   queued_count_ = queued_bytes_ = 0;
   arena_.release();

@@ -37,13 +37,16 @@ class Compactor {
     GroupId group;
     std::string sort_key;
     std::vector<LiveVersion> versions;  // More than one are merged.
+    size_t memory_bytes = 0;            // While it is copied.
     Record record;                      // Set by read_records().
 
     bool is_verbatim() const { return versions.size() == 1 && versions.front().runs.empty(); }
   };
 
+  size_t estimate_memory_bytes(const LiveVersion& version, bool is_merged);
   std::string_view copy_to_arena(std::string_view bytes);
   void queue_output(GroupId group, const std::string& sort_key);
+  Task<Status> copy_outputs(std::span<Output> outputs);
   // Returns the buffers that the payloads point into.
   Task<Result<BufferList>> read_records(std::span<Output> outputs);
   Task<Result<Buffer>> assemble_records(std::span<Output> outputs, AccessPattern pattern);
@@ -54,14 +57,15 @@ class Compactor {
   SegmentReader& reader_;
   const ContainerId container_;
   const std::set<uint64_t> input_ids_;
-  std::map<uint64_t, std::shared_ptr<Segment>>
-      inputs_;  // By id. A replica may be dropped meanwhile.
+  // By id. They must outlive the queued entries, also if a replica is dropped.
+  std::map<uint64_t, std::shared_ptr<Segment>> inputs_;
   std::map<GroupId, uint64_t> generations_;
   RecordSink sink_;
   WorkSlicer slicer_{context_.runtime};
   std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
   size_t queued_count_ = 0;
   size_t queued_bytes_ = 0;
+  RunList decoded_runs_;  // Reused, so that a version costs no allocation.
   // What the queued entries point to. Their index blocks would take far more memory.
   std::pmr::monotonic_buffer_resource arena_;
 };

@@ -78,5 +78,40 @@ TEST_F(CompactionTest, CorruptRecordFlagsOnlyItsOwnReplica) {
   EXPECT_EQ(list_unreadable_groups(), std::vector{kCorruptGroup});
 }
 
+TEST_F(CompactionTest, ReplicasCanBeDroppedWhileTheirRecordsAreQueued) {
+  overwrite_chunks(0, kChunkBytes);
+  overwrite_chunks(1000, kChunkBytes / 2);
+  const auto is_copying = [&] { return store_.get_disk().get_read_bytes() > kChunkBytes; };
+  ASSERT_TRUE(simulation_.run_until(is_copying, 10s));
+  ASSERT_EQ(store_.get_metric("storage_trimmed_records_total"), 0);
+  for (const ReplicaId replica : store_->list_replicas()) store_->drop_replica(replica);
+  simulation_.run_for(10s);
+  EXPECT_EQ(store_.get_metric("storage_checksum_errors_total"), 0);
+  EXPECT_EQ(store_.get_metric("storage_segment_count"), 0);
+}
+
+// Each pinned epoch has a version of the same chunk, half of which its own epoch hides.
+TEST(CompactionMemoryTest, VersionsOfOneChunkAreCopiedInSteps) {
+  constexpr uint32_t kLargeChunkBytes = 4 << 20;
+  simulation::Simulation simulation(1);
+  TestStore store(simulation, "server", {.segment_bytes = uint64_t{256} << 20});
+  std::vector<EpochNumber> epochs;
+  for (EpochNumber epoch = 1; epoch <= 16; ++epoch) {
+    std::vector records{make_write(0, 0, std::string(kLargeChunkBytes, 'a')),
+                        make_write(0, 0, std::string(kLargeChunkBytes / 2, 'b'))};
+    RunList runs;
+    for (uint32_t offset = 0; offset < kLargeChunkBytes; offset += 2048)
+      runs.push_back({offset, 1024});
+    records[1].region = encode_region(runs);
+    const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
+    ASSERT_TRUE(store.commit_batches(kReplica, epoch, {batch}).is_ok());
+    epochs.push_back(epoch);
+  }
+  store->set_retained_epochs(kContainer, epochs.back(), epochs);
+  const auto has_copied = [&] { return store.get_metric("storage_trimmed_records_total") != 0; };
+  ASSERT_TRUE(simulation.run_until(has_copied, 10s));
+  EXPECT_LT(store.get_disk().get_read_bytes(), 5 * kLargeChunkBytes);
+}
+
 }  // namespace
 }  // namespace epochstore::storage::testing
