@@ -17,7 +17,7 @@ constexpr uint64_t kMaxScanRatio = 16;
 // the disk is nearly full.
 Duration get_scan_delay(const StoreContext& context) {
   constexpr Duration kReadInterval = std::chrono::milliseconds(50);
-  constexpr Duration kDelay = std::chrono::milliseconds(5);
+  constexpr Duration kDelay = std::chrono::milliseconds(1);
   const bool is_reading = context.runtime.get_time() < context.last_read_time + kReadInterval;
   return is_reading && !context.is_busy() && !is_nearly_full(context) ? kDelay : Duration::zero();
 }

@@ -232,7 +232,7 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
   return segments;
 }
 
-// Passes the unused end of a recycled file to the spare pool, which truncates it.
+// Passes the unused end of a file to the spare pool, which truncates it.
 void separate_tail(StoreContext& context, Segment& segment) {
   const disk::SegmentInfo& info = segment.info;
   if (!segment.is_durable || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) return;

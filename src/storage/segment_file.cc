@@ -147,7 +147,7 @@ uint64_t SegmentFile::choose_allocation_limit() const {
     return round_up(size_, kDiskBlockBytes);
   }
   const uint64_t step_bytes = std::min(
-      {is_expected_size ? UINT64_MAX : 7 * (size_ - max_expected_bytes_), kMaxPreallocationBytes,
+      {7 * (is_expected_size ? size_ : size_ - max_expected_bytes_), kMaxPreallocationBytes,
        context_.options.segment_bytes, context_.get_available_bytes() / 16});
   // Powers of two give aligned extents.
   const uint64_t limit =
@@ -163,7 +163,8 @@ Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   const uint64_t limit = choose_allocation_limit();
   is_allocating_ = has_tail_ = true;
   // After a failure, the writes extend the file or report the error.
-  std::ignore = co_await context_.disk.allocate_file(segment_->get_name(), limit);
+  const Status status = co_await context_.disk.allocate_file(segment_->get_name(), limit);
+  is_tail_size_known_ = status.is_ok();
   is_allocating_ = false;
   write_limit_ = limit;
   record_result({});
@@ -197,7 +198,8 @@ Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
-  const bool should_keep_tail = has_tail_ && context_.spare_pool.has_capacity();
+  const bool should_keep_tail =
+      has_tail_ && is_tail_size_known_ && context_.spare_pool.has_capacity();
   if (has_tail_ && !should_keep_tail && !has_failed()) {
     record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
   }

@@ -66,6 +66,7 @@ class SegmentFile {
   uint64_t write_limit_ = 0;
   bool is_allocating_ = false;
   bool has_tail_ = false;  // The file may end after the data, at `write_limit_`.
+  bool is_tail_size_known_ = true;
   bool is_created_ = false;
   bool is_name_durable_ = false;
   Status status_;

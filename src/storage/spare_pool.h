@@ -32,6 +32,7 @@ class SparePool {
   // Adds `file` if that is worthwhile, and returns whether it did.
   Task<bool> add_file(const ReleasedFile& file);
   // Takes the file whose size is nearest to `expected_bytes`, or the largest if that is 0.
+  // Returns nothing if no file is suitable.
   std::optional<File> take_file(const disk::SegmentInfo& info, uint64_t expected_bytes);
   // Records that the file of a durable `segment` has `byte_count` unused bytes after it.
   void add_tail(Segment& segment, uint64_t byte_count, Time expiry_time = Time::max());

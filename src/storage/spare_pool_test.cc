@@ -75,6 +75,13 @@ TEST_F(SparePoolTest, ShortSegmentsLeaveLargeFilesToFullOnes) {
   EXPECT_EQ(mebibyte_counts, (std::multiset<size_t>{0, 4}));
 }
 
+TEST_F(SparePoolTest, SmallSegmentTakesNoFarLargerFile) {
+  overwrite_value(1, 2 * kMebibyte);
+  overwrite_value(2, 1000);
+  overwrite_value(3, 1000);
+  EXPECT_EQ(get_used_mebibytes(), 2);
+}
+
 TEST_F(SparePoolTest, PreallocatesWhatThePreviousEpochNeeded) {
   constexpr size_t kValueBytes = 2 * kMebibyte;
   ASSERT_TRUE(store_.commit_batches(kReplica, 1, {make_random_batch(1, kValueBytes)}).is_ok());
