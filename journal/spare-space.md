@@ -43,7 +43,30 @@ Commit 73dfcab against eb9b83a, alternating runs of 15 s on a VM whose disk slow
 
 The short second segments of `blocks` keep whole files, so its files take about 16 GB instead of 12, which is the likely cause.
 The waste is at most one file per epoch and server, so it vanishes at hundreds of segments per epoch, and the tails stay.
-Giving a segment the spare file nearest to its expected size should remove the loss; that was not tried.
+
+## Expected sizes
+
+The n-th segment of an epoch is now expected to have the size of the container's previous n-th segment. It takes the
+nearest spare file, and a new file is preallocated to that size plus 1/32. Commit e74e351 against a894654, four
+alternating runs of 16 epochs on the same kind of VM:
+
+| | Before | After |
+|---|---|---|
+| `blocks`, MB/s | 753, 865, 807, 738 | 1,229, 1,193, 1,012, **299** |
+| `blocks`, worst checkpoint, s | 2.45, 2.28, 2.31, 2.64 | 0.93, 0.91, 1.36, **7.18** |
+| `blocks`, peak space | 2.43 | 2.09 |
+| `tiles`, MB/s | 1,064, 1,216, 1,049, **302** | 1,155, 1,207, 1,149, **338** |
+
+The three bold rates were the last three runs, in a row and of both commits, so the host probably slowed down. On a VM
+with a larger cache there was no gain in two runs each: `blocks` had 773 and 784 MB/s before and 758 and 801 after,
+and `tiles` 769 and 764 before and 755 and 729 after.
+
+| Further option | Result | Kept |
+|---|---|---|
+| preallocate before the first write | All writes of a small segment then reach the disk together: the slowest read of a `partial` epoch took about 6 ms instead of 4.5. | no |
+| keep tails of up to the segment's size | `append`, whose shares vary, was no faster (49.9 against 50.8 ms), and its peak space was 1.3 instead of 1.1. | no |
+
+Dropping any replica forgets the container's sizes, so the epoch after it runs without them.
 
 ## Stale batches
 
