@@ -264,3 +264,11 @@ of 16 epochs before and 12 after:
 
 `keys` freed nothing in either run, because its segments need a compaction, which yields to writers. With 400 MB epochs,
 its space stopped growing after about 30 s of writes.
+
+All changes of [the block trace](#what-a-block-trace-showed) together, as commit e74e351 against b52f391, in three
+alternating runs of 16 epochs of 500 MB. The ranges of the rates overlap.
+
+| | Peak space | MB/s | Worst epoch, s |
+|---|---|---|---|
+| `scatter` | 4.3 to 3.7 | 567 (518-573) to 578 (478-584) | 1.0 (1.0-1.2) to 1.0 (1.0-1.4) |
+| `keys` | 7.2 to 6.8 | 253 (237-392) to 366 (281-464) | 3.9 (3.7-4.0) to 1.9 (1.2-3.5) |
