@@ -132,3 +132,33 @@ The README's demo and example ran at `62eba88` as a user with `sudo` in a minima
 `scripts/test.sh` was not run there. Without conda, `scripts/python.sh` created its venv and built the
 package for Debian's Python 3.11. Its `pip install` is untested, because PyPI was unreachable: numpy and
 nanobind were supplied by hand.
+
+## Fourth round
+
+After `eb9b83a`, compaction steps came to span replicas, and preallocation and spare files were sized by
+the previous epoch. The buffer pool and an ext4 directory flag changed too. A review by reading preceded
+the runs. Its findings were fixed before release:
+
+| Finding | Fix |
+|---|---|
+| The new compaction overflowed a 32-bit offset and used uncounted memory when one chunk had trimmed versions in many retained epochs. | `95d27e0`, with the test `VersionsOfOneChunkAreCopiedInSteps` |
+| The preallocation after a large epoch was too large. | `b52f391` |
+| A failed preallocation counted as spare space. | `b52f391` |
+
+A fourth checker then repeated all three kinds of run at `b52f391`, with fresh seeds and the harness
+unchanged. Each passed at its first attempt; [guarantees.md](../docs/guarantees.md#last-run) has the
+counts. Simulator seeds 410,001 to 417,000, and 417,001 to 420,000 of the membership profile, passed too.
+The metrics of every run on real processes showed compactions and recycled segments. The workload's
+data is far below 4 GiB (`epochstore verify` reported 94 MB on the separate machines), so these runs say
+nothing about the overflow.
+
+Single faults on the separate machines, one measurement each:
+
+| Fault | Longest time without a commit |
+|---|---|
+| the leader cut from all clients | 2.9 s |
+| a server machine isolated, or cut one way | 0.62 s each |
+| a client machine cut from two server machines | 0.71 s |
+| a paused server machine, a paused leader | 0.61 s, 0.74 s |
+| a power loss of one server machine | 0.79 s |
+| a paused client machine, or the cluster and its writers split in half | the whole 8 s, since every epoch needs every rank; under 0.8 s after it ended |
