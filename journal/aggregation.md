@@ -189,6 +189,20 @@ These failed:
 | Joining reads across gaps of 64 KiB instead of 16 | No gain in two comparisons. |
 | mimalloc, preloaded | `append`: mean 41.8 against 41.2 ms; late p99 20.6 against 18.7 ms. |
 
+### Two series of runs
+
+`suite.py aging --repeats 15`, an hour apart: the checkpoint ratio and the read p99 ratio. The commits differ only in
+limits on memory and preallocation and in the delay of idle scans, so the series probably differ by the host's load.
+No run had a violation. The figures before the changes pooled five seeds.
+
+| Pattern | Before | a894654 | b52f391 | Both, pooled |
+|---|---|---|---|---|
+| `tiles` | 0.74, 0.91 | 0.72, 0.77 | 0.73, 0.95 | 0.73, 0.85 |
+| `partial` | 1.36, 1.02 | 1.12, 0.84 | 0.93, 0.88 | 0.98, 0.93 |
+| `keys` | 0.99, 1.13 | 0.98, 0.92 | 0.98, 1.07 | 0.97, 1.01 |
+| `append`, three steps | 0.99, 0.78 | 0.78, 0.48 | 0.82, 0.48 | 0.80, 0.53 |
+| `append`, whole series | 1.16, 1.47 | 1.16, 1.45 | 1.09, 1.15 | 1.11, 1.48 |
+
 ### Bounds
 
 - **`partial`** alternates between about ten epochs beside a compaction, which take 15 to 25% longer than the first ones, and
