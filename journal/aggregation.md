@@ -174,17 +174,20 @@ drifts by 10% and more, so each comparison holds only within its row.
 | A 2 MB segment was preallocated to 8 MB or more, and truncated 500 ms later: 2 GB/s of discards, which began only after the early epochs. | [expected sizes](spare-space.md#expected-sizes) | `partial`: peak space 3.55 to 2.83, and no gain in time. |
 | ext4 without a journal skips recently deleted inodes, such as those of the previous run. All servers searched one bitmap at once, for 4 ms per segment in late epochs. | `FS_TOPDIR_FL` on the parent of the data directories | `append`: server CPU 19.6 to 16.1 s/GB; mean checkpoint after epoch 32, 40.1 to 37.8 ms. |
 | A burst of writes skipped the huge page that a thread was faulting, and faulted the next on the event loop, for 8 ms. | up to four pages ahead | 15 such stalls in a run of `append` became 0, but its p99 stayed at 19 ms. Late p99 of `partial` 14.3 to 8.9 ms, on a noisy host. |
-| A compaction read one chunk at a time, in requests of 22 KB, and slept 20 ms after each group. It fell behind. | steps of 8 MiB across groups | 380 epochs of `partial`: peak space 4.2 to 3.2. Checkpoints between compactions fell from 35 to under 30 ms, since they get recycled files. |
+| A compaction read one chunk at a time, in requests of 22 KB, and slept 20 ms after each group. It fell behind. | steps of 8 MiB across groups (measured together with the limit on reads in flight and the shorter slices below) | 380 epochs of `partial`: peak space 4.2 to 3.2. Checkpoints between compactions fell from 35 to under 30 ms, since they get recycled files. |
 | It then went on to 1.5 times the live size, through ever fuller segments. | stop 1% below the limit, as at idle | 228 epochs: mean of the last 152, 36.8 to 32.0 ms; epochs 92-96, 46.7 to 33.9 ms; write amplification 1.09 to 1.06. |
 | Its reads filled the disk's queue. | 512 KiB in flight | Epochs 92-96, 39.2 to 34.8 ms; the same mean. |
-| A scan's slices did not count hidden entries. | count them, in slices of 0.15 ms | The slowest read of a late epoch took about 4.3 ms, against 5.7 with slices eight times as long. |
+| A scan's slices did not count hidden entries. | count them, in slices of an estimated 0.15 ms | The slowest read of a late epoch took about 4.3 ms, against 5.7 with slices eight times as long. |
 | Such slices got little time beside the 2 ms slices of writes. | a slice grows with the work before it | `keys` with 300 MB, one run: peak space 12.9 to 11.9, drain 10.1 to 5.6 s. |
+
+The delay between a scan's slices during a stream of reads went from 5 to 1 ms, so that the shorter slices keep
+their tenth of the time. That was only calculated.
 
 These failed:
 
 | Attempt | Result |
 |---|---|
-| A space limit of 3, 4 or 6 while clients write | With 4, the checkpoint ratio of `partial` was 1.01, but only because the first compaction moved past epoch 96. Over 570 epochs, 4 and 6 were slower than 2, and with 6 the median read tripled. With the new compaction, 3 had a mean of 33.0 ms against 32.0, at a peak space of 4.1 against 2.8. The limit stays at 2. |
+| A space limit of 3, 4 or 6 while clients write | With 4, the checkpoint ratio of `partial` was 1.01, but only because the first compaction moved past epoch 96. In one run each of 570 epochs, 4 and 6 were slower than 2, and with 6 the median read tripled. With the new compaction, 3 had a mean of 33.0 ms against 32.0, at a peak space of 4.1 against 2.8. The limit stays at 2. |
 | Pacing a compaction's reads at 1.5 times the write rate | The same mean (32.3 against 32.6 ms), and no lower at epoch 96. |
 | Joining reads across gaps of 64 KiB instead of 16 | No gain in two comparisons. |
 | mimalloc, preloaded | `append`: mean 41.8 against 41.2 ms; late p99 20.6 against 18.7 ms. |
