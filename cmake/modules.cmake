@@ -7,12 +7,25 @@ function(epochstore_add_subdirectories parent)
   endforeach()
 endfunction()
 
+# Lists the files below the current directory whose names match `pattern`. A subdirectory with its
+# own CMakeLists.txt is a separate module, and is left out.
+function(epochstore_list_module_files output_variable pattern)
+  file(GLOB_RECURSE files CONFIGURE_DEPENDS ${pattern})
+  file(GLOB nested_list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(list_file IN LISTS nested_list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    file(GLOB_RECURSE nested_files ${directory}/${pattern})
+    list(REMOVE_ITEM files ${nested_files})
+  endforeach()
+  set(${output_variable} ${files} PARENT_SCOPE)
+endfunction()
+
 add_custom_target(fuzzers)
 
 # Builds each *_fuzzer.cc of the current directory with libFuzzer, linked with the arguments.
 # Without EPOCHSTORE_BUILD_FUZZERS they are only compiled, so that the linters see them.
 function(epochstore_add_fuzzers)
-  file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+  epochstore_list_module_files(sources *_fuzzer.cc)
   foreach(source IN LISTS sources)
     cmake_path(GET source STEM name)
     if(EPOCHSTORE_BUILD_FUZZERS)
@@ -30,8 +43,8 @@ endfunction()
 # files as the test `<name>_test`. Each *_fuzzer.cc is a fuzzer; main.cc is left to the caller.
 function(epochstore_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  epochstore_list_module_files(sources *.cc)
+  epochstore_list_module_files(test_sources *_test.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|/main)\\.cc$")
 
   if(sources OR module_GENERATED_SOURCES)

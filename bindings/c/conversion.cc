@@ -5,7 +5,7 @@
 #include <string>
 
 #include "epochstore/limits.h"
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::c_api {
 namespace {

@@ -1,6 +1,6 @@
 #include "conversion.h"
 #include "handles.h"
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 using namespace epochstore;
 using namespace epochstore::c_api;

@@ -2,7 +2,7 @@
 
 #include "cli/data_access.h"
 #include "cli/output.h"
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::cli {
 namespace {

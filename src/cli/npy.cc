@@ -10,7 +10,7 @@
 #include "common/buffer.h"
 #include "common/error.h"
 #include "epochstore/limits.h"
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include <iostream>
 #include <span>
 
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::cli {
 namespace {

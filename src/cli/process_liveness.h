@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/common.pb.h"
+#include "protocol/schema/common.pb.h"
 
 namespace epochstore::cli {
 

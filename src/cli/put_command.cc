@@ -7,7 +7,7 @@
 #include "cli/output.h"
 #include "cli/slabs.h"
 #include "common/file.h"
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::cli {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "client/context.h"
-#include "client/validation.h"
-#include "protocol/catalog.h"
+#include "client/session/validation.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::client {
 namespace {

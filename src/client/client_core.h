@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
-#include "client/core_options.h"
-#include "client/dispatcher.h"
 #include "client/rank_writer.h"
+#include "client/session/core_options.h"
+#include "client/session/dispatcher.h"
 #include "client/snapshot_reader.h"
 #include "protocol/settings.h"
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "client/batch_sender.h"
-#include "client/cleanup_tasks.h"
-#include "client/cluster_monitor.h"
-#include "client/core_options.h"
-#include "client/dispatcher.h"
-#include "client/epoch_tracker.h"
-#include "client/read_scheduler.h"
-#include "client/server_link.h"
-#include "client/write_buffer.h"
+#include "client/read/read_scheduler.h"
+#include "client/session/cleanup_tasks.h"
+#include "client/session/cluster_monitor.h"
+#include "client/session/core_options.h"
+#include "client/session/dispatcher.h"
+#include "client/session/server_link.h"
+#include "client/write/batch_sender.h"
+#include "client/write/epoch_tracker.h"
+#include "client/write/write_buffer.h"
 
 namespace epochstore::client {
 

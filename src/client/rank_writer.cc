@@ -3,12 +3,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/array/selection.h"
 #include "client/context.h"
-#include "client/rank_buffer.h"
-#include "client/selection.h"
-#include "client/validation.h"
-#include "protocol/catalog.h"
-#include "protocol/placement.h"
+#include "client/session/validation.h"
+#include "client/write/rank_buffer.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/placement.h"
 
 namespace epochstore::client {
 namespace {

@@ -11,7 +11,7 @@
 #include "common/task.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
-#include "protocol/record.h"
+#include "protocol/data/record.h"
 
 namespace epochstore::client {
 

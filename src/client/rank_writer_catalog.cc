@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/array/object_metadata.h"
 #include "client/context.h"
-#include "client/object_metadata.h"
-#include "client/rank_buffer.h"
 #include "client/rank_writer.h"
+#include "client/write/rank_buffer.h"
 #include "common/coding.h"
-#include "protocol/catalog.h"
-#include "protocol/placement.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/placement.h"
 
 namespace epochstore::client {
 namespace {

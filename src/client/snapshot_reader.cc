@@ -2,13 +2,13 @@
 
 #include <unordered_map>
 
+#include "client/array/object_metadata.h"
+#include "client/array/selection.h"
 #include "client/context.h"
-#include "client/key_lister.h"
-#include "client/object_metadata.h"
-#include "client/selection.h"
-#include "client/validation.h"
-#include "protocol/catalog.h"
-#include "protocol/placement.h"
+#include "client/read/key_lister.h"
+#include "client/session/validation.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/placement.h"
 
 namespace epochstore::client {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "cluster/node.h"
 #include "config/config.h"
-#include "protocol/leader_channel.h"
+#include "protocol/rpc/leader_channel.h"
 #include "runtime/system_runtime.h"
 
 namespace epochstore::cluster {

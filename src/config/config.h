@@ -7,7 +7,7 @@
 
 #include "epochstore/status.h"
 #include "protocol/settings.h"
-#include "runtime/credentials.h"
+#include "runtime/network/credentials.h"
 
 namespace epochstore {
 

@@ -2,7 +2,7 @@
 
 #include "common/task.h"
 #include "consensus/log_state.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 
 namespace epochstore::consensus {
 

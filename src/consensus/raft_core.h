@@ -6,7 +6,7 @@
 
 #include "consensus/log_state.h"
 #include "consensus/replicated_log.h"
-#include "protocol/adaptive_timeout.h"
+#include "protocol/rpc/adaptive_timeout.h"
 
 struct raft;
 struct raft_event;

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "common/task.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::consensus {

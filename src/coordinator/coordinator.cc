@@ -2,9 +2,9 @@
 
 #include "common/error.h"
 #include "consensus/replicated_log.h"
-#include "coordinator/connection_table.h"
 #include "coordinator/handover_policy.h"
 #include "coordinator/leader.h"
+#include "coordinator/leader/connection_table.h"
 #include "coordinator/peer_links.h"
 
 namespace epochstore::coordinator {

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "common/task.h"
-#include "protocol/common.pb.h"
+#include "protocol/schema/common.pb.h"
 #include "protocol/settings.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::coordinator {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/lookup.h"
+#include "common/lookup.h"
 
 namespace epochstore::coordinator {
 namespace {

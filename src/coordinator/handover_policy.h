@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "protocol/control_service.pb.h"
+#include "protocol/schema/control_service.pb.h"
 #include "protocol/settings.h"
 #include "runtime/runtime.h"
 

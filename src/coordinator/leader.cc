@@ -1,9 +1,9 @@
 #include "coordinator/leader.h"
 
-#include "coordinator/lookup.h"
-#include "coordinator/request_traits.h"
-#include "coordinator/server_loads.h"
-#include "protocol/catalog.h"
+#include "common/lookup.h"
+#include "coordinator/placement/server_loads.h"
+#include "coordinator/state/request_traits.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
 namespace {

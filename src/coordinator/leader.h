@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
-#include "coordinator/commit_driver.h"
-#include "coordinator/digest_pruner.h"
-#include "coordinator/lease_monitor.h"
-#include "coordinator/membership_planner.h"
+#include "coordinator/commit/commit_driver.h"
+#include "coordinator/commit/digest_pruner.h"
+#include "coordinator/leader/lease_monitor.h"
+#include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
 
 namespace epochstore::coordinator {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/channel.h"
+#include "protocol/rpc/channel.h"
 
 namespace epochstore::coordinator {
 

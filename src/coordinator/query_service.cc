@@ -2,8 +2,8 @@
 
 #include <limits>
 
-#include "coordinator/lookup.h"
-#include "coordinator/request_traits.h"
+#include "common/lookup.h"
+#include "coordinator/state/request_traits.h"
 
 namespace epochstore::coordinator {
 namespace {

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "coordinator/commit_driver.h"
-#include "coordinator/lease_monitor.h"
+#include "coordinator/commit/commit_driver.h"
+#include "coordinator/leader/lease_monitor.h"
 
 namespace epochstore::coordinator {
 

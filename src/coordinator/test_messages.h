@@ -8,8 +8,8 @@
 #include <set>
 
 #include "common/error.h"
-#include "protocol/digest.h"
-#include "protocol/message.pb.h"
+#include "protocol/data/digest.h"
+#include "protocol/schema/message.pb.h"
 #include "protocol/settings.h"
 
 // Builders for the coordinator's tests. They use container 1 throughout.

@@ -5,9 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "coordinator/container.h"
+#include "coordinator/state/container.h"
 #include "coordinator/test_messages.h"
-#include "protocol/leader_channel.h"
+#include "protocol/rpc/leader_channel.h"
 #include "simulated_runtime/simulation.h"
 
 namespace epochstore::coordinator {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "protocol/common.pb.h"
+#include "protocol/schema/common.pb.h"
 
 namespace epochstore {
 

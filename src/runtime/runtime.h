@@ -10,7 +10,7 @@
 #include "common/buffer_pool.h"
 #include "common/metrics.h"
 #include "common/task.h"
-#include "runtime/network.h"
+#include "runtime/network/network.h"
 
 namespace epochstore {
 

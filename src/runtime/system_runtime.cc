@@ -11,9 +11,9 @@
 #include <random>
 
 #include "common/error.h"
-#include "runtime/data_directory.h"
-#include "runtime/system_disk.h"
-#include "runtime/tcp_network.h"
+#include "runtime/disk/data_directory.h"
+#include "runtime/disk/system_disk.h"
+#include "runtime/network/tcp_network.h"
 
 namespace epochstore {
 namespace {

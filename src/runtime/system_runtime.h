@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "runtime/credentials.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
+#include "runtime/network/credentials.h"
 #include "runtime/runtime.h"
 
 namespace epochstore {

@@ -2,8 +2,8 @@
 
 #include <span>
 
+#include "runtime/semaphore.h"
 #include "server/peer_client.h"
-#include "server/semaphore.h"
 
 namespace epochstore::server {
 

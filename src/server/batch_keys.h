@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "protocol/batch.h"
-#include "protocol/replication_service.pb.h"
+#include "protocol/data/batch.h"
+#include "protocol/schema/replication_service.pb.h"
 
 namespace epochstore::server {
 

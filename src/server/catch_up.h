@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/semaphore.h"
 #include "server/peer_client.h"
-#include "server/semaphore.h"
 
 namespace epochstore::server {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/identifiers.h"
-#include "protocol/control_service.pb.h"
+#include "protocol/schema/control_service.pb.h"
 #include "storage/store.h"
 
 namespace epochstore::server {

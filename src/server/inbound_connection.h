@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "protocol/channel.h"
+#include "protocol/rpc/channel.h"
+#include "runtime/semaphore.h"
 #include "server/context.h"
-#include "server/semaphore.h"
 
 namespace epochstore::server {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/leader_channel.h"
+#include "protocol/rpc/leader_channel.h"
 #include "server/context.h"
 #include "server/server.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "protocol/channel.h"
+#include "protocol/rpc/channel.h"
 #include "server/context.h"
 
 namespace epochstore::server {

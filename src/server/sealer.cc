@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/placement.h"
+#include "protocol/data/placement.h"
 
 namespace epochstore::server {
 namespace {

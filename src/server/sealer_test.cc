@@ -1,5 +1,5 @@
-#include "protocol/catalog.h"
-#include "protocol/placement.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/placement.h"
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {

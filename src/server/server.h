@@ -5,9 +5,9 @@
 
 #include "common/identifiers.h"
 #include "common/task.h"
-#include "protocol/common.pb.h"
+#include "protocol/schema/common.pb.h"
 #include "protocol/settings.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::server {

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "common/error.h"
-#include "protocol/placement.h"
-#include "storage/batch_reader.h"
+#include "protocol/data/placement.h"
+#include "storage/write/batch_reader.h"
 
 namespace epochstore::storage {
 namespace {

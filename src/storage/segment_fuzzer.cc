@@ -5,9 +5,9 @@
 #include <cstdint>
 
 #include "simulated_runtime/simulation.h"
-#include "storage/batch_table.h"
-#include "storage/index_builder.h"
-#include "storage/manifest_file.h"
+#include "storage/format/batch_table.h"
+#include "storage/format/index_builder.h"
+#include "storage/manifest/manifest_file.h"
 
 namespace epochstore::storage {
 namespace {

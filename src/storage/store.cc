@@ -1,10 +1,10 @@
 #include "storage/store.h"
 
 #include "common/error.h"
-#include "storage/aggregator.h"
+#include "storage/aggregation/aggregator.h"
+#include "storage/read/view.h"
 #include "storage/recovery.h"
 #include "storage/transfer.h"
-#include "storage/view.h"
 
 namespace epochstore::storage {
 namespace {

@@ -9,10 +9,10 @@
 
 #include "common/task.h"
 #include "epochstore/limits.h"
-#include "protocol/batch.h"
-#include "protocol/catalog.h"
-#include "protocol/digest.h"
-#include "runtime/disk.h"
+#include "protocol/data/batch.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/digest.h"
+#include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::storage {

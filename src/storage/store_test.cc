@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/placement.h"
+#include "protocol/data/placement.h"
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {

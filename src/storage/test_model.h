@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/record.h"
+#include "protocol/data/record.h"
 
 namespace epochstore::storage::testing {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/visibility.h"
+#include "storage/read/visibility.h"
 
 // part:   checksum (8 bytes, of the rest), then records
 // record: sort key, kind (1 byte), varints epoch, rank and sequence, region, payload; the strings

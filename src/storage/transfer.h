@@ -1,7 +1,7 @@
 #pragma once
 
-#include "storage/pending_batches.h"
-#include "storage/replica_reader.h"
+#include "storage/manifest/replica_reader.h"
+#include "storage/write/pending_batches.h"
 
 namespace epochstore::storage {
 

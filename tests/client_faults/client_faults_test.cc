@@ -5,7 +5,7 @@
 
 #include "client/client_core.h"
 #include "coordinator/coordinator.h"
-#include "protocol/leader_channel.h"
+#include "protocol/rpc/leader_channel.h"
 #include "server/server.h"
 #include "simulated_runtime/simulation.h"
 

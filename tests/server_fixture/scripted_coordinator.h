@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "protocol/channel.h"
+#include "protocol/rpc/channel.h"
 
 namespace epochstore::server {
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/batch.h"
-#include "protocol/digest.h"
+#include "protocol/data/batch.h"
+#include "protocol/data/digest.h"
 #include "server/server.h"
 #include "server_fixture/scripted_coordinator.h"
 #include "simulated_runtime/simulation.h"

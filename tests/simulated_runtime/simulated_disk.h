@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "simulated_runtime/event_queue.h"
 
 namespace epochstore::simulation {

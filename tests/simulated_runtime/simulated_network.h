@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/network.h"
+#include "runtime/network/network.h"
 #include "simulated_runtime/event_queue.h"
 
 namespace epochstore::simulation {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "protocol/leader_channel.h"
+#include "protocol/rpc/leader_channel.h"
 #include "simulator/simulated_cluster.h"
 
 namespace epochstore::simulation {

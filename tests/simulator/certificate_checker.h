@@ -5,7 +5,7 @@
 #include <string>
 #include <tuple>
 
-#include "protocol/message.pb.h"
+#include "protocol/schema/message.pb.h"
 #include "simulator/history.h"
 
 namespace epochstore::simulation {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "common/error.h"
-#include "protocol/catalog.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::simulation {
 namespace {

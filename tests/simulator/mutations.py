@@ -11,10 +11,10 @@ class Edit:
 
 
 _ACCEPT_ANY_INCARNATION = Edit(
-    "src/coordinator/membership.cc", "processes_[server].incarnation() == incarnation;", "true;"
+    "src/coordinator/state/membership.cc", "processes_[server].incarnation() == incarnation;", "true;"
 )
 _SKIP_REMOVAL_WITNESSES = Edit(
-    "src/coordinator/membership.cc",
+    "src/coordinator/state/membership.cc",
     "if (complete_servers.size() < kMinCopyCount) return false;",
     "",
 )
@@ -22,54 +22,54 @@ _SKIP_REMOVAL_WITNESSES = Edit(
 MUTATIONS: dict[str, list[Edit]] = {
     "flush_at_seal": [
         Edit(
-            "src/storage/segment_file.cc",
+            "src/storage/segment/segment_file.cc",
             "record_result(co_await context_.disk.sync_file(segment_->get_name()));",
             "record_result(Status());",
         )
     ],
     "segment_directory_sync": [
         Edit(
-            "src/storage/segment_file.cc",
+            "src/storage/segment/segment_file.cc",
             "record_result(co_await context_.disk.sync_directory());",
             "",
         )
     ],
     "manifest_sync": [
         Edit(
-            "src/storage/manifest_file.cc",
+            "src/storage/manifest/manifest_file.cc",
             "CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name)); next_file_index_ =",
             "next_file_index_ =",
         )
     ],
     "digest_comparison_at_commit": [
-        Edit("src/coordinator/certifier.cc", "tally_->get_sum() != expected_ ||", ""),
-        Edit("src/coordinator/container.cc", "if (sum == expected) return", "if (true) return"),
+        Edit("src/coordinator/commit/certifier.cc", "tally_->get_sum() != expected_ ||", ""),
+        Edit("src/coordinator/state/container.cc", "if (sum == expected) return", "if (true) return"),
     ],
     "digest_comparison_at_install": [
         Edit(
-            "src/storage/pending_batches.cc",
+            "src/storage/write/pending_batches.cc",
             "get_durable_digest(replica, epoch) != expected",
             "get_durable_digest(replica, epoch).batch_count == 0",
         )
     ],
     # The commit still reports two copies, so only their absence can reveal this.
     "two_copy_rule": [
-        Edit("src/coordinator/seal_tally.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
-        Edit("src/coordinator/container.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
+        Edit("src/coordinator/commit/seal_tally.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
+        Edit("src/coordinator/state/container.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
         Edit(
-            "src/coordinator/container.cc",
+            "src/coordinator/state/container.cc",
             "std::min(min_copy_count, copy_count)",
             "std::min(min_copy_count, std::max(copy_count, 2U))",
         ),
     ],
     "completeness_of_certifying_replicas": [
-        Edit("src/coordinator/seal_tally.cc", "= entry.is_complete(),", "= true,")
+        Edit("src/coordinator/commit/seal_tally.cc", "= entry.is_complete(),", "= true,")
     ],
     "incarnation_check_at_apply": [_ACCEPT_ANY_INCARNATION],
     "incarnation_check": [
         _ACCEPT_ANY_INCARNATION,
         Edit(
-            "src/coordinator/commit_driver.cc",
+            "src/coordinator/commit/commit_driver.cc",
             "void CommitDriver::handle_session_end(uint32_t server) {",
             "void CommitDriver::handle_session_end(uint32_t server) { return;",
         ),
@@ -101,25 +101,25 @@ MUTATIONS: dict[str, list[Edit]] = {
     "removal_rule": [
         _SKIP_REMOVAL_WITNESSES,
         Edit(
-            "src/coordinator/membership_planner.cc",
+            "src/coordinator/placement/membership_planner.cc",
             "if (removal.witnesses_size() < required_count) {",
             "if (false) {",
         ),
         Edit(
-            "src/coordinator/membership_planner.cc",
+            "src/coordinator/placement/membership_planner.cc",
             "if (caught_up_count >= required_count &&",
             "if (",
         ),
     ],
     "departure_wait": [
         Edit(
-            "src/coordinator/membership_planner.cc",
+            "src/coordinator/placement/membership_planner.cc",
             "if (oldest_open_version_ < surplus->departure_version()) return;",
             "",
         )
     ],
     "dependency_check": [
-        Edit("src/coordinator/container.cc", "epoch.add_dependency(dependency);", "")
+        Edit("src/coordinator/state/container.cc", "epoch.add_dependency(dependency);", "")
     ],
     "catalog_check": [
         Edit("src/server/sealer.cc", "report.set_catalog_conflict(state.verdict->conflict);", "")
@@ -150,40 +150,40 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "merge_across_a_pin": [
         Edit(
-            "src/storage/aggregator.cc",
+            "src/storage/aggregation/aggregator.cc",
             "views.push_back(last_view);",
             "if (views.size() > 5) views.erase(views.begin()); views.push_back(last_view);",
         )
     ],
     "hole_in_pending_batches": [
-        Edit("src/storage/aggregator.cc", "segment->pending_group_count != 0 || ", "")
+        Edit("src/storage/aggregation/aggregator.cc", "segment->pending_group_count != 0 || ", "")
     ],
     "entry_in_hole": [
-        Edit("src/storage/version_cursor.h", "segment.info.holes().empty() ||", "true ||")
+        Edit("src/storage/read/version_cursor.h", "segment.info.holes().empty() ||", "true ||")
     ],
     "key_tombstone_dropped_early": [
-        Edit("src/storage/liveness.cc", "hides_older_version(entry, runs), key", "false, key")
+        Edit("src/storage/aggregation/liveness.cc", "hides_older_version(entry, runs), key", "false, key")
     ],
     "object_tombstone_dropped_early": [
-        Edit("src/storage/liveness.cc", "is_eraser_needed_[index], key", "false, key")
+        Edit("src/storage/aggregation/liveness.cc", "is_eraser_needed_[index], key", "false, key")
     ],
     "block_checksum": [
         Edit(
-            "src/storage/segment_reader.cc",
+            "src/storage/segment/segment_reader.cc",
             "checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)",
             "checksums.has_failed() && piece.empty()",
         )
     ],
     "read_response_checksum": [
         Edit(
-            "src/client/read_scheduler.cc",
+            "src/client/read/read_scheduler.cc",
             "compute_hash64(bytes.view()) == result.checksum()",
             "true",
         )
     ],
     "closed_epoch_check": [
         Edit(
-            "src/coordinator/container.cc",
+            "src/coordinator/state/container.cc",
             "request.epoch(); if (epoch <= get_committed_epoch()) {",
             "request.epoch(); if (false) {",
         )

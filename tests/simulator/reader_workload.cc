@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/batch.h"
-#include "protocol/placement.h"
+#include "protocol/data/batch.h"
+#include "protocol/data/placement.h"
 #include "simulator/snapshot_checker.h"
 
 namespace epochstore::simulation {

@@ -1,0 +1,149 @@
+#include "benchmarks/checkpoint/epochstore/deployment.h"
+
+#include "benchmarks/checkpoint/clock.h"
+#include "benchmarks/checkpoint/epochstore/fault_injector.h"
+#include "benchmarks/checkpoint/epochstore/session.h"
+#include "benchmarks/checkpoint/epochstore/usage_monitor.h"
+#include "cluster/local_cluster.h"
+#include "common/error.h"
+
+namespace epochstore::bench {
+namespace {
+
+using cluster::AdminClient;
+using cluster::LocalCluster;
+
+class StoreDeployment final : public Deployment {
+ public:
+  explicit StoreDeployment(const CheckpointOptions& options)
+      : options_(options), timeout_(convert_to_duration(options.timeout_seconds)) {}
+
+  Status start(const std::filesystem::path& directory, const std::filesystem::path& config_path) {
+    if (options_.config_path.empty()) RETURN_IF_ERROR(start_local_cluster(directory));
+    const auto config = load_config(config_path);
+    RETURN_IF_ERROR(config);
+    auto admin = AdminClient::create(*config);
+    RETURN_IF_ERROR(admin);
+    admin_ = *std::move(admin);
+    RETURN_IF_ERROR(admin_->get_cluster_status(timeout_));
+    auto monitor_admin = AdminClient::create(*config);
+    RETURN_IF_ERROR(monitor_admin);
+    monitor_ =
+        std::make_unique<UsageMonitor>(*std::move(monitor_admin), admin_->get_health().nodes);
+    return {};
+  }
+
+  Status create_container(const std::string& name) override {
+    wire::Message request;
+    auto& creation = *request.mutable_create_container();
+    creation.set_name(name);
+    creation.set_token(admin_->generate_token());
+    creation.mutable_settings()->set_retain_count(kRetainCount);
+    creation.mutable_settings()->set_writer_timeout_ms(options_.writer_timeout_ms);
+    const auto response = admin_->call_leader(std::move(request), timeout_);
+    RETURN_IF_ERROR(response);
+    container_id_ = response->container_info().id();
+    return {};
+  }
+
+  Status delete_container() override {
+    if (cluster_ || options_.should_keep_data) return {};
+    wire::Message request;
+    request.mutable_delete_container()->set_container(container_id_);
+    request.mutable_delete_container()->set_token(admin_->generate_token());
+    return admin_->call_leader(std::move(request), timeout_).status();
+  }
+
+  Usage sample_usage(double timeout_seconds) override {
+    return monitor_->sample_usage(timeout_seconds);
+  }
+
+  Result<Commit> complete_epoch(EpochNumber epoch) override {
+    Commit commit;
+    commit.set_epoch(epoch);
+    return commit;
+  }
+
+  Status begin_fault(EpochNumber epoch, double expected_seconds) override {
+    if (!options_.has_node_fault()) return {};
+    auto injector =
+        FaultInjector::start(options_, *cluster_, {container_id_, epoch, expected_seconds});
+    RETURN_IF_ERROR(injector);
+    injector_ = *std::move(injector);
+    if (options_.fault == Fault::kLoseServer) monitor_->remove_node(FaultInjector::kTargetServer);
+    return {};
+  }
+
+  Status end_fault() override { return injector_ ? injector_->end_fault() : Status(); }
+
+  Status finish_checkpoints(Json& report, double start_time) override {
+    return injector_ ? injector_->finish(report, start_time) : Status();
+  }
+
+  // Killing every server empties its caches, and shows that the data is in its files.
+  Status prepare_restart(Json& report) override {
+    if (!cluster_) return {};
+    for (const cluster::NodeId node : cluster_->list_nodes()) {
+      if (node.role == cluster::Role::kServer) RETURN_IF_ERROR(cluster_->kill_node(node));
+    }
+    const double start_time = get_time();
+    RETURN_IF_ERROR(cluster_->start(timeout_));
+    report["server_restart_seconds"] = get_time() - start_time;
+    return cluster_->kill_node(kRestartTarget);
+  }
+
+  Status measure_rebuild(Json& report) override {
+    const double initial_bytes = sample_usage(options_.timeout_seconds).servers.written_bytes;
+    const double start_time = get_time();
+    RETURN_IF_ERROR(remove_server(*cluster_, kRestartTarget));
+    RETURN_IF_ERROR(wait_for_rebuild(*cluster_, options_.timeout_seconds));
+    const double seconds = get_time() - start_time;
+    const double written_bytes =
+        sample_usage(options_.timeout_seconds).servers.written_bytes - initial_bytes;
+    report["rebuild"] = {{"seconds", seconds},
+                         {"written_bytes", written_bytes},
+                         {"bytes_per_second", written_bytes / seconds}};
+    return {};
+  }
+
+ private:
+  static constexpr cluster::NodeId kRestartTarget{cluster::Role::kServer, 0};
+
+  Status start_local_cluster(const std::filesystem::path& directory) {
+    auto cluster = LocalCluster::create({.directory = directory, .stop_with_parent = true},
+                                        {.server_count = options_.server_count,
+                                         .coordinator_count = options_.coordinator_count,
+                                         .group_count = options_.group_count});
+    RETURN_IF_ERROR(cluster);
+    cluster_ = *std::move(cluster);
+    return cluster_->start(timeout_);
+  }
+
+  const CheckpointOptions& options_;
+  const std::chrono::milliseconds timeout_;
+  std::unique_ptr<LocalCluster> cluster_;  // Null with --config.
+  std::unique_ptr<AdminClient> admin_;
+  std::unique_ptr<UsageMonitor> monitor_;
+  std::unique_ptr<FaultInjector> injector_;
+  uint64_t container_id_ = 0;
+};
+
+}  // namespace
+
+Backend make_epochstore_backend(const CheckpointOptions& options,
+                                const std::filesystem::path& directory) {
+  const std::filesystem::path config_path =
+      options.config_path.empty() ? directory / kConfigFileName : options.config_path;
+  return {.name = "epochstore",
+          .deploy = [&options, directory, config_path]() -> Result<std::unique_ptr<Deployment>> {
+            auto deployment = std::make_unique<StoreDeployment>(options);
+            RETURN_IF_ERROR(deployment->start(directory, config_path));
+            return {std::move(deployment)};
+          },
+          .connect =
+              [&options, config_path](const std::string& container_name) {
+                return connect_session(options, config_path, container_name);
+              }};
+}
+
+}  // namespace epochstore::bench

@@ -1,0 +1,7 @@
+epochstore_add_module(server_benchmark DEPENDS epochstore_cluster epochstore_server)
+target_include_directories(epochstore_server_benchmark PUBLIC ${PROJECT_SOURCE_DIR})
+epochstore_add_executable(epochstore-server-benchmark epochstore_server_benchmark)
+add_dependencies(epochstore-server-benchmark epochstore)
+if(EPOCHSTORE_BUILD_TESTS)
+  add_test(NAME server_benchmark COMMAND epochstore-server-benchmark --bytes 50000000)
+endif()

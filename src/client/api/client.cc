@@ -1,0 +1,111 @@
+#include "epochstore/client.h"
+
+#include <fmt/ranges.h>
+
+#include "client/api/library_thread.h"
+
+namespace epochstore {
+namespace {
+
+Result<Container> wrap_container(const std::shared_ptr<Client::State>& owner,
+                                 Result<client::ContainerClient> container) {
+  RETURN_IF_ERROR(container);
+  return Container(std::make_shared<Container::State>(owner, *std::move(container)));
+}
+
+Result<Snapshot> wrap_snapshot(const std::shared_ptr<Client::State>& owner,
+                               Result<std::shared_ptr<client::SnapshotReader>> snapshot) {
+  RETURN_IF_ERROR(snapshot);
+  return Snapshot(std::make_shared<Snapshot::State>(owner, *std::move(snapshot)));
+}
+
+}  // namespace
+
+const std::string& Container::get_name() const { return state_->container.get_name(); }
+
+std::string Container::get_identity() const {
+  return fmt::format("{:02x}/{}", fmt::join(state_->client->get_cluster_id(), ""),
+                     state_->container.get_id().value);
+}
+
+Result<Epoch> Container::open_epoch(EpochNumber epoch, const EpochOptions& options) const {
+  Result<std::vector<Epoch>> epochs = open_epochs(epoch, {&options, 1});
+  RETURN_IF_ERROR(epochs);
+  return std::move(epochs->front());
+}
+
+Result<std::vector<Epoch>> Container::open_epochs(EpochNumber epoch,
+                                                  std::span<const EpochOptions> options) const {
+  auto writers = state_->client->run(state_->container.open_epochs(epoch, options));
+  RETURN_IF_ERROR(writers);
+  std::vector<Epoch> epochs;
+  for (auto& writer : *writers) {
+    epochs.emplace_back(std::make_shared<Epoch::State>(state_->client, std::move(writer)));
+  }
+  return epochs;
+}
+
+Result<Snapshot> Container::acquire_snapshot(const SnapshotOptions& options) const {
+  return wrap_snapshot(state_->client,
+                       state_->client->run(state_->container.acquire_snapshot(options)));
+}
+
+Result<Snapshot> Container::borrow_snapshot(EpochNumber epoch) const {
+  return wrap_snapshot(state_->client,
+                       state_->client->run(state_->container.borrow_snapshot(epoch)));
+}
+
+Result<EpochNumber> Container::create_named_snapshot(std::string_view name,
+                                                     std::optional<EpochNumber> epoch) const {
+  return state_->client->run(state_->container.create_named_snapshot(std::string(name), epoch));
+}
+
+Status Container::delete_named_snapshot(std::string_view name) const {
+  return state_->client->run(state_->container.delete_named_snapshot(std::string(name)));
+}
+
+Result<EpochNumber> Container::get_committed_epoch() const {
+  return state_->client->run(state_->container.get_committed_epoch());
+}
+
+Result<EpochNumber> Container::get_next_epoch() const {
+  return state_->client->run(state_->container.get_next_epoch());
+}
+
+Result<EpochNumber> Container::wait_for_epoch(
+    EpochNumber epoch, std::optional<std::chrono::milliseconds> timeout) const {
+  return state_->client->run(state_->container.wait_for_epoch(epoch, timeout));
+}
+
+Result<Client> Client::connect(const std::filesystem::path& config_path,
+                               const ClientOptions& options) {
+  Result<std::shared_ptr<State>> state = State::start(config_path, options);
+  RETURN_IF_ERROR(state);
+  return Client(*std::move(state));
+}
+
+Result<Container> Client::create_container(std::string_view name,
+                                           const ContainerOptions& options) const {
+  return wrap_container(
+      state_, state_->run(state_->get_core().create_container(std::string(name), options)));
+}
+
+Result<Container> Client::open_container(std::string_view name) const {
+  return wrap_container(state_, state_->run(state_->get_core().open_container(std::string(name))));
+}
+
+Result<std::vector<std::string>> Client::list_containers() const {
+  return state_->run(state_->get_core().list_containers());
+}
+
+Status Client::delete_container(std::string_view name) const {
+  return state_->run(state_->get_core().delete_container(std::string(name)));
+}
+
+Result<std::map<std::string, double>> Client::get_metrics() const {
+  const Result<Metrics::Values> values = state_->run(state_->get_metrics());
+  RETURN_IF_ERROR(values);
+  return std::map<std::string, double>(values->begin(), values->end());
+}
+
+}  // namespace epochstore

@@ -1,0 +1,215 @@
+#include "client/api/library_thread.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <mutex>
+
+#include "client/api/process_identity.h"
+#include "client/session/validation.h"
+#include "config/config.h"
+#include "runtime/system_runtime.h"
+
+namespace epochstore {
+namespace {
+
+constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(50);
+constexpr size_t kMinWriteBufferBytes = size_t{64} << 10;
+
+// Cheaper than getpid() on every call.
+uint64_t get_fork_count() {
+  static std::atomic<uint64_t> fork_count = 0;
+  [[maybe_unused]] static const int registration =
+      ::pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  return fork_count.load(std::memory_order_relaxed);
+}
+
+Status validate_options(const ClientOptions& options) {
+  if (options.write_buffer_bytes < kMinWriteBufferBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "write_buffer_bytes is {}; the minimum is {}",
+                      options.write_buffer_bytes, kMinWriteBufferBytes);
+  }
+  RETURN_IF_ERROR(client::validate_timeout("unreachable_timeout", options.unreachable_timeout));
+  return client::validate_timeout("connect_timeout", options.connect_timeout);
+}
+
+// A task on the loop for which another thread waits.
+class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
+ public:
+  // These two run on the loop.
+  void start(Task<> task) { scope_.emplace().spawn(run_task(shared_from_this(), std::move(task))); }
+  void cancel() {
+    scope_.reset();
+    set_result({ErrorCode::kInterrupted, "the call was interrupted"});
+  }
+
+  // Returns nothing if the task still runs at `deadline`.
+  std::optional<Status> wait_until(std::optional<Time> deadline) {
+    std::unique_lock lock(mutex_);
+    const auto has_ended = [this] { return result_.has_value(); };
+    if (deadline) {
+      on_end_.wait_until(lock, *deadline, has_ended);
+    } else {
+      on_end_.wait(lock, has_ended);
+    }
+    return result_;
+  }
+
+ private:
+  static Task<> run_task(std::shared_ptr<BlockingCall> call, Task<> task) {
+    // The temporary is destroyed before the waiting thread continues.
+    co_await Task<>(std::move(task));
+    call->set_result({});
+  }
+
+  void set_result(Status result) {
+    std::unique_lock lock(mutex_);
+    if (!result_) result_ = std::move(result);
+    lock.unlock();
+    on_end_.notify_one();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable on_end_;
+  std::optional<Status> result_;
+  std::optional<TaskScope> scope_;
+};
+
+// Signals go to application threads, whose handlers expect them.
+std::thread start_thread_without_signals(std::function<void()> body) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread(std::move(body));
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+}  // namespace
+
+class Client::State::Loop : public client::Dispatcher {
+ public:
+  Loop(std::unique_ptr<SystemRuntime> runtime, const Config& config, const ClientOptions& options)
+      : runtime_(std::move(runtime)),
+        options_(options),
+        direct_dispatcher_(*runtime_),
+        core_(*runtime_, config.get_cluster_definition(),
+              client::CoreOptions{options.write_buffer_bytes, options.unreachable_timeout,
+                                  client::get_process_identity()},
+              this) {}
+
+  client::ClientCore& get_core() { return core_; }
+  bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
+
+  void run_until_shutdown() {
+    thread_id_ = std::this_thread::get_id();
+    ::pthread_setname_np(::pthread_self(), "epochstore");
+    const Status status = runtime_->run();
+    // Callers would wait forever for a loop that has failed.
+    if (!status.is_ok()) abort_on_missing_value(status);
+  }
+
+  void spawn(Task<> task) {
+    post([this, task = std::move(task)]() mutable { tasks_.spawn(std::move(task)); });
+  }
+
+  Task<> shut_down() {
+    const Status status = co_await get_core().wait_for_cleanup(options_.connect_timeout);
+    if (!status.is_ok()) runtime_->log(LogLevel::kWarning, "{}", status.message());
+    runtime_->stop();
+  }
+
+  Task<Result<Metrics::Values>> get_metrics() { co_return runtime_->get_metrics().get_values(); }
+
+  void post(Callback<> callback) override { runtime_->post(std::move(callback)); }
+
+  Task<Status> run(Task<> task) override {
+    if (is_current_thread()) co_return co_await direct_dispatcher_.run(std::move(task));
+    co_return run_blocking(std::move(task));
+  }
+
+ private:
+  Status run_blocking(Task<> task) {
+    const auto call = std::make_shared<BlockingCall>();
+    post([call, task = std::move(task)]() mutable { call->start(std::move(task)); });
+    // Per thread, so that a long call that consists of many short waits is polled too.
+    thread_local Time poll_time;
+    while (options_.should_interrupt) {
+      if (const Time now = std::chrono::steady_clock::now(); now >= poll_time) {
+        poll_time = now + kInterruptPollInterval;
+        if (options_.should_interrupt()) {
+          post([call] { call->cancel(); });
+          break;
+        }
+      }
+      if (std::optional<Status> result = call->wait_until(poll_time)) return *std::move(result);
+    }
+    return call->wait_until(std::nullopt).value();
+  }
+
+  std::unique_ptr<SystemRuntime> runtime_;
+  const ClientOptions options_;
+  std::atomic<std::thread::id> thread_id_;
+  client::DirectDispatcher direct_dispatcher_;
+  client::ClientCore core_;
+  TaskScope tasks_;
+};
+
+Result<std::shared_ptr<Client::State>> Client::State::start(
+    const std::filesystem::path& config_path, const ClientOptions& options) {
+  RETURN_IF_ERROR(validate_options(options));
+  const Result<Config> config = load_config(config_path);
+  RETURN_IF_ERROR(config);
+  auto runtime =
+      SystemRuntime::create({.credentials = config->credentials, .log_name = "epochstore"});
+  RETURN_IF_ERROR(runtime);
+
+  auto state = std::make_shared<State>();
+  state->fork_count_ = get_fork_count();
+  state->cluster_id_ = config->credentials.cluster_id;
+  state->loop_ = std::make_shared<Loop>(*std::move(runtime), *config, options);
+  state->thread_ = std::make_unique<std::thread>(
+      start_thread_without_signals([loop = state->loop_] { loop->run_until_shutdown(); }));
+  RETURN_IF_ERROR(state->run(state->get_core().connect(options.connect_timeout)));
+  return state;
+}
+
+Client::State::~State() {
+  if (is_forked()) {
+    leak_object(std::move(loop_));
+    leak_object(std::move(thread_));
+    return;
+  }
+  loop_->spawn(loop_->shut_down());
+  if (loop_->is_current_thread()) {
+    thread_->detach();
+  } else {
+    thread_->join();
+  }
+}
+
+client::ClientCore& Client::State::get_core() const { return loop_->get_core(); }
+
+Task<Result<Metrics::Values>> Client::State::get_metrics() const {
+  return loop_->call(loop_->get_metrics());
+}
+
+bool Client::State::is_forked() const { return fork_count_ != get_fork_count(); }
+
+Status Client::State::check_process() const {
+  if (!is_forked()) return {};
+  return {ErrorCode::kInvalidArgument,
+          "this client was created before fork(); connect again in the child process"};
+}
+
+Status Client::State::check_blocking_call() const {
+  RETURN_IF_ERROR(check_process());
+  if (!loop_->is_current_thread()) return {};
+  return {ErrorCode::kInvalidArgument, "a blocking call was made from a future's callback"};
+}
+
+void Client::State::spawn(Task<> task) const { loop_->spawn(std::move(task)); }
+
+}  // namespace epochstore

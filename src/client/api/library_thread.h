@@ -1,0 +1,110 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <thread>
+
+#include "client/client_core.h"
+#include "epochstore/client.h"
+#include "runtime/network/credentials.h"
+
+// The threaded layer: it runs the core's event loop on a thread, and the core's tasks as blocking
+// calls.
+namespace epochstore {
+
+// Takes `object` without ever running its destructor.
+template <typename T>
+void leak_object(T object) {
+  alignas(T) std::byte storage[sizeof(T)];
+  new (storage) T(std::move(object));
+}
+
+// Shared by all handles of a client. The last one to go shuts the library thread down.
+struct Client::State {
+ public:
+  static Result<std::shared_ptr<State>> start(const std::filesystem::path& config_path,
+                                              const ClientOptions& options);
+  State() = default;
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State();
+
+  client::ClientCore& get_core() const;
+  const ClusterId& get_cluster_id() const { return cluster_id_; }
+  Task<Result<Metrics::Values>> get_metrics() const;
+
+  // In a forked child the library thread does not exist, and its locks may be held.
+  bool is_forked() const;
+  Status check_process() const;
+
+  // Runs `task` on the calling thread, which blocks wherever the task waits for the loop.
+  template <typename T>
+  T run(Task<T> task) const {
+    RETURN_IF_ERROR(check_blocking_call());
+    std::optional<T> result;
+    TaskScope scope;
+    scope.spawn(client::store_result(std::move(task), result));
+    return std::move(result).value();
+  }
+
+  // Runs `task` on the library thread. The task holds whatever handle keeps this state alive.
+  template <typename T>
+  Future<T> run_async(Task<T> task, Future<T> future = {}) const {
+    if (Status status = check_process(); !status.is_ok()) {
+      future.set_value(std::move(status));
+    } else {
+      spawn(fulfill_future(std::move(task), future));
+    }
+    return future;
+  }
+
+ private:
+  class Loop;
+
+  // The task ends first, so that the caller's own handle is the one that shuts the client down.
+  template <typename T>
+  static Task<> fulfill_future(Task<T> task, Future<T> future) {
+    T result = co_await Task<T>(std::move(task));
+    future.set_value(std::move(result));
+  }
+
+  Status check_blocking_call() const;
+  void spawn(Task<> task) const;
+
+  std::shared_ptr<Loop> loop_;
+  std::unique_ptr<std::thread> thread_;
+  uint64_t fork_count_ = 0;
+  ClusterId cluster_id_{};
+};
+
+struct Container::State {
+  std::shared_ptr<Client::State> client;
+  client::ContainerClient container;
+};
+
+// A core object with the client that it needs. In a forked child it leaks the object, whose
+// destructor would act for the parent.
+template <typename Pointer>
+struct OwnedByClient {
+  OwnedByClient(std::shared_ptr<Client::State> owner, Pointer pointer)
+      : client(std::move(owner)), object(std::move(pointer)) {}
+  OwnedByClient(const OwnedByClient&) = delete;
+  OwnedByClient& operator=(const OwnedByClient&) = delete;
+  ~OwnedByClient() {
+    if (client->is_forked()) leak_object(std::move(object));
+  }
+
+  std::shared_ptr<Client::State> client;
+  Pointer object;
+};
+
+struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>> {
+  using OwnedByClient::OwnedByClient;
+};
+
+struct Snapshot::State : OwnedByClient<std::shared_ptr<client::SnapshotReader>> {
+  using OwnedByClient::OwnedByClient;
+};
+
+}  // namespace epochstore

@@ -1,0 +1,122 @@
+#include "epochstore/writer.h"
+
+#include "client/api/library_thread.h"
+#include "client/write/epoch_tracker.h"
+
+namespace epochstore {
+namespace {
+
+struct ObjectHandle {
+  std::shared_ptr<Epoch::State> epoch;
+  client::RankWriter::Object object;
+
+  client::RankWriter& get_rank() const { return *epoch->object; }
+  Status run(Task<Status> task) const { return epoch->client->run(std::move(task)); }
+};
+
+template <typename Writer>
+Result<Writer> open_writer(const std::shared_ptr<Epoch::State>& epoch,
+                           Task<Result<client::RankWriter::Object>> task) {
+  Result<client::RankWriter::Object> object = epoch->client->run(std::move(task));
+  RETURN_IF_ERROR(object);
+  return Writer(std::make_shared<typename Writer::State>(ObjectHandle{epoch, *std::move(object)}));
+}
+
+Task<Result<CommitResult>> wait_for_decision([[maybe_unused]] std::shared_ptr<Client::State> owner,
+                                             std::shared_ptr<client::RankSession> session) {
+  co_return co_await client::EpochTracker::wait_for_decision(std::move(session));
+}
+
+}  // namespace
+
+struct ArrayWriter::State : ObjectHandle {};
+struct KeyValueWriter::State : ObjectHandle {};
+
+const ArraySpec& ArrayWriter::get_spec() const { return state_->object->array.value(); }
+
+Status ArrayWriter::write(const Selection& selection, const MemoryView& source) {
+  return state_->run(state_->get_rank().write(*state_->object, selection, source));
+}
+
+Status ArrayWriter::punch(const Selection& selection) {
+  return state_->run(state_->get_rank().punch(*state_->object, selection));
+}
+
+Status ArrayWriter::resize(const Shape& shape) {
+  return state_->run(state_->get_rank().resize(*state_->object, shape));
+}
+
+Status KeyValueWriter::put(std::string_view key, std::string_view value) {
+  return state_->run(state_->get_rank().put(*state_->object, key, value));
+}
+
+Status KeyValueWriter::put_many(std::span<const KeyValuePair> pairs) {
+  return state_->run(state_->get_rank().put_many(*state_->object, pairs));
+}
+
+Status KeyValueWriter::delete_key(std::string_view key) {
+  const std::string owned_key(key);
+  return delete_keys({&owned_key, 1});
+}
+
+Status KeyValueWriter::delete_keys(std::span<const std::string> keys) {
+  return state_->run(state_->get_rank().delete_keys(*state_->object, keys));
+}
+
+Epoch::Epoch(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+Epoch::Epoch(Epoch&&) noexcept = default;
+
+Epoch& Epoch::operator=(Epoch&& other) noexcept {
+  const Epoch previous(std::exchange(state_, std::move(other.state_)));
+  return *this;
+}
+
+// Writers can outlive the handle, and must not keep the epoch open.
+Epoch::~Epoch() {
+  if (state_ && !state_->client->is_forked()) state_->object->abandon();
+}
+
+EpochNumber Epoch::get_number() const { return state_->object->get_epoch(); }
+
+Result<ArrayWriter> Epoch::require_array(std::string_view name, const ArraySpec& spec) {
+  return open_writer<ArrayWriter>(state_, state_->object->require_array(name, spec));
+}
+
+Result<KeyValueWriter> Epoch::require_key_value(std::string_view name) {
+  return open_writer<KeyValueWriter>(state_, state_->object->require_key_value(name));
+}
+
+Result<ArrayWriter> Epoch::open_array(std::string_view name) {
+  return open_writer<ArrayWriter>(state_, state_->object->open_array(name));
+}
+
+Status Epoch::delete_object(std::string_view name) {
+  return state_->client->run(state_->object->delete_object(name));
+}
+
+Status Epoch::set_attribute(std::string_view object_name, std::string_view name,
+                            const Attribute& value) {
+  return state_->client->run(state_->object->set_attribute(object_name, name, value));
+}
+
+Status Epoch::delete_attribute(std::string_view object_name, std::string_view name) {
+  return state_->client->run(state_->object->delete_attribute(object_name, name));
+}
+
+Result<CommitResult> Epoch::commit() { return state_->client->run(state_->object->commit()); }
+
+Future<Result<CommitResult>> Epoch::commit_async() {
+  if (!state_->client->is_forked()) state_->object->finish();
+  const std::shared_ptr<client::RankSession>& session = state_->object->get_session();
+  return state_->client->run_async(
+      wait_for_decision(state_->client, session),
+      Future<Result<CommitResult>>(
+          [session](const Result<CommitResult>& outcome) { session->observe_outcome(outcome); }));
+}
+
+Status Epoch::abort(std::string_view reason) {
+  return state_->client->run(state_->object->abort(reason));
+}
+
+}  // namespace epochstore

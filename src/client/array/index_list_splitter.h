@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/array/selection.h"
+#include "protocol/data/region.h"
+
+namespace epochstore::client {
+
+// Splits a validated index list. Time and memory are proportional to its runs of consecutive
+// indexes, apart from one scan.
+class IndexListSplitter : public SelectionSplitter {
+ public:
+  IndexListSplitter(const ArraySpec& spec, std::span<const uint64_t> indexes,
+                    int64_t memory_stride);
+
+  bool get_next_piece(ChunkPiece& piece) override;
+
+ private:
+  // Elements that are consecutive in the list, in memory and in one chunk.
+  struct Segment {
+    uint64_t chunk_index = 0;  // Row-major in the chunk grid. At most the element's index.
+    uint64_t list_position = 0;
+    Run run;
+  };
+
+  // Adds the longest prefix of `count` consecutive elements that is a segment; returns its length.
+  uint64_t add_segment(uint64_t index, uint64_t count, uint64_t list_position);
+  void sort_segments();
+  std::string encode_key(uint64_t chunk_index) const;
+
+  const ArraySpec& spec_;
+  int64_t memory_stride_;
+  Shape grid_shape_;
+  std::vector<Segment> segments_;
+  size_t next_segment_ = 0;
+  RunList runs_;  // Reused between pieces.
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,250 @@
+#include "client/read/key_lister.h"
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <list>
+#include <queue>
+
+#include "client/context.h"
+#include "common/coding.h"
+#include "common/hash.h"
+#include "epochstore/limits.h"
+
+namespace epochstore::client {
+namespace {
+
+// A page ends early at this size.
+constexpr size_t kMaxPageBytes = size_t{64} << 20;
+constexpr size_t kMaxPageEntryCount = size_t{1} << 20;
+
+// Returns the lowest valid key above `key`; nothing if there is none.
+std::optional<std::string> get_next_key(std::string key) {
+  if (key.size() < kMaxKeyBytes) return key + '\0';
+  key.resize(key.find_last_not_of('\xff') + 1);
+  if (key.empty()) return std::nullopt;
+  ++key.back();
+  return key;
+}
+
+// The merged keys of some groups, read from one server.
+struct Source {
+  std::vector<GroupId> groups;
+  std::optional<std::string> start_key;  // Of the next request; empty after the last key.
+  std::vector<ServerId> failed_servers;
+  std::optional<ServerId> server;
+  std::deque<KeyValuePair> entries;
+
+  bool needs_entries() const { return entries.empty() && start_key.has_value(); }
+};
+
+class KeyLister {
+ public:
+  KeyLister(Context& context, ReadTarget target, std::vector<GroupId> groups, ListOptions options)
+      : context_(context),
+        target_(std::move(target)),
+        options_(std::move(options)),
+        group_count_(groups.size()),
+        limit_(std::min<size_t>(options_.limit, kMaxPageEntryCount)),
+        progress_time_(context.runtime.get_time()) {
+    sources_.push_back({std::move(groups), std::max(options_.start_key, options_.prefix)});
+  }
+
+  Task<Result<Page<KeyValuePair>>> list_page() {
+    do {
+      CO_RETURN_IF_ERROR(co_await fill_sources());
+    } while (!merge_sources());
+    co_return std::move(page_);
+  }
+
+ private:
+  // Returns once every source has an entry or is at its end.
+  Task<Status> fill_sources() {
+    while (std::ranges::any_of(sources_, &Source::needs_entries)) {
+      CO_RETURN_IF_ERROR(co_await assign_servers());
+      std::vector<Task<Status>> requests;
+      for (Source& source : sources_) {
+        if (source.needs_entries()) requests.push_back(fetch_entries(source));
+      }
+      for (const Status& status : co_await wait_for_all(std::move(requests))) {
+        if (is_final_read_error(status.code())) co_return status;
+        if (!status.is_ok()) last_error_ = status;
+      }
+    }
+    progress_time_ = context_.runtime.get_time();
+    co_return Status();
+  }
+
+  Task<Status> assign_servers() {
+    for (auto source = sources_.begin(); source != sources_.end();) {
+      if (source->server) {
+        ++source;
+      } else if (split_source(*source)) {
+        source = sources_.erase(source);
+      } else {
+        CO_RETURN_IF_ERROR(co_await wait_before_retry(source->groups.front()));
+        for (Source& failed_source : sources_) failed_source.failed_servers.clear();
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> wait_before_retry(GroupId group) {
+    if (is_refusal(last_error_.code())) co_return last_error_;
+    const Duration timeout = context_.options.unreachable_timeout;
+    if (context_.runtime.get_time() - progress_time_ >= timeout) {
+      co_return make_unreadable_error(group, timeout, last_error_);
+    }
+    context_.runtime.get_metrics().increment("client_list_retries_total");
+    context_.monitor.request_refresh();
+    co_await context_.runtime.sleep_for(context_.cluster.settings.heartbeat_interval);
+    co_return Status();
+  }
+
+  // Appends one source per chosen server. Returns false if a group has no replica left to try.
+  bool split_source(const Source& source) {
+    std::map<ServerId, std::vector<GroupId>> assignments;
+    for (const GroupId group : source.groups) {
+      std::optional<std::tuple<bool, bool, bool, uint64_t, ServerId>> best;
+      for (const wire::Member& member : context_.monitor.get_members(group)) {
+        const ServerId server(member.server());
+        if (std::ranges::count(source.failed_servers, server) != 0) continue;
+        // A failed request does not say which group caused it, so retries divide the groups.
+        const bool is_extra_request =
+            source.failed_servers.empty() && last_error_.is_ok() && !assignments.contains(server);
+        const std::tuple rank(context_.read_links.get_link(server).is_bypassed(),
+                              member.is_learner(), is_extra_request,
+                              context_.runtime.generate_random(), server);
+        if (!best || rank < *best) best = rank;
+      }
+      if (!best) return false;
+      assignments[std::get<ServerId>(*best)].push_back(group);
+    }
+    for (auto& [server, groups] : assignments) {
+      sources_.push_back({std::move(groups), source.start_key, source.failed_servers, server});
+    }
+    return true;
+  }
+
+  // Keys are hashed, so a source's share of a page is binomial. Four standard deviations more
+  // make a second round rare.
+  uint32_t get_request_limit(const Source& source) const {
+    const auto remaining_count = static_cast<double>(limit_ + 1 - page_.entries.size());
+    const double share = remaining_count * static_cast<double>(source.groups.size()) /
+                         static_cast<double>(group_count_);
+    return static_cast<uint32_t>(std::min(remaining_count, share + 4 * std::sqrt(share) + 4));
+  }
+
+  Task<Status> fetch_entries(Source& source) {
+    wire::Message request;
+    wire::ListRequest& body = *request.mutable_list();
+    target_.fill_request(body);
+    for (const GroupId group : source.groups) body.add_groups(group.value);
+    body.set_prefix(options_.prefix);
+    body.set_start_key(*source.start_key);
+    body.set_limit(get_request_limit(source));
+    body.set_include_values(options_.include_values);
+
+    const Response response = co_await call_server(*source.server, std::move(request));
+    const Status status = response.is_ok() ? accept_entries(source, *response) : response.status();
+    context_.runtime.get_metrics().increment("client_listed_entries_total",
+                                             static_cast<double>(source.entries.size()));
+    if (!status.is_ok()) {
+      context_.runtime.get_metrics().increment("client_list_failovers_total");
+      source.failed_servers.push_back(*std::exchange(source.server, std::nullopt));
+    }
+    co_return status;
+  }
+
+  // Gives up on a server that is bypassed and has had suspect_timeout to answer.
+  Task<Response> call_server(ServerId server, wire::Message request) {
+    Completion<Response> completion;
+    ServerLink& link = context_.read_links.get_link(server);
+    link.call(std::move(request), {}, wire::Message::kListResponse, completion.make_callback());
+    std::unique_ptr<Timer> timer;
+    const Settings& settings = context_.cluster.settings;
+    Callback<Duration> start_timer = [&](Duration delay) {
+      timer = context_.runtime.start_timer(delay, [&] {
+        if (!link.is_bypassed()) return start_timer(settings.heartbeat_interval);
+        completion.make_callback()(
+            make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
+      });
+    };
+    start_timer(settings.suspect_timeout);
+    co_return co_await completion;
+  }
+
+  static Status accept_entries(Source& source, const Envelope& response) {
+    const wire::ListResponse& body = response.message.list_response();
+    ByteReader values(response.payload.view());
+    std::deque<KeyValuePair> entries;
+    for (const wire::ListResponse::Entry& entry : body.entries()) {
+      if (entries.empty() ? entry.key() < *source.start_key : entry.key() <= entries.back().key) {
+        values.set_failed();
+      }
+      entries.push_back({entry.key(), std::string(values.read_bytes(entry.value_bytes()))});
+    }
+    if (values.has_failed() || (body.has_more() && entries.empty()) ||
+        (!response.payload.empty() &&
+         compute_hash64(response.payload.view()) != body.payload_checksum())) {
+      return make_error(ErrorCode::kCorruption, "the key list from server {} is corrupt",
+                        *source.server);
+    }
+    source.start_key = body.has_more() ? get_next_key(entries.back().key) : std::nullopt;
+    source.entries = std::move(entries);
+    source.failed_servers.clear();
+    return {};
+  }
+
+  // Returns true if the page is complete, and false if a source needs more entries first.
+  bool merge_sources() {
+    const auto is_later = [](const Source* left, const Source* right) {
+      return left->entries.front().key > right->entries.front().key;
+    };
+    std::priority_queue<Source*, std::vector<Source*>, decltype(is_later)> heap(is_later);
+    for (Source& source : sources_) {
+      if (!source.entries.empty()) heap.push(&source);
+    }
+    while (!heap.empty()) {
+      Source& source = *heap.top();
+      heap.pop();
+      KeyValuePair& entry = source.entries.front();
+      if (page_.entries.size() == limit_ || page_bytes_ >= kMaxPageBytes) {
+        page_.next_start_key = std::move(entry.key);
+        return true;
+      }
+      page_bytes_ += entry.key.size() + entry.value.size();
+      page_.entries.push_back(std::move(entry));
+      source.entries.pop_front();
+      if (source.needs_entries()) return false;
+      if (!source.entries.empty()) heap.push(&source);
+    }
+    return true;
+  }
+
+  Context& context_;
+  const ReadTarget target_;
+  const ListOptions options_;
+  const size_t group_count_;
+  const size_t limit_;
+  std::list<Source> sources_;
+  Page<KeyValuePair> page_;
+  size_t page_bytes_ = 0;
+  Time progress_time_;
+  Status last_error_;
+};
+
+}  // namespace
+
+Task<Result<Page<KeyValuePair>>> list_key_page(Context& context, ReadTarget target,
+                                               std::optional<GroupId> group, ListOptions options) {
+  std::vector<GroupId> groups;
+  if (group) groups.push_back(*group);
+  for (uint32_t index = 0; !group && index < context.monitor.get_group_count(); ++index) {
+    groups.emplace_back(index);
+  }
+  KeyLister lister(context, std::move(target), std::move(groups), std::move(options));
+  co_return co_await lister.list_page();
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,380 @@
+#include "client/read/read_scheduler.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/error.h"
+#include "common/hash.h"
+#include "protocol/data/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+constexpr size_t kRequestBytes = size_t{2} << 20;
+// Up to this size, saving a request is worth more than an even load.
+constexpr size_t kSharedRequestBytes = size_t{64} << 10;
+constexpr size_t kOperationWindowBytes = size_t{32} << 20;
+constexpr size_t kClientWindowBytes = size_t{96} << 20;
+// A caller with items in flight is woken once this much is ready to be copied.
+constexpr size_t kWakeBytes = size_t{4} << 20;
+// Bounds the item count of windows and requests, and estimates the size of a value.
+constexpr size_t kItemOverheadBytes = 1024;
+
+// A request is hedged after this many times the average latency. Hedges of requests to responsive
+// servers are limited to a fraction of all requests, so that they cannot add to an overload.
+constexpr int kHedgeLatencyFactor = 4;
+constexpr double kHedgeFraction = 0.05;
+constexpr double kMaxHedgeBudget = 10;
+
+template <typename Servers>
+void erase_server(Servers& servers, ServerId server) {
+  servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
+}
+
+}  // namespace
+
+struct ReadScheduler::Operation {
+  const ReadTarget target;
+  std::atomic<bool> is_cancelled = false;
+  size_t unfinished_count = 0;
+  Items done_items;
+  size_t done_bytes = 0;
+  Status error;
+  Notifier on_ready;
+
+  bool is_ready() const {
+    return !error.is_ok() || unfinished_count == 0 || done_bytes >= kWakeBytes;
+  }
+};
+
+struct ReadScheduler::Item {
+  // Read by the caller once the item is done; the loop no longer changes them then.
+  const uint64_t number;
+  const ReadItem request;
+  std::optional<Buffer> bytes;
+
+  std::shared_ptr<Operation> operation;  // Null once the item is done.
+  absl::InlinedVector<ServerId, 4> tried_servers;
+  absl::InlinedVector<ServerId, 4> outstanding_servers;
+  Time admission_time;
+  Status last_error;
+  bool is_awaiting_retry = false;
+
+  size_t get_cost() const {
+    return request.byte_count + request.key.size() + request.region.size() + kItemOverheadBytes;
+  }
+};
+
+struct ReadScheduler::Request {
+  ServerId server;
+  std::shared_ptr<Operation> operation;
+  Items items;
+  Time send_time;
+  std::unique_ptr<Timer> hedge_timer;
+};
+
+Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
+                                       ItemSink sink) {
+  const auto operation = std::make_shared<Operation>(std::move(target));
+  const absl::Cleanup cancel = [&] { operation->is_cancelled = true; };
+  uint64_t item_count = 0;
+  size_t window_bytes = 0;
+  bool has_more = true;
+  Items items;
+  while (true) {
+    while (has_more && window_bytes < kOperationWindowBytes) {
+      ReadItem request;
+      has_more = source(request);
+      if (!has_more) break;
+      items.push_back(std::make_shared<Item>(item_count++, std::move(request)));
+      window_bytes += items.back()->get_cost();
+    }
+    if (window_bytes == 0) co_return Status();
+    CO_RETURN_IF_ERROR(co_await dispatcher.call(exchange_items(operation, items)));
+    for (const ItemPointer& item : std::exchange(items, {})) {
+      window_bytes -= item->get_cost();
+      const std::optional<Buffer> bytes = std::exchange(item->bytes, std::nullopt);
+      sink(item->number, bytes ? std::optional(bytes->view()) : std::nullopt);
+    }
+  }
+}
+
+Task<Result<std::optional<std::string>>> ReadScheduler::get_value(Dispatcher& dispatcher,
+                                                                  ReadTarget target,
+                                                                  std::string key) {
+  const GroupId group = get_group(target.object, key, monitor_.get_group_count());
+  target.policy = ReplicaPolicy::kSpread;
+  bool is_requested = false;
+  const auto source = [&](ReadItem& item) {
+    item = {group, key};
+    return !std::exchange(is_requested, true);
+  };
+  std::optional<std::string> value;
+  const auto sink = [&](uint64_t, std::optional<std::string_view> bytes) { value = bytes; };
+  CO_RETURN_IF_ERROR(co_await read_items(dispatcher, std::move(target), source, sink));
+  co_return value;
+}
+
+Task<Status> ReadScheduler::exchange_items(std::shared_ptr<Operation> operation, Items& items) {
+  operation->unfinished_count += items.size();
+  for (ItemPointer& item : std::exchange(items, {})) {
+    item->operation = operation;
+    waiting_items_.push_back(std::move(item));
+  }
+  admit_items();
+  while (!operation->is_ready()) co_await operation->on_ready.wait();
+  items = std::exchange(operation->done_items, {});
+  operation->done_bytes = 0;
+  co_return operation->error;
+}
+
+void ReadScheduler::admit_items() {
+  const Time now = runtime_.get_time();
+  while (!waiting_items_.empty() && admitted_bytes_ < kClientWindowBytes) {
+    Items items;
+    do {
+      items.push_back(std::move(waiting_items_.front()));
+      waiting_items_.pop_front();
+      items.back()->admission_time = now;
+      admitted_bytes_ += items.back()->get_cost();
+    } while (!waiting_items_.empty() && admitted_bytes_ < kClientWindowBytes &&
+             waiting_items_.front()->operation == items.front()->operation);
+    dispatch_items(items);
+  }
+}
+
+void ReadScheduler::dispatch_items(const Items& items) {
+  if (items.empty()) return;
+  selector_.update_map(monitor_.get_map());
+  const Time now = runtime_.get_time();
+  UnsentRequests requests;
+  for (const ItemPointer& item : items) {
+    if (!item->operation) continue;
+    if (item->operation->is_cancelled) {
+      complete_item(item);
+      continue;
+    }
+    const std::optional<ServerId> server = choose_replica(*item, requests, now);
+    if (!server) {
+      handle_exhausted_item(item);
+      continue;
+    }
+    item->tried_servers.push_back(*server);
+    item->outstanding_servers.push_back(*server);
+    selector_.add_outstanding_bytes(*server, item->get_cost());
+    auto& [request_items, byte_count] = requests[*server];
+    if (byte_count != 0 && byte_count + item->get_cost() > kRequestBytes) {
+      send_request(*server, std::exchange(request_items, {}));
+      byte_count = 0;
+    }
+    request_items.push_back(item);
+    byte_count += item->get_cost();
+  }
+  for (auto& [server, request] : requests) send_request(server, std::move(request.items));
+}
+
+std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
+                                                      const UnsentRequests& requests, Time now) {
+  const ReadTarget& target = item.operation->target;
+  ReplicaSelector::Query query{item.request.group, target.policy, item.tried_servers, now};
+  if (!item.request.region.empty() &&
+      selector_.count_access(compute_hash64(item.request.key, target.object.low + target.epoch))) {
+    query.policy = ReplicaPolicy::kSpread;
+  }
+  if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
+  const auto is_bypassed = [this](ServerId server) {
+    return links_.get_link(server).is_bypassed();
+  };
+  const auto can_share_request = [&](ServerId server) {
+    const auto request = requests.find(server);
+    return request != requests.end() &&
+           request->second.byte_count + item.get_cost() <= kSharedRequestBytes;
+  };
+  return selector_.choose_server(query, is_bypassed, can_share_request);
+}
+
+void ReadScheduler::send_request(ServerId server, Items items) {
+  auto request = std::make_unique<Request>(server, items.front()->operation, std::move(items),
+                                           runtime_.get_time());
+  wire::Message message;
+  wire::ReadRequest& body = *message.mutable_read();
+  request->operation->target.fill_request(body);
+  body.set_fill_value(request->operation->target.fill_value);
+  body.set_may_omit_unwritten(true);
+  for (const ItemPointer& item : request->items) {
+    wire::ReadRequest::Item& entry = *body.add_items();
+    entry.set_group(item->request.group.value);
+    entry.set_key(item->request.key);
+    entry.set_region(item->request.region);
+  }
+  hedge_budget_ = std::min(kMaxHedgeBudget, hedge_budget_ + kHedgeFraction);
+  start_hedge_timer(*request, get_hedge_delay());
+  runtime_.get_metrics().increment("client_read_requests_total");
+  links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
+                               [this, request = std::move(request)](const Response& response) {
+                                 handle_response(*request, response);
+                               });
+}
+
+Duration ReadScheduler::get_hedge_delay() const {
+  return std::max(Duration(settings_.heartbeat_interval) / 10,
+                  kHedgeLatencyFactor * average_latency_);
+}
+
+void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
+  delay = std::min(delay, Duration(settings_.suspect_timeout) / 4);
+  request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
+    const Duration age = runtime_.get_time() - request.send_time;
+    if (!links_.get_link(request.server).is_bypassed() && age < settings_.lag_timeout) {
+      if (hedge_budget_ < 1 || age < get_hedge_delay()) {
+        start_hedge_timer(request, 2 * delay);
+        return;
+      }
+      --hedge_budget_;
+    }
+    runtime_.get_metrics().increment("client_read_hedges_total");
+    dispatch_items(request.items);
+    wake_caller(request.operation);
+  });
+}
+
+void ReadScheduler::handle_response(Request& request, const Response& response) {
+  request.hedge_timer.reset();
+  for (const ItemPointer& item : request.items) {
+    selector_.remove_outstanding_bytes(request.server, item->get_cost());
+    erase_server(item->outstanding_servers, request.server);
+  }
+  if (response.is_ok()) {
+    const Time now = runtime_.get_time();
+    if (now - request.send_time < get_hedge_delay()) {
+      selector_.record_timely_response(request.server, request.send_time);
+    }
+    // One slow server must not raise the delay after which its requests are hedged.
+    const Duration latency = std::min(
+        {now - request.send_time, 2 * get_hedge_delay(), Duration(settings_.suspect_timeout)});
+    average_latency_ += (latency - average_latency_) / 16;
+    monitor_.observe_map_version(response->message.read_response().map_version());
+    dispatch_items(accept_results(request, *response));
+  } else {
+    const Status error = response.status();
+    runtime_.get_metrics().increment("client_read_failovers_total");
+    for (const ItemPointer& item : request.items) {
+      item->last_error = error;
+      if (item->operation && is_final_read_error(error.code())) {
+        fail_operation(*request.operation, error);
+      }
+    }
+    dispatch_items(request.items);
+  }
+  wake_caller(request.operation);
+}
+
+ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envelope& response) {
+  const auto& results = response.message.read_response().items();
+  Items unfinished_items;
+  size_t offset = 0;
+  for (int index = 0; const ItemPointer& item : request.items) {
+    if (index == results.size()) {
+      // The values exceeded the server's response limit.
+      if (index != 0) erase_server(item->tried_servers, request.server);
+      unfinished_items.push_back(item);
+      continue;
+    }
+    const wire::ReadResponse::Item& result = results[index++];
+    const size_t size = std::min<uint64_t>(result.byte_count(), response.payload.size() - offset);
+    const size_t item_offset = std::exchange(offset, offset + size);
+    if (!item->operation) continue;
+
+    const bool is_chunk = !item->request.region.empty();
+    if (result.has_error()) {
+      item->last_error = decode_error(result.error());
+      if (item->last_error.code() == ErrorCode::kNotFound) {
+        complete_item(item);
+        continue;
+      }
+      if (is_final_read_error(item->last_error.code())) {
+        fail_operation(*request.operation, item->last_error);
+      }
+    } else if (Buffer bytes = response.payload.slice(item_offset, size);
+               size == (is_chunk ? item->request.byte_count : result.byte_count()) &&
+               compute_hash64(bytes.view()) == result.checksum()) {
+      item->bytes = std::move(bytes);
+      if (!item->outstanding_servers.empty() && item->tried_servers.back() == request.server) {
+        selector_.record_lost_hedge(item->outstanding_servers.front(), item->admission_time,
+                                    runtime_.get_time());
+      }
+      complete_item(item);
+      continue;
+    } else {
+      runtime_.get_metrics().increment("client_read_checksum_failures_total");
+      item->last_error =
+          make_error(ErrorCode::kCorruption, "{} bytes from server {} fail their checksum", size,
+                     request.server);
+    }
+    runtime_.get_metrics().increment("client_read_failovers_total");
+    unfinished_items.push_back(item);
+  }
+  return unfinished_items;
+}
+
+void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
+  const Status& error = item->last_error;
+  const bool has_failed_everywhere = item->outstanding_servers.empty();
+  const bool is_unreachable = std::ranges::all_of(
+      item->outstanding_servers,
+      [this](ServerId server) { return links_.get_link(server).is_bypassed(); });
+  if (has_failed_everywhere && is_refusal(error.code())) {
+    fail_operation(*item->operation, error);
+    complete_item(item);
+  } else if (is_unreachable &&
+             runtime_.get_time() - item->admission_time >= options_.unreachable_timeout) {
+    fail_operation(*item->operation,
+                   make_unreadable_error(item->request.group, options_.unreachable_timeout, error));
+    complete_item(item);
+  } else if (!std::exchange(item->is_awaiting_retry, true)) {
+    monitor_.request_refresh();
+    retry_items_.push_back(item);
+    if (retry_timer_) return;
+    retry_timer_ = runtime_.start_timer(settings_.heartbeat_interval, [this] { retry_items(); });
+  }
+}
+
+void ReadScheduler::retry_items() {
+  retry_timer_.reset();
+  runtime_.get_metrics().increment("client_read_retries_total");
+  const Items items = std::exchange(retry_items_, {});
+  for (auto begin = items.begin(); begin != items.end();) {
+    const std::shared_ptr<Operation> operation = (*begin)->operation;
+    Items operation_items;
+    for (; begin != items.end() && (*begin)->operation == operation; ++begin) {
+      (*begin)->is_awaiting_retry = false;
+      (*begin)->tried_servers = (*begin)->outstanding_servers;
+      operation_items.push_back(*begin);
+    }
+    dispatch_items(operation_items);
+    if (operation) wake_caller(operation);
+  }
+}
+
+void ReadScheduler::complete_item(const ItemPointer& item) {
+  const std::shared_ptr<Operation> operation = std::exchange(item->operation, nullptr);
+  admitted_bytes_ -= item->get_cost();
+  --operation->unfinished_count;
+  if (operation->is_cancelled) return;
+  operation->done_bytes += item->get_cost();
+  operation->done_items.push_back(item);
+}
+
+void ReadScheduler::fail_operation(Operation& operation, Status error) {
+  if (operation.error.is_ok()) operation.error = std::move(error);
+  operation.is_cancelled = true;
+}
+
+void ReadScheduler::wake_caller(const std::shared_ptr<Operation>& operation) {
+  admit_items();
+  if (operation->is_ready()) operation->on_ready.notify_all();
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "client/read/replica_selector.h"
+#include "common/error.h"
+#include "common/identifiers.h"
+#include "epochstore/status.h"
+#include "protocol/data/record.h"
+#include "protocol/schema/storage_service.pb.h"
+
+namespace epochstore::client {
+
+// One object in one view; see wire::ReadView.
+struct ReadTarget {
+  ContainerId container;
+  EpochNumber epoch = 0;
+  bool is_lower_bound = false;
+  ObjectId object;
+  std::string fill_value;
+  ReplicaPolicy policy = ReplicaPolicy::kAffinity;
+
+  // `request` is a ReadRequest or a ListRequest.
+  template <typename Request>
+  void fill_request(Request& request) const {
+    request.mutable_view()->set_container(container.value);
+    request.mutable_view()->set_epoch(epoch);
+    request.mutable_view()->set_is_lower_bound(is_lower_bound);
+    request.set_object_high(object.high);
+    request.set_object_low(object.low);
+  }
+};
+
+// Whether every replica would give the same answer as the one that sent this error.
+inline bool is_final_read_error(ErrorCode code) {
+  return code == ErrorCode::kSnapshotReleased || code == ErrorCode::kNotFound ||
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kLimitExceeded;
+}
+
+// Whether retries are useless once every replica has been tried.
+inline bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::kPermissionDenied || code == ErrorCode::kVersionMismatch;
+}
+
+inline Status make_unreadable_error(GroupId group, std::chrono::nanoseconds timeout,
+                                    const Status& last_error) {
+  return make_error(
+      last_error.code() == ErrorCode::kCorruption ? ErrorCode::kCorruption : ErrorCode::kTimeout,
+      "no replica of group {} could be read in {} ms{}", group,
+      timeout / std::chrono::milliseconds(1),
+      last_error.is_ok() ? "" : "; last error: " + last_error.message());
+}
+
+}  // namespace epochstore::client

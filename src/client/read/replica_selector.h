@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "protocol/schema/common.pb.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::client {
+
+enum class ReplicaPolicy : uint8_t {
+  kAffinity,  // All clients prefer the same member, so that one cache holds the group's data.
+  // For data that many clients read, where one server would be the limit, and for small reads,
+  // where a request costs more than a cache miss.
+  kSpread,
+};
+
+// Chooses the member of a group that serves a read (journal/read-path.md).
+class ReplicaSelector {
+ public:
+  using Predicate = absl::FunctionRef<bool(ServerId)>;
+  struct Query {
+    GroupId group;
+    ReplicaPolicy policy = ReplicaPolicy::kAffinity;
+    std::span<const ServerId> excluded_servers;
+    Time now;
+    uint64_t random = 0;
+  };
+
+  // A slow server is avoided for at most `max_penalty` at a time.
+  explicit ReplicaSelector(Duration max_penalty) : max_penalty_(max_penalty) {}
+
+  // Has no effect if the version of `map` is unchanged.
+  void update_map(const wire::ClusterMap& map);
+  // Returns nothing if all members are excluded. With kSpread, prefers a member for which
+  // `can_share_request` holds.
+  std::optional<ServerId> choose_server(const Query& query, Predicate is_bypassed,
+                                        Predicate can_share_request) const;
+  // Counts one read of the chunk or key with `item_hash`. Returns whether it is read repeatedly.
+  bool count_access(uint64_t item_hash);
+
+  void add_outstanding_bytes(ServerId server, size_t byte_count);
+  void remove_outstanding_bytes(ServerId server, size_t byte_count);
+  // Another server answered the hedge of a request before `server` answered the original.
+  void record_lost_hedge(ServerId server, Time send_time, Time now);
+  void record_timely_response(ServerId server, Time send_time);
+
+ private:
+  struct Member {
+    ServerId server;
+    bool is_learner = false;
+  };
+  struct ServerState {
+    size_t outstanding_bytes = 0;
+    Duration penalty{};
+    Time penalty_start = Time::min();
+
+    bool is_slow(Time now) const { return now < penalty_start + penalty; }
+  };
+  struct AccessCounter {
+    uint32_t tag = 0;
+    uint32_t count = 0;
+  };
+
+  const Duration max_penalty_;
+  std::optional<uint64_t> map_version_;
+  std::vector<absl::InlinedVector<Member, 4>> groups_;  // Members in order of preference.
+  std::vector<ServerState> servers_;
+  std::array<AccessCounter, 256> access_counters_{};
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,147 @@
+#include "client/session/cluster_monitor.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "protocol/map_delta.h"
+
+namespace epochstore::client {
+namespace {
+
+// Heartbeat periods, in multiples of Settings::heartbeat_interval.
+constexpr int kWriterHeartbeatIntervals = 10;
+constexpr int kIdleHeartbeatIntervals = 100;
+constexpr int kHeartbeatsPerLease = 5;
+
+bool is_valid_map(const wire::ClusterMap& map) {
+  const auto is_known_server = [&](const wire::Member& member) {
+    return member.server() < static_cast<uint32_t>(map.servers_size());
+  };
+  return !map.groups().empty() && std::ranges::all_of(map.groups(), [&](const auto& group) {
+    return !group.members().empty() && std::ranges::all_of(group.members(), is_known_server);
+  });
+}
+
+}  // namespace
+
+ClusterMonitor::ClusterMonitor(Runtime& runtime, const ClusterDefinition& cluster,
+                               const CoreOptions& options, Handlers handlers)
+    : runtime_(runtime),
+      settings_(cluster.settings),
+      options_(options),
+      handlers_(std::move(handlers)),
+      leader_(runtime, cluster) {}
+
+Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCase expected) {
+  return call(std::move(request), expected, options_.unreachable_timeout);
+}
+
+Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCase expected,
+                                    std::optional<Duration> unreachable_timeout) {
+  Completion<Response> completion;
+  const LeaderChannel::CallId id =
+      leader_.call(std::move(request), unreachable_timeout, completion.make_callback());
+  absl::Cleanup cancel_call = [&] { leader_.cancel_call(id); };
+  Response response = co_await completion;
+  std::move(cancel_call).Cancel();
+  if (response.is_ok() && response->message.has_cluster_map_delta()) {
+    // A delta that does not apply is older than `map_`, which a concurrent fetch has replaced.
+    wire::ClusterMap map = map_;
+    const wire::ClusterMapDelta& delta = response->message.cluster_map_delta();
+    if (can_apply_map_delta(delta, map)) apply_map_delta(delta, map);
+    *response->message.mutable_cluster_map() = std::move(map);
+  }
+  if (response.is_ok() && response->message.body_case() != expected) {
+    co_return make_error(
+        ErrorCode::kVersionMismatch, "the coordinator answered with message type {}; expected {}",
+        static_cast<int>(response->message.body_case()), static_cast<int>(expected));
+  }
+  co_return response;
+}
+
+Task<Status> ClusterMonitor::load_map(Duration unreachable_timeout) {
+  if (group_count_ != 0) co_return Status();
+  CO_RETURN_IF_ERROR(co_await fetch_map(unreachable_timeout));
+  last_heartbeat_time_ = runtime_.get_time();
+  schedule_heartbeat();
+  co_return Status();
+}
+
+Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeout) {
+  wire::Message request;
+  request.mutable_get_cluster_map()->set_known_version(map_.version());
+  Response response =
+      co_await call(std::move(request), wire::Message::kClusterMap, unreachable_timeout);
+  CO_RETURN_IF_ERROR(response);
+  wire::ClusterMap& map = *response->message.mutable_cluster_map();
+  if (!is_valid_map(map) || (group_count_ != 0 && map.groups_size() != map_.groups_size())) {
+    co_return make_error(ErrorCode::kCorruption, "cluster map {} with {} groups is malformed",
+                         map.version(), map.groups_size());
+  }
+  if (group_count_ == 0 || map.version() > map_.version()) {
+    map_ = std::move(map);
+    group_count_ = static_cast<uint32_t>(map_.groups_size());
+    runtime_.get_metrics().increment("client_map_updates_total");
+    handlers_.on_map_change();
+  }
+  co_return Status();
+}
+
+void ClusterMonitor::observe_map_version(uint64_t version) {
+  if (version <= map_.version()) return;
+  if (std::exchange(is_fetching_map_, true)) {
+    deferred_map_version_ = std::max(deferred_map_version_, version);
+    return;
+  }
+  tasks_.spawn(fetch_map(std::nullopt), [this](const Status&) {
+    is_fetching_map_ = false;
+    observe_map_version(std::exchange(deferred_map_version_, 0));
+  });
+}
+
+void ClusterMonitor::request_refresh() {
+  if (!std::exchange(is_refresh_requested_, true)) schedule_heartbeat();
+}
+
+void ClusterMonitor::set_lease_timeout(std::optional<Duration> writer_timeout) {
+  lease_timeout_ = writer_timeout;
+  schedule_heartbeat();
+}
+
+void ClusterMonitor::schedule_heartbeat() {
+  if (is_heartbeat_outstanding_) return;
+  const Duration interval = settings_.heartbeat_interval;
+  Duration period = is_refresh_requested_ ? interval : kIdleHeartbeatIntervals * interval;
+  if (lease_timeout_) {
+    period = std::min(
+        {period, kWriterHeartbeatIntervals * interval, *lease_timeout_ / kHeartbeatsPerLease});
+  }
+  const Duration delay = std::max(Duration{}, last_heartbeat_time_ + period - runtime_.get_time());
+  heartbeat_timer_ = runtime_.start_timer(delay, [this] { tasks_.spawn(send_heartbeat()); });
+}
+
+Task<> ClusterMonitor::send_heartbeat() {
+  is_heartbeat_outstanding_ = true;
+  is_refresh_requested_ = false;
+  last_heartbeat_time_ = runtime_.get_time();
+  wire::Message request;
+  request.mutable_heartbeat()->set_client_id(options_.process.client_id());
+  handlers_.fill_heartbeat(*request.mutable_heartbeat());
+
+  const Response response = co_await call(std::move(request), wire::Message::kHeartbeatResponse);
+  if (response.is_ok()) {
+    const wire::HeartbeatResponse& heartbeat = response->message.heartbeat_response();
+    suspected_servers_.clear();
+    for (const uint32_t server : heartbeat.suspected_servers()) suspected_servers_.emplace(server);
+    observe_map_version(heartbeat.map_version());
+  } else if (const Status error = response.status();
+             error.code() == ErrorCode::kTimeout || error.code() == ErrorCode::kPermissionDenied) {
+    handlers_.on_unreachable(error);
+  }
+  is_heartbeat_outstanding_ = false;
+  schedule_heartbeat();
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "client/session/core_options.h"
+#include "protocol/rpc/leader_channel.h"
+
+namespace epochstore::client {
+
+// The client's session with the coordinators: requests, the one heartbeat of the process, and the
+// cluster map. Used on the loop only, except for get_group_count().
+class ClusterMonitor {
+ public:
+  struct Handlers {
+    Callback<> on_map_change;
+    Callback<wire::HeartbeatRequest&> fill_heartbeat;
+    Callback<Status> on_unreachable;  // A heartbeat failed with kTimeout or kPermissionDenied.
+  };
+
+  ClusterMonitor(Runtime& runtime, const ClusterDefinition& cluster, const CoreOptions& options,
+                 Handlers handlers);
+
+  // A response whose body is not `expected` is an error. Cancelling the task drops the call.
+  Task<Response> call(wire::Message request, wire::Message::BodyCase expected);
+  // As above, with another unreachable timeout or none.
+  Task<Response> call(wire::Message request, wire::Message::BodyCase expected,
+                      std::optional<Duration> unreachable_timeout);
+
+  // Returns at once if a map is loaded. Heartbeats start with the first map.
+  Task<Status> load_map(Duration unreachable_timeout);
+  const wire::ClusterMap& get_map() const { return map_; }
+  uint32_t get_group_count() const { return group_count_; }
+  const auto& get_members(GroupId group) const {
+    return map_.groups(static_cast<int>(group.value)).members();
+  }
+  bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
+
+  // Fetches the map if `version` is newer than the loaded one.
+  void observe_map_version(uint64_t version);
+  // Sends a heartbeat soon, which refreshes the map and the suspected servers.
+  void request_refresh();
+  // Sets the shortest writer_timeout of the open epochs; empty if there is none.
+  void set_lease_timeout(std::optional<Duration> writer_timeout);
+
+ private:
+  Task<Status> fetch_map(std::optional<Duration> unreachable_timeout);
+  Task<> send_heartbeat();
+  void schedule_heartbeat();
+
+  Runtime& runtime_;
+  const Settings& settings_;
+  const CoreOptions& options_;
+  Handlers handlers_;
+  LeaderChannel leader_;
+
+  wire::ClusterMap map_;
+  std::atomic<uint32_t> group_count_ = 0;
+  bool is_fetching_map_ = false;
+  uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
+  std::set<ServerId> suspected_servers_;
+
+  std::optional<Duration> lease_timeout_;
+  Time last_heartbeat_time_;
+  bool is_refresh_requested_ = false;
+  bool is_heartbeat_outstanding_ = false;
+  std::unique_ptr<Timer> heartbeat_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "protocol/schema/common.pb.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::client {
+
+// See ClientOptions.
+struct CoreOptions {
+  size_t write_buffer_bytes = size_t{128} << 20;
+  Duration unreachable_timeout = std::chrono::minutes(5);
+  wire::ProcessIdentity process;  // A `client_id` of 0 is replaced by a random one.
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/session/epoch_catalog.h"
+#include "common/identifiers.h"
+#include "common/task.h"
+#include "protocol/data/digest.h"
+#include "protocol/schema/coordinator_service.pb.h"
+#include "runtime/runtime.h"
+
+// State that callers share with the loop. Constant and atomic fields may be used on either side.
+namespace epochstore::client {
+
+struct ContainerState {
+  const ContainerId id;
+  const std::string name;
+  // The highest committed epoch that this client has seen. Only the loop changes it.
+  std::atomic<EpochNumber> observed_epoch = 0;
+  // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
+  std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
+
+  EpochNumber observe_epoch(EpochNumber epoch) {
+    if (epoch > observed_epoch) observed_epoch = epoch;
+    return observed_epoch;
+  }
+};
+
+struct RankSession;
+
+// All ranks of this client in one epoch.
+struct EpochSession {
+  const std::shared_ptr<ContainerState> container;
+  const EpochNumber epoch;
+  EpochCatalog catalog;
+  // The epoch is decided, or cannot commit because a rank of this client will never finish.
+  std::atomic<bool> is_closed = false;
+  std::atomic<bool> has_progress = false;  // Since the last heartbeat.
+  // Calls that wait for servers: for a catalog lookup, or for buffer space that any epoch holds.
+  std::atomic<size_t> server_wait_count = 0;
+
+  // The remaining fields belong to the loop.
+  Duration writer_timeout{};
+  uint64_t min_map_version = 0;  // Acknowledgements count only under a map that is this new.
+  size_t unfinished_rank_count = 0;
+  size_t pending_batch_count = 0;
+  std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
+  bool is_abort_requested = false;
+  std::optional<Result<CommitResult>> outcome;
+  Status last_unreachable_error;
+  Notifier on_change;  // Of `outcome` or `last_unreachable_error`.
+};
+
+struct RankSession {
+  const uint32_t rank;
+  const uint64_t id;
+  const bool is_independent;
+  // These two are set by the join, before a caller sees the session.
+  std::shared_ptr<EpochSession> epoch;
+  std::vector<std::shared_ptr<EpochSession>> dependencies;  // Ascending.
+  std::atomic<bool> is_outcome_observed = false;
+
+  // The remaining fields belong to the loop.
+  size_t pending_batch_count = 0;
+  std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
+  bool is_finished = false;            // Its finish has been, or will be, sent.
+  Time acknowledgement_time;
+
+  // `result` is about to be returned to the application.
+  void observe_outcome(const Result<CommitResult>& result) {
+    if (result.is_ok() || result.status().code() == ErrorCode::kEpochAborted) {
+      is_outcome_observed = true;
+    }
+  }
+};
+
+}  // namespace epochstore::client

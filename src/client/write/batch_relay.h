@@ -1,0 +1,34 @@
+// The delivery of a batch through one member of its group, the relay, to other members. See
+// "Relayed writes" in docs/replication.md.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+
+#include "client/write/pending_batch.h"
+#include "protocol/schema/storage_service.pb.h"
+
+namespace epochstore::client {
+
+using TargetPredicate = absl::FunctionRef<bool(const BatchTarget&)>;
+
+// Chooses the relay of a new batch by `turn`. An impaired member gets its copy directly, so that no
+// relay waits for it.
+void choose_relay(PendingBatch& pending, uint64_t turn, TargetPredicate is_impaired);
+
+// Makes a member that has acknowledged the batch the relay to the unacknowledged members for which
+// `is_cut_off` holds. If it returns true, the caller queues the batch for `pending.relay` again.
+bool choose_quorum_relay(PendingBatch& pending, Time now, TargetPredicate is_impaired,
+                         TargetPredicate is_cut_off);
+
+// `batches` are those of one frame to `server`.
+void add_relays(ServerId server, std::span<const PendingPointer> batches,
+                wire::WriteRequest& request);
+void record_relay_acknowledgements(std::span<const PendingPointer> batches,
+                                   const wire::WriteResponse& response);
+
+// Returns the servers that the relay did not reach, for which the caller queues the batch.
+absl::InlinedVector<ServerId, 3> clear_relay(PendingBatch& pending);
+
+}  // namespace epochstore::client

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/session/cluster_monitor.h"
+#include "client/session/server_link.h"
+#include "client/write/pending_batch.h"
+
+namespace epochstore::client {
+
+// Delivers batches to the members of their groups, in frames that are shared by all ranks. Used on
+// the loop only.
+class BatchSender {
+ public:
+  // Runs once per batch: with success, with the reason why it is undeliverable, or with
+  // kEpochAborted if its epoch was closed meanwhile. It must not call the sender.
+  using DoneHandler = Callback<const OutgoingBatch&, const Status&>;
+
+  BatchSender(Runtime& runtime, const Settings& settings, const CoreOptions& options,
+              ClusterMonitor& monitor, DoneHandler on_done);
+
+  void send_batches(std::vector<OutgoingBatch> batches);
+  void apply_map_change();
+
+ private:
+  struct ServerQueue {
+    std::deque<PendingPointer> batches;   // Entries that are not kQueued are skipped.
+    std::vector<PendingPointer> retries;  // Join `batches` at the next tick.
+    size_t sent_bytes = 0;                // Unacknowledged.
+    size_t uncredited_bytes = 0;
+    bool is_awaiting_credit = false;
+    bool has_quorum_relay = false;  // Some of `batches` may be relayed despite the settings.
+    bool is_blocking = false;       // Silent, and the writer has had nothing else to wait for.
+    Time lagging_until;
+    Time last_response_time;
+
+    bool has_work() const { return !batches.empty() || sent_bytes != 0 || is_awaiting_credit; }
+  };
+
+  void assign_targets(const PendingPointer& pending);
+  void send_all_queued();
+  void send_queued(ServerId server);
+  // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
+  size_t measure_queue(ServerId server, size_t max_bytes);
+  void request_credit(ServerId server, size_t byte_count);
+  void return_credit(ServerId server, size_t byte_count);
+  // Returns the size of the frame: at least one batch, or 0 if none is queued.
+  size_t send_frame(ServerId server, size_t max_bytes, bool is_credited);
+  void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
+                             const Response& response);
+  void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
+  void fail_queued(ServerId server, const Status& error);
+
+  void relay_for_quorum(const PendingPointer& pending, Time now);
+  bool has_relay_failed(PendingBatch& pending, Time now);
+  // Queues the batch for the targets that its relay did not reach. Returns whether there are any.
+  bool end_relay(const PendingPointer& pending);
+
+  bool is_unreachable(const BatchTarget& target);
+  bool is_lagging(const BatchTarget& target) const;
+  bool is_impaired(const BatchTarget& target) {
+    return is_unreachable(target) || is_lagging(target);
+  }
+  // The connection has failed, or is silent while the writer has nothing else to wait for.
+  bool is_link_blocked(ServerId server);
+  bool can_skip(const BatchTarget& target);
+  bool has_current_map(const PendingBatch& pending) const;
+  void evaluate_batch(PendingBatch& pending);
+  void complete_batch(PendingBatch& pending, const Status& status);
+
+  void start_tick_timer();
+  void handle_tick();
+  void mark_blocking_servers();
+  bool has_impaired_server();
+  void scan_batches(bool is_any_server_impaired);
+  void check_deadlines(PendingBatch& pending, Time now);
+
+  Runtime& runtime_;
+  const Settings& settings_;
+  const CoreOptions& options_;
+  ClusterMonitor& monitor_;
+  DoneHandler on_done_;
+  PendingList pending_;              // In order of submission.
+  std::vector<ServerQueue> queues_;  // Indexed by server id.
+  ServerPool links_;
+  uint64_t relay_choice_count_ = 0;
+  uint64_t tick_count_ = 0;
+  std::unique_ptr<Timer> tick_timer_;
+  double& frame_count_;
+  double& sent_byte_count_;
+};
+
+}  // namespace epochstore::client

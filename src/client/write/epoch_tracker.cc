@@ -1,0 +1,312 @@
+#include "client/write/epoch_tracker.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::client {
+namespace {
+
+// How long a finish waits to share a request with those of this client's other ranks.
+constexpr Duration kFinishDelay = std::chrono::milliseconds(10);
+constexpr size_t kMaxReasonBytes = 1024;
+
+bool is_committed(const EpochSession& session) {
+  return session.outcome && session.outcome->is_ok();
+}
+
+std::string describe_ranks(const wire::EpochInfo& info) {
+  std::vector<std::string> ranks;
+  for (const wire::EpochInfo::Rank& rank : info.ranks()) {
+    ranks.push_back(rank.host().empty() ? fmt::format("rank {}", rank.rank())
+                                        : fmt::format("rank {} on {}, pid {}", rank.rank(),
+                                                      quote_text(rank.host()), rank.pid()));
+  }
+  if (info.rank_count() > ranks.size()) {
+    ranks.push_back(fmt::format("{} more ranks", info.rank_count() - ranks.size()));
+  }
+  return ranks.empty() ? "" : fmt::format(" ({})", fmt::join(ranks, "; "));
+}
+
+Result<CommitResult> decode_outcome(EpochNumber epoch, const Response& response) {
+  RETURN_IF_ERROR(response);
+  const wire::EpochInfo& info = response->message.epoch_info();
+  if (info.state() == wire::EpochInfo::COMMITTED) return CommitResult{epoch, info.min_copy_count()};
+  if (info.state() == wire::EpochInfo::ABORTED) {
+    return make_error(ErrorCode::kEpochAborted, "epoch {} was aborted: {}{}", epoch, info.detail(),
+                      describe_ranks(info));
+  }
+  return make_error(ErrorCode::kTimeout, "the outcome of epoch {} is no longer recorded", epoch);
+}
+
+// The dependency is not cleared here: a retry loop would then commit on the base that vanished.
+Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks) {
+  if (error.code() != ErrorCode::kEpochAborted) return error;
+  for (const auto& rank : ranks) {
+    for (const auto& dependency : rank->dependencies) {
+      if (!dependency->outcome || dependency->outcome->is_ok()) continue;
+      return make_error(error.code(),
+                        "{}; rank {} has not observed the outcome of epoch {}: wait for the result "
+                        "of its commit, or open an independent epoch",
+                        error.message(), rank->rank, dependency->epoch);
+    }
+  }
+  return error;
+}
+
+wire::Message make_abort_request(ContainerId container, EpochNumber epoch, uint32_t rank,
+                                 uint64_t session, std::string reason) {
+  wire::Message request;
+  wire::AbortEpochRequest& abort = *request.mutable_abort_epoch();
+  abort.set_container(container.value);
+  abort.set_epoch(epoch);
+  abort.set_rank(rank);
+  abort.set_session(session);
+  reason.resize(std::min(reason.size(), kMaxReasonBytes));
+  abort.set_reason(std::move(reason));
+  return request;
+}
+
+}  // namespace
+
+struct EpochTracker::Join {
+  std::shared_ptr<ContainerState> container;
+  EpochNumber epoch = 0;
+  Ranks ranks;
+  Callback<Status> on_result;
+  bool is_abandoned = false;  // The caller has stopped waiting.
+};
+
+Task<Result<EpochTracker::Ranks>> EpochTracker::join_epoch(
+    std::shared_ptr<ContainerState> container, EpochNumber epoch,
+    std::span<const EpochOptions> options) {
+  Completion<Status> completion;
+  const auto join = std::make_shared<Join>(Join{
+      .container = std::move(container), .epoch = epoch, .on_result = completion.make_callback()});
+  const absl::Cleanup stop_waiting = [&] { join->is_abandoned = true; };
+  cleanup_.spawn(run_join(join, prepare_join(*join, options)));
+  CO_RETURN_IF_ERROR(co_await completion);
+  co_return join->ranks;
+}
+
+const EpochTracker::Ranks& EpochTracker::prune_history(ContainerId container, uint32_t rank) {
+  Ranks& history = rank_histories_[{container, rank}];
+  // A committed independent epoch is a new base, whatever happened before it.
+  EpochNumber base_epoch = 0;
+  for (const auto& earlier : history) {
+    if (earlier->is_independent && is_committed(*earlier->epoch)) {
+      base_epoch = std::max(base_epoch, earlier->epoch->epoch);
+    }
+  }
+  std::erase_if(history, [&](const auto& earlier) {
+    return earlier->is_outcome_observed || is_committed(*earlier->epoch) ||
+           earlier->epoch->epoch < base_epoch;
+  });
+  std::ranges::sort(history, {}, [](const auto& earlier) { return earlier->epoch->epoch; });
+  return history;
+}
+
+wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOptions> options) {
+  wire::Message request;
+  wire::JoinEpochRequest& body = *request.mutable_join_epoch();
+  body.set_container(join.container->id.value);
+  body.set_epoch(join.epoch);
+  body.set_run_id(options.front().run_id);
+  body.set_writer_count(options.front().writer_count);
+  if (const auto& timeout = options.front().writer_timeout) {
+    body.set_writer_timeout_ms(static_cast<uint64_t>(timeout->count()));
+  }
+  *body.mutable_process() = options_.process;
+
+  for (const EpochOptions& rank_options : options) {
+    const auto rank = std::make_shared<RankSession>(
+        rank_options.rank, runtime_.generate_random() | 1, rank_options.independent);
+    wire::JoinEpochRequest::Rank& entry = *body.add_ranks();
+    entry.set_rank(rank->rank);
+    entry.set_session(rank->id);
+    for (const auto& earlier : prune_history(join.container->id, rank->rank)) {
+      if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
+      entry.add_dependencies(earlier->epoch->epoch);
+      rank->dependencies.push_back(earlier->epoch);
+    }
+    join.ranks.push_back(rank);
+  }
+  return request;
+}
+
+Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request) {
+  const Response response =
+      co_await monitor_.call(std::move(request), wire::Message::kJoinEpochResponse);
+  const bool may_have_joined = response.is_ok() || response.status().code() == ErrorCode::kTimeout;
+  if (response.is_ok() && !join->is_abandoned) {
+    const wire::JoinEpochResponse& body = response->message.join_epoch_response();
+    join->container->observe_epoch(body.highest_committed_epoch());
+    const std::shared_ptr<EpochSession> session = open_session(*join);
+    session->writer_timeout = std::chrono::milliseconds(
+        std::clamp<uint64_t>(body.writer_timeout_ms(), 1, std::numeric_limits<uint32_t>::max()));
+    session->min_map_version = body.map_version();
+    monitor_.observe_map_version(body.map_version());
+    session->unfinished_rank_count += join->ranks.size();
+    for (const auto& rank : join->ranks) {
+      rank->epoch = session;
+      rank_histories_[{join->container->id, rank->rank}].push_back(rank);
+    }
+    update_lease_timeout();
+    join->on_result(Status());
+    co_return;
+  }
+  join->on_result(explain_join_error(response.status(), join->ranks));
+  if (!may_have_joined) co_return;
+  runtime_.get_metrics().increment("client_abandoned_joins_total");
+  const RankSession& rank = *join->ranks.front();
+  static_cast<void>(co_await monitor_.call(
+      make_abort_request(join->container->id, join->epoch, rank.rank, rank.id,
+                         "open_epoch() was interrupted or timed out"),
+      wire::Message::kEpochInfo, std::nullopt));
+}
+
+std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
+  std::shared_ptr<EpochSession>& session = open_epochs_[{join.container->id, join.epoch}].session;
+  if (session) return session;
+  session = std::make_shared<EpochSession>(join.container, join.epoch);
+  // Waiting from the start tells writers of an abort before they have sent everything.
+  wire::Message request;
+  request.mutable_get_epoch()->set_container(join.container->id.value);
+  request.mutable_get_epoch()->set_epoch(join.epoch);
+  request.mutable_get_epoch()->set_wait_for_decision(true);
+  tasks_.spawn(request_decision(session, std::move(request)));
+  monitor_.request_refresh();
+  return session;
+}
+
+void EpochTracker::finish_rank(RankSession& rank, const Digest& digest) {
+  buffer_.forward_batches();
+  rank.final_digest = digest;
+  if (rank.pending_batch_count == 0) queue_finish(rank);
+}
+
+void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
+  ++batch.rank->pending_batch_count;
+  ++batch.rank->epoch->pending_batch_count;
+}
+
+void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& status) {
+  RankSession& rank = *batch.rank;
+  buffer_.release_batch(batch);
+  rank.epoch->has_progress.store(true, std::memory_order_relaxed);
+  --rank.epoch->pending_batch_count;
+  --rank.pending_batch_count;
+  if (!status.is_ok() && !rank.epoch->is_closed) {
+    runtime_.get_metrics().increment("client_undeliverable_batches_total");
+    abort_epoch(rank, status.to_string());
+  }
+  if (rank.pending_batch_count == 0 && rank.final_digest) queue_finish(rank);
+}
+
+void EpochTracker::queue_finish(RankSession& rank) {
+  const std::shared_ptr<EpochSession>& session = rank.epoch;
+  if (session->is_closed || !rank.final_digest) return;
+  rank.is_finished = true;
+  rank.acknowledgement_time = runtime_.get_time();
+  runtime_.get_metrics().set_gauge(
+      "client_last_acknowledgement_seconds",
+      std::chrono::duration<double>(rank.acknowledgement_time.time_since_epoch()).count());
+  wire::FinishEpochRequest::Rank& finish = session->unsent_finishes.emplace_back();
+  finish.set_rank(rank.rank);
+  finish.set_session(rank.id);
+  *finish.mutable_digest() = encode_digest(*rank.final_digest);
+
+  const bool is_last = --session->unfinished_rank_count == 0;
+  if (!is_last && session->unsent_finishes.size() > 1) return;
+  open_epochs_.at({session->container->id, session->epoch}).finish_timer =
+      runtime_.start_timer(is_last ? Duration{} : kFinishDelay,
+                           [this, session] { cleanup_.spawn(send_finishes(session)); });
+}
+
+Task<> EpochTracker::send_finishes(std::shared_ptr<EpochSession> session) {
+  runtime_.get_metrics().increment("client_finish_requests_total");
+  const auto finishes = std::exchange(session->unsent_finishes, {});
+  wire::Message request;
+  wire::FinishEpochRequest& body = *request.mutable_finish_epoch();
+  body.set_container(session->container->id.value);
+  body.set_epoch(session->epoch);
+  body.mutable_ranks()->Add(finishes.begin(), finishes.end());
+  const Response response =
+      co_await monitor_.call(std::move(request), wire::Message::kEmpty, std::nullopt);
+  if (response.is_ok() || session->outcome) co_return;
+  co_await request_decision(
+      session, make_abort_request(session->container->id, session->epoch, finishes.front().rank(),
+                                  finishes.front().session(),
+                                  "the finish was refused: " + response.status().to_string()));
+}
+
+void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
+  const std::shared_ptr<EpochSession>& session = rank.epoch;
+  if (!rank.is_finished) {
+    session->is_closed = true;
+    buffer_.wake_waiters();
+  }
+  if (session->outcome || std::exchange(session->is_abort_requested, true)) return;
+  cleanup_.spawn(
+      request_decision(session, make_abort_request(session->container->id, session->epoch,
+                                                   rank.rank, rank.id, std::move(reason))));
+}
+
+Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
+                                      wire::Message request) {
+  const Response response =
+      co_await monitor_.call(std::move(request), wire::Message::kEpochInfo, std::nullopt);
+  if (!session->outcome) record_outcome(*session, decode_outcome(session->epoch, response));
+}
+
+void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> outcome) {
+  if (outcome.is_ok()) session.container->observe_epoch(session.epoch);
+  session.outcome = std::move(outcome);
+  session.is_closed = true;
+  open_epochs_.erase({session.container->id, session.epoch});
+  update_lease_timeout();
+  buffer_.wake_waiters();
+  session.on_change.notify_all();
+}
+
+Task<Result<CommitResult>> EpochTracker::wait_for_decision(std::shared_ptr<RankSession> rank) {
+  EpochSession& session = *rank->epoch;
+  if (!session.outcome) co_await session.on_change.wait();
+  if (!session.outcome) co_return session.last_unreachable_error;
+  Result<CommitResult> outcome = *session.outcome;
+  if (outcome.is_ok()) outcome->acknowledgement_time = rank->acknowledgement_time;
+  co_return outcome;
+}
+
+void EpochTracker::update_lease_timeout() {
+  std::optional<Duration> timeout;
+  for (const auto& [key, open_epoch] : open_epochs_) {
+    timeout = std::min(timeout.value_or(Duration::max()), open_epoch.session->writer_timeout);
+  }
+  monitor_.set_lease_timeout(timeout);
+}
+
+void EpochTracker::fill_heartbeat(wire::HeartbeatRequest& heartbeat) {
+  for (const auto& [key, open_epoch] : open_epochs_) {
+    EpochSession& session = *open_epoch.session;
+    wire::HeartbeatRequest::Epoch& entry = *heartbeat.add_epochs();
+    entry.set_container(key.first.value);
+    entry.set_epoch(key.second);
+    entry.set_has_progress(session.has_progress.exchange(false) ||
+                           session.pending_batch_count != 0 || session.server_wait_count != 0);
+  }
+}
+
+void EpochTracker::handle_unreachable(const Status& error) {
+  for (const auto& [key, open_epoch] : open_epochs_) {
+    open_epoch.session->last_unreachable_error = make_error(
+        error.code(), "the outcome of epoch {} is unknown: {}", key.second, error.message());
+    open_epoch.session->on_change.notify_all();
+  }
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/session/cleanup_tasks.h"
+#include "client/session/cluster_monitor.h"
+#include "client/session/sessions.h"
+#include "client/write/batch_sender.h"
+#include "client/write/write_buffer.h"
+
+namespace epochstore::client {
+
+// Takes this client's ranks through join, finish or abort, and the decision. Coordinator traffic is
+// per epoch, not per rank. Used on the loop only.
+class EpochTracker {
+ public:
+  using Ranks = std::vector<std::shared_ptr<RankSession>>;
+
+  EpochTracker(Runtime& runtime, const CoreOptions& options, ClusterMonitor& monitor,
+               WriteBuffer& buffer, CleanupTasks& cleanup)
+      : runtime_(runtime),
+        options_(options),
+        monitor_(monitor),
+        buffer_(buffer),
+        cleanup_(cleanup) {}
+
+  // `options` are valid and agree on everything but `rank` and `independent`. If the task is
+  // cancelled, the ranks may have joined, so the epoch is aborted.
+  Task<Result<Ranks>> join_epoch(std::shared_ptr<ContainerState> container, EpochNumber epoch,
+                                 std::span<const EpochOptions> options);
+  // The rank has submitted its last batch. It finishes once all of them are acknowledged.
+  void finish_rank(RankSession& rank, const Digest& digest);
+  // The epoch can still commit if the rank has finished.
+  void abort_epoch(const RankSession& rank, std::string reason);
+  // Fails with kTimeout while the coordinators are unreachable.
+  static Task<Result<CommitResult>> wait_for_decision(std::shared_ptr<RankSession> rank);
+
+  static void handle_batch_submitted(const OutgoingBatch& batch);
+  void handle_batch_done(const OutgoingBatch& batch, const Status& status);
+  void fill_heartbeat(wire::HeartbeatRequest& heartbeat);
+  void handle_unreachable(const Status& error);
+
+ private:
+  using EpochKey = std::pair<ContainerId, EpochNumber>;
+  struct OpenEpoch {
+    std::shared_ptr<EpochSession> session;
+    std::unique_ptr<Timer> finish_timer;
+  };
+  struct Join;
+
+  // Drops what later epochs of `rank` need not depend on, and returns the rest.
+  const Ranks& prune_history(ContainerId container, uint32_t rank);
+  wire::Message prepare_join(Join& join, std::span<const EpochOptions> options);
+  Task<> run_join(std::shared_ptr<Join> join, wire::Message request);
+  std::shared_ptr<EpochSession> open_session(const Join& join);
+
+  void queue_finish(RankSession& rank);
+  Task<> send_finishes(std::shared_ptr<EpochSession> session);
+  // Sends a request that is answered with the decision.
+  Task<> request_decision(std::shared_ptr<EpochSession> session, wire::Message request);
+  void record_outcome(EpochSession& session, Result<CommitResult> outcome);
+  void update_lease_timeout();
+
+  Runtime& runtime_;
+  const CoreOptions& options_;
+  ClusterMonitor& monitor_;
+  WriteBuffer& buffer_;
+  CleanupTasks& cleanup_;
+  std::map<EpochKey, OpenEpoch> open_epochs_;
+  std::map<std::pair<ContainerId, uint32_t>, Ranks> rank_histories_;  // Ascending by epoch.
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "client/session/sessions.h"
+#include "common/buffer.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::client {
+
+struct BufferCharge;
+
+struct OutgoingBatch {
+  std::shared_ptr<RankSession> rank;
+  GroupId group;
+  Buffer bytes;
+  std::shared_ptr<BufferCharge> charge;
+};
+
+// kRelayed: the batch's relay is to pass it on.
+enum class Delivery : uint8_t { kQueued, kRelayed, kSent, kAcknowledged, kRefused };
+
+struct BatchTarget {
+  ServerId server;
+  uint64_t assignment = 0;  // A server that left the group and rejoined has dropped its batches.
+  Delivery delivery = Delivery::kQueued;
+  bool was_unavailable = false;  // It answered that it cannot take the batch yet.
+  bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
+};
+
+struct PendingBatch;
+using PendingPointer = std::shared_ptr<PendingBatch>;
+using PendingList = std::list<PendingPointer>;
+
+// A batch and the state of its delivery to each member of its group.
+struct PendingBatch {
+  OutgoingBatch batch;
+  absl::InlinedVector<BatchTarget, 3> targets;
+  std::optional<ServerId> relay;  // Set while any target is kRelayed.
+  Time relay_time = Time::min();  // When a relay was last chosen.
+  Time submit_time;
+  std::optional<Time> quorum_time;
+  std::unique_ptr<Status> last_error;
+  bool is_done = false;
+  PendingList::iterator position;
+
+  // Returns null if the batch is done, or if `server` is no longer a member.
+  BatchTarget* find_target(ServerId server, Delivery delivery) {
+    if (is_done) return nullptr;
+    const auto target = std::ranges::find(targets, server, &BatchTarget::server);
+    return target != targets.end() && target->delivery == delivery ? &*target : nullptr;
+  }
+};
+
+}  // namespace epochstore::client

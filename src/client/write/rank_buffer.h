@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "client/write/write_buffer.h"
+#include "protocol/data/batch.h"
+
+namespace epochstore::client {
+
+// Turns one rank's records into batches. A large record becomes a batch at once, and is copied only
+// into it. Small records are staged in call order, and later encoded by group into shared
+// allocations. Thread-safe, because any writer may flush it.
+class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
+ public:
+  RankBuffer(WriteBuffer& buffer, std::shared_ptr<RankSession> session)
+      : buffer_(buffer), session_(std::move(session)) {}
+  RankBuffer(const RankBuffer&) = delete;
+  RankBuffer& operator=(const RankBuffer&) = delete;
+  ~RankBuffer();
+
+  // Appends `record` with the rank's next sequence number.
+  void add_record(GroupId group, const Record& record);
+  // As above, but `fill_payload` writes the payload in place.
+  void add_record(GroupId group, Record record, size_t payload_bytes,
+                  absl::FunctionRef<void(char*)> fill_payload);
+  // Submits the staged records, and returns the digest of all batches so far.
+  Digest flush();
+
+ private:
+  // In a staging block, followed by the record's key, region and payload.
+  struct StagedRecord {
+    ObjectId object;
+    uint64_t sequence;
+    uint16_t key_bytes;
+    uint16_t region_bytes;
+    uint16_t payload_bytes;
+    RecordKind kind;
+
+    Record get_record() const;
+  };
+  struct StagedEntry {
+    GroupId group;
+    uint32_t field_bytes = 0;
+    const StagedRecord* record = nullptr;
+  };
+  using Entries = std::span<const StagedEntry>;
+
+  // Returns the address of the payload.
+  char* stage_record(GroupId group, const Record& record, size_t payload_bytes);
+  void flush_staged();
+  // Encodes and submits a prefix of `entries`, which are sorted by group; returns its length.
+  size_t submit_staged(Entries entries);
+  uint32_t take_batch_sequence(GroupId group);
+  OutgoingBatch finish_batch(GroupId group, BatchBuilder& builder);
+  void release_staged();
+
+  WriteBuffer& buffer_;
+  const std::shared_ptr<RankSession> session_;
+  std::mutex mutex_;
+  std::vector<Buffer> blocks_;
+  size_t last_block_used_bytes_ = 0;
+  std::vector<StagedEntry> entries_;
+  size_t staged_bytes_ = 0;  // As charged to the write buffer.
+  uint64_t ticket_ = 0;      // 0 while nothing is staged.
+  uint64_t record_count_ = 0;
+  // Per group, in pages, because a rank may write to a few of 10,000 groups or to all of them.
+  std::map<uint32_t, std::vector<uint32_t>> batch_counts_;
+  Digest digest_;
+};
+
+}  // namespace epochstore::client

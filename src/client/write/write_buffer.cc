@@ -1,0 +1,99 @@
+#include "client/write/write_buffer.h"
+
+#include <algorithm>
+
+#include "client/write/rank_buffer.h"
+
+namespace epochstore::client {
+namespace {
+
+// Memory per batch besides its bytes.
+constexpr size_t kBatchOverheadBytes = 256;
+// Batches wait for this many bytes or this long, so that small writes share frames and wake-ups.
+constexpr size_t kForwardBytes = size_t{2} << 20;
+constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
+
+}  // namespace
+
+WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, size_t capacity_bytes,
+                         Callback<std::vector<OutgoingBatch>> on_batches)
+    : runtime_(runtime),
+      dispatcher_(dispatcher),
+      capacity_bytes_(capacity_bytes),
+      on_batches_(std::move(on_batches)) {}
+
+void WriteBuffer::submit_batches(std::span<OutgoingBatch> batches, size_t allocated_bytes) {
+  const size_t charged_bytes = allocated_bytes + batches.size() * kBatchOverheadBytes;
+  const auto charge = std::make_shared<BufferCharge>(charged_bytes, batches.size());
+  for (OutgoingBatch& batch : batches) batch.charge = charge;
+  batch_bytes_ += charged_bytes;
+
+  std::unique_lock lock(mutex_);
+  const size_t previous_bytes = submitted_bytes_;
+  submitted_bytes_ += charged_bytes;
+  std::ranges::move(batches, std::back_inserter(submitted_batches_));
+  const bool has_reached_limit =
+      previous_bytes < kForwardBytes && submitted_bytes_ >= kForwardBytes;
+  lock.unlock();
+  if (has_reached_limit) {
+    dispatcher_.post([this] { forward_batches(); });
+  } else if (previous_bytes == 0) {
+    dispatcher_.post([this] {
+      forward_timer_ = runtime_.start_timer(kForwardDelay, [this] { forward_batches(); });
+    });
+  }
+}
+
+void WriteBuffer::forward_batches() {
+  std::unique_lock lock(mutex_);
+  std::vector<OutgoingBatch> batches = std::exchange(submitted_batches_, {});
+  submitted_bytes_ = 0;
+  lock.unlock();
+  if (!batches.empty()) on_batches_(std::move(batches));
+}
+
+void WriteBuffer::release_batch(const OutgoingBatch& batch) {
+  if (--batch.charge->batch_count != 0) return;
+  batch_bytes_ -= batch.charge->byte_count;
+  // The margin lets a woken writer add many records before it waits again.
+  if (batch_bytes_ == 0 || staged_bytes_ + batch_bytes_ <= capacity_bytes_ - capacity_bytes_ / 8) {
+    wake_waiters();
+  }
+}
+
+void WriteBuffer::wake_waiters() {
+  if (!std::exchange(has_waiters_, false)) return;
+  wake_timer_ = runtime_.start_timer({}, [this] { on_space_.notify_all(); });
+}
+
+Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
+  runtime_.get_metrics().increment("client_write_buffer_waits_total");
+  forward_batches();
+  while (is_full() && batch_bytes_ != 0 && !epoch.is_closed) {
+    has_waiters_ = true;
+    co_await on_space_.wait();
+  }
+}
+
+uint64_t WriteBuffer::add_rank(std::weak_ptr<RankBuffer> rank) {
+  const std::scoped_lock lock(mutex_);
+  staging_ranks_.emplace(next_ticket_, std::move(rank));
+  return next_ticket_++;
+}
+
+void WriteBuffer::remove_rank(uint64_t ticket) {
+  const std::scoped_lock lock(mutex_);
+  staging_ranks_.erase(ticket);
+}
+
+void WriteBuffer::limit_staged_bytes() {
+  while (staged_bytes_ > capacity_bytes_ / 2) {
+    std::unique_lock lock(mutex_);
+    if (staging_ranks_.empty()) return;
+    const auto oldest = staging_ranks_.extract(staging_ranks_.begin());
+    lock.unlock();
+    if (const std::shared_ptr<RankBuffer> rank = oldest.mapped().lock()) rank->flush();
+  }
+}
+
+}  // namespace epochstore::client

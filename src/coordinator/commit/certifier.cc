@@ -1,0 +1,251 @@
+#include "coordinator/commit/certifier.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// A replica that keeps making progress delays a commit by at most this many lag_timeouts.
+constexpr int kMaxLagTimeoutCount = 3;
+constexpr size_t kMaxListedServerCount = 8;
+
+}  // namespace
+
+Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id)
+    : context_(context),
+      monitor_(monitor),
+      id_(id),
+      base_epoch_(get_container().get_committed_epoch()),
+      expected_(context.state.find_open_epoch(id)->get_digest()),
+      open_map_version_(context.state.find_open_epoch(id)->get_open_map_version()),
+      start_time_(context.get_time()),
+      // Differs from the attempts of any earlier certifier, of this leader or another.
+      next_attempt_((context.applied_index << 24) + 1) {
+  reset_reports();
+}
+
+const Container& Certifier::get_container() const {
+  return context_.state.get_containers().at(id_.container);
+}
+
+void Certifier::reset_reports() {
+  tally_.emplace(context_.get_membership());
+  incarnations_.assign(context_.get_membership().get_server_count(), 0);
+}
+
+void Certifier::set_report(uint32_t server, const wire::SealReport* report) {
+  if (std::exchange(incarnations_[server], 0) != 0) tally_->remove_report(server);
+  changed_servers_.insert(server);
+  if (!report || report->base_epoch() != base_epoch_) return;
+  incarnations_[server] = context_.get_membership().get_process(server).incarnation();
+  tally_->add_report(
+      server, *report, [this](uint32_t group, const wire::Member& member, bool is_complete) {
+        // A member that joined during the epoch has missed its first batches.
+        return member.assignment() > open_map_version_ ||
+               (!is_complete && !monitor_.is_caught_up(get_container(), group, member));
+      });
+}
+
+std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
+  const std::set<uint32_t> changed_servers = std::exchange(changed_servers_, {});
+  const std::set<uint32_t>& differing_groups = tally_->get_differing_groups();
+  std::set<uint32_t> ordered_servers;
+  const auto plan_group = [&](uint32_t id) {
+    const SealTally::Group& group = tally_->get_group(id);
+    for (const SealTally::Replica& replica : group.replicas) {
+      if (replica.has_report && replica.digest != group.candidate && plan_repair(id, replica)) {
+        ordered_servers.insert(replica.server);
+      }
+    }
+  };
+  if (include_unchanged) {
+    for (const uint32_t group : differing_groups) plan_group(group);
+  } else if (!differing_groups.empty()) {
+    for (const uint32_t server : changed_servers) {
+      for (const uint32_t group : context_.get_membership().get_groups_of(server)) {
+        if (differing_groups.contains(group)) plan_group(group);
+      }
+    }
+  }
+  return ordered_servers;
+}
+
+bool Certifier::is_usable_source(const SealTally::Replica& replica) const {
+  return replica.digest.batch_count != 0 && !monitor_.is_suspected(replica.server);
+}
+
+bool Certifier::add_sources(const SealTally::Group& group, const SealTally::Replica& target,
+                            wire::RepairOrder& order) const {
+  const int previous_count = order.sources_size();
+  for (const SealTally::Replica& source : group.replicas) {
+    if (source.digest != target.digest && is_usable_source(source) &&
+        std::ranges::count(order.sources(), source.server) == 0) {
+      order.add_sources(source.server);
+    }
+  }
+  return order.sources_size() != previous_count;
+}
+
+// A target that held batches the candidate lacks ends with the union and becomes the candidate,
+// so replicas converge in two rounds.
+bool Certifier::plan_repair(uint32_t id, const SealTally::Replica& target) {
+  const SealTally::Group& group = tally_->get_group(id);
+  Repair* previous = find_or_null(repairs_[target.server], id);
+  if (previous && is_repair_current(*previous, target)) {
+    // The source that reported first may be one that the target cannot reach.
+    return add_sources(group, target, previous->order);
+  }
+  Repair repair{.candidate = group.candidate, .issue_time = context_.get_time()};
+  if (!add_sources(group, target, repair.order)) return false;
+  repair.order.set_group(id);
+  repair.order.set_attempt(next_attempt_++);
+  repairs_[target.server][id] = std::move(repair);
+  context_.increment_metric("repair_orders_total");
+  return true;
+}
+
+bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica& target) const {
+  const SealTally::Group& group = tally_->get_group(repair.order.group());
+  if (repair.candidate != group.candidate) return false;
+  const Duration now = context_.get_time();
+  if (target.finished_repair_attempt == repair.order.attempt()) {
+    return now - repair.issue_time < context_.settings.heartbeat_interval;
+  }
+  const Duration progress_time =
+      std::max(repair.issue_time, monitor_.get_progress_time(target.server));
+  return now - progress_time < context_.settings.lag_timeout &&
+         std::ranges::all_of(
+             repair.order.sources(),
+             [&](uint32_t server) {
+               const auto source =
+                   std::ranges::find(group.replicas, server, &SealTally::Replica::server);
+               return source != group.replicas.end() && is_usable_source(*source);
+             });
+}
+
+void Certifier::add_repair_orders(uint32_t server, wire::SealOrder& order) const {
+  const auto* repairs = find_or_null(repairs_, server);
+  if (!repairs) return;
+  for (const auto& [group, repair] : *repairs) *order.add_repairs() = repair.order;
+}
+
+std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
+  if (std::optional<std::string> reason = find_abort_reason()) {
+    stored::Command command;
+    stored::AbortEpoch& abort = *command.mutable_abort_epoch();
+    abort.set_container(id_.container);
+    abort.set_epoch(id_.epoch);
+    abort.set_reason(*std::move(reason));
+    return command;
+  }
+  if (tally_->get_sum() != expected_ || tally_->get_short_group_count() != 0) return std::nullopt;
+  if (is_third_copy_awaited() || !may_commit) return std::nullopt;
+  return make_commit();
+}
+
+bool Certifier::is_third_copy_awaited() {
+  const Duration now = context_.get_time();
+  const Duration lag_timeout = context_.settings.lag_timeout;
+  if (!quorum_time_) quorum_time_ = now;
+  if (now - *quorum_time_ >= kMaxLagTimeoutCount * lag_timeout) return false;
+  for (uint32_t server = 0; server < incarnations_.size(); ++server) {
+    if (tally_->is_awaited(server) && !monitor_.is_suspected(server) &&
+        now - std::max(*quorum_time_, monitor_.get_progress_time(server)) < lag_timeout) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Empty while a repair or a returning server can still supply the missing batches. A server is not
+// awaited if it is removed and down, or has been down for stall_timeout. In an outage of most
+// servers or of a whole group, an abort would let no later epoch commit.
+std::optional<std::string> Certifier::describe_batch_loss() const {
+  const std::chrono::milliseconds timeout(get_container().get_settings().stall_timeout_ms());
+  const Membership& membership = context_.get_membership();
+  std::set<uint32_t> abandoned_servers;
+  for (const uint32_t server : monitor_.get_suspected_servers()) {
+    if (membership.get_groups_of(server).empty()) continue;
+    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
+        monitor_.get_sole_down_duration(server) >= timeout) {
+      abandoned_servers.insert(server);
+    }
+  }
+  const std::optional<Digest> sum = tally_->sum_agreed_digests(abandoned_servers);
+  if (!sum || *sum == expected_) return std::nullopt;
+  std::string reason = fmt::format(
+      "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
+      expected_.batch_count, sum->batch_count);
+  if (abandoned_servers.empty()) return reason;
+  std::vector<uint32_t> servers(abandoned_servers.begin(), abandoned_servers.end());
+  servers.resize(std::min(servers.size(), kMaxListedServerCount));
+  return fmt::format(
+      "{}, without unreachable servers {}, which are removed or down for stall_timeout of {} ms",
+      reason, servers, timeout.count());
+}
+
+std::optional<std::string> Certifier::find_abort_reason() {
+  const Duration now = context_.get_time();
+  const bool is_whole = tally_->get_sum() == expected_;
+  if (is_whole && !tally_->get_conflicting_groups().empty()) {
+    const SealTally::Group& group = tally_->get_group(*tally_->get_conflicting_groups().begin());
+    context_.increment_metric("catalog_conflict_aborts_total");
+    return "conflict: " + std::ranges::find_if(group.replicas, [&](const auto& replica) {
+                            return group.is_copy(replica) && !replica.catalog_conflict.empty();
+                          })->catalog_conflict;
+  }
+  if (is_whole && tally_->get_short_group_count() == 0) return std::nullopt;
+  if (!tally_->get_full_groups().empty()) {
+    context_.increment_metric("no_space_aborts_total");
+    return fmt::format("no_space: fewer than {} replicas of group {} have space", kMinCopyCount,
+                       *tally_->get_full_groups().begin());
+  }
+  // A report can predate the end of a flush that is being retried, hence the delay.
+  std::optional<std::string> loss = describe_batch_loss();
+  if (!loss) {
+    loss_time_.reset();
+  } else if (!loss_time_) {
+    loss_time_ = now;
+  } else if (now - *loss_time_ >= context_.settings.suspect_timeout) {
+    context_.increment_metric("lost_batch_aborts_total");
+    return loss;
+  }
+  const uint64_t timeout_ms = get_container().get_settings().epoch_timeout_ms();
+  if (now - start_time_ < std::chrono::milliseconds(timeout_ms)) return std::nullopt;
+  context_.increment_metric("certification_timeout_aborts_total");
+  return fmt::format("epoch_timeout of {} ms passed while it {}", timeout_ms, describe_wait());
+}
+
+stored::Command Certifier::make_commit() const {
+  stored::Command command;
+  stored::CommitEpoch& commit = *command.mutable_commit_epoch();
+  commit.set_container(id_.container);
+  commit.set_epoch(id_.epoch);
+  commit.set_base_epoch(base_epoch_);
+  commit.mutable_incarnations()->Add(incarnations_.begin(), incarnations_.end());
+  tally_->add_certificates(commit);
+  return command;
+}
+
+std::string Certifier::describe_wait() const {
+  std::vector<uint32_t> servers;
+  for (uint32_t server = 0; server < incarnations_.size(); ++server) {
+    const bool has_groups = !context_.get_membership().get_groups_of(server).empty();
+    if (tally_->is_awaited(server) || (has_groups && incarnations_[server] == 0)) {
+      servers.push_back(server);
+    }
+  }
+  const size_t server_count = servers.size();
+  servers.resize(std::min(server_count, kMaxListedServerCount));
+  return fmt::format(
+      "waits for {} servers {}: replicas reported {} of {} batches, and {} groups have fewer than "
+      "{} copies",
+      server_count, servers, tally_->get_sum().batch_count, expected_.batch_count,
+      tally_->get_short_group_count(), kMinCopyCount);
+}
+
+}  // namespace epochstore::coordinator

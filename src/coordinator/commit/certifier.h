@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/commit/seal_tally.h"
+#include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/server_monitor.h"
+
+namespace epochstore::coordinator {
+
+// Drives a container's lowest undecided epoch, once sealed, to a commit or abort command.
+class Certifier {
+ public:
+  Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id);
+
+  // Replaces the server's report; null withdraws it.
+  void set_report(uint32_t server, const wire::SealReport* report);
+  // Withdraws all reports, and adopts the current cluster map.
+  void reset_reports();
+
+  // Orders repairs in the groups that changed or, if `include_unchanged`, in all. Returns the
+  // servers that have a new order.
+  std::set<uint32_t> plan_repairs(bool include_unchanged);
+  void add_repair_orders(uint32_t server, wire::SealOrder& order) const;
+  // Empty while the epoch has to wait.
+  std::optional<stored::Command> decide_epoch(bool may_commit);
+  std::string describe_wait() const;
+
+  EpochNumber get_epoch() const { return id_.epoch; }
+  Duration get_start_time() const { return start_time_; }
+
+ private:
+  struct Repair {
+    wire::RepairOrder order;
+    Digest candidate;
+    Duration issue_time{};
+  };
+
+  const Container& get_container() const;
+  bool plan_repair(uint32_t group, const SealTally::Replica& target);
+  // Returns whether `order` lacked a usable source.
+  bool add_sources(const SealTally::Group& group, const SealTally::Replica& target,
+                   wire::RepairOrder& order) const;
+  bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
+  bool is_usable_source(const SealTally::Replica& replica) const;
+  bool is_third_copy_awaited();
+  std::optional<std::string> describe_batch_loss() const;
+  std::optional<std::string> find_abort_reason();
+  stored::Command make_commit() const;
+
+  LeaderContext& context_;
+  const ServerMonitor& monitor_;
+  const EpochId id_;
+  const EpochNumber base_epoch_;
+  const Digest expected_;
+  const uint64_t open_map_version_;
+  const Duration start_time_;
+  std::optional<SealTally> tally_;
+  std::vector<uint64_t> incarnations_;  // By server; 0 without a report.
+  std::set<uint32_t> changed_servers_;
+  std::map<uint32_t, std::map<uint32_t, Repair>> repairs_;  // By server, then group.
+  uint64_t next_attempt_;
+  std::optional<Duration> quorum_time_;
+  std::optional<Duration> loss_time_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <unordered_set>
+
+#include "coordinator/commit/certifier.h"
+#include "coordinator/leader/server_sessions.h"
+
+namespace epochstore::coordinator {
+
+// Seals epochs, collects the seal reports, and proposes each container's next decision.
+class CommitDriver {
+ public:
+  CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions);
+
+  // Called when a finish arrives. Sealing needs no durable state, so the servers flush while the
+  // last finish is being logged.
+  void anticipate_finish(const wire::FinishEpochRequest& request);
+  void handle_changes(const Changes& changes, bool has_map_changed);
+  void handle_report(uint32_t server, wire::SealReport report);
+  void handle_session_end(uint32_t server);
+  void handle_tick(bool may_commit);
+
+  void add_seal_orders(uint32_t server, const Container& container,
+                       wire::ContainerDirective& directive) const;
+  // Empty unless the epoch is being certified.
+  std::string describe_wait(EpochId id) const;
+
+ private:
+  struct EpochProgress {
+    std::unordered_set<uint32_t> finishing_ranks;  // Finished, in the log or not; never iterated.
+    bool is_sealed_early = false;
+    std::map<uint32_t, wire::SealReport> reports;  // By server, from its current session.
+  };
+  struct Certification {
+    std::unique_ptr<Certifier> certifier;
+    bool is_decision_proposed = false;
+    int warning_count = 0;
+  };
+
+  void select_epoch(uint64_t container);
+  void load_reports(uint64_t container, Certifier& certifier);
+  Certifier* find_certifier(EpochId id) const;
+  void schedule_evaluation(uint64_t container);
+  void evaluate_container(uint64_t container, bool is_tick);
+  void propose_decision(EpochId id, Duration start_time, stored::Command command);
+  Task<> record_commit(stored::CommitEpoch commit);
+
+  LeaderContext& context_;
+  ServerMonitor& monitor_;
+  ServerSessions& sessions_;
+  std::map<EpochId, EpochProgress> epochs_;
+  std::map<uint64_t, Certification> certifications_;  // By container.
+  std::set<uint64_t> pending_containers_;
+  bool may_commit_ = true;
+  std::unique_ptr<Timer> timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::coordinator

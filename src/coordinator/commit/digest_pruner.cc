@@ -1,0 +1,45 @@
+#include "coordinator/commit/digest_pruner.h"
+
+#include <algorithm>
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+
+void DigestPruner::propose_drops() {
+  for (const auto& [id, groups] : std::exchange(groups_, {})) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) continue;
+    stored::Command command;
+    stored::DropDigests& drop = *command.mutable_drop_digests();
+    drop.set_container(id);
+    for (const uint32_t group : groups) {
+      const wire::GroupHistory* history = find_or_null(container->get_histories(), group);
+      if (const EpochNumber epoch = history ? find_droppable_epoch(id, *history) : 0; epoch != 0) {
+        drop.add_groups(group);
+        drop.add_through_epochs(epoch);
+      }
+    }
+    if (!drop.groups().empty()) context_.proposer.propose_command(std::move(command));
+  }
+}
+
+EpochNumber DigestPruner::find_droppable_epoch(uint64_t container,
+                                               const wire::GroupHistory& history) const {
+  if (history.digests().empty()) return 0;
+  std::vector<EpochNumber> installed;
+  for (const auto& member : context_.get_membership().get_group(history.group()).members()) {
+    installed.push_back(monitor_.get_durable_through(container, history.group(), member));
+  }
+  std::ranges::sort(installed, std::greater());
+  EpochNumber epoch = installed.back();
+  if (const int excess_count = history.digests_size() - kMaxDigestCount; excess_count > 0) {
+    const EpochNumber bound =
+        std::min(installed[kMinCopyCount - 1], history.digests(excess_count - 1).epoch());
+    if (bound > epoch) context_.increment_metric("forced_digest_drops_total");
+    epoch = std::max(epoch, bound);
+  }
+  return epoch >= history.digests(0).epoch() ? epoch : 0;
+}
+
+}  // namespace epochstore::coordinator

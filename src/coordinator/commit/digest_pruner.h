@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "coordinator/leader/server_monitor.h"
+
+namespace epochstore::coordinator {
+
+// Drops the digests of a GroupHistory that every member has durably installed. Beyond
+// kMaxDigestCount, two members suffice, and the others then need a transfer.
+class DigestPruner {
+ public:
+  static constexpr int kMaxDigestCount = 8;
+
+  DigestPruner(LeaderContext& context, const ServerMonitor& monitor)
+      : context_(context), monitor_(monitor) {}
+
+  void note_progress(uint64_t container, uint32_t group) { groups_[container].insert(group); }
+  void propose_drops();
+
+ private:
+  // Returns 0 if no digest can be dropped.
+  EpochNumber find_droppable_epoch(uint64_t container, const wire::GroupHistory& history) const;
+
+  LeaderContext& context_;
+  const ServerMonitor& monitor_;
+  std::map<uint64_t, std::set<uint32_t>> groups_;  // With progress since the last proposal.
+};
+
+}  // namespace epochstore::coordinator

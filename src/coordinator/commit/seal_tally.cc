@@ -1,0 +1,125 @@
+#include "coordinator/commit/seal_tally.h"
+
+#include <algorithm>
+
+namespace epochstore::coordinator {
+namespace {
+
+Digest negate_digest(const Digest& digest) {
+  return {-digest.batch_count, {~digest.sum.high + (digest.sum.low == 0), -digest.sum.low}};
+}
+
+}  // namespace
+
+int SealTally::Group::count_copies() const {
+  return static_cast<int>(
+      std::ranges::count_if(replicas, [this](const Replica& replica) { return is_copy(replica); }));
+}
+
+SealTally::SealTally(const Membership& membership)
+    : membership_(membership),
+      groups_(membership.get_group_count()),
+      awaited_counts_(membership.get_server_count()) {
+  for (uint32_t group = 0; group < groups_.size(); ++group) {
+    for (const wire::Member& member : membership.get_group(group).members()) {
+      groups_[group].replicas.push_back({member.server(), member.assignment()});
+    }
+  }
+}
+
+void SealTally::add_report(uint32_t server, const wire::SealReport& report,
+                           BehindPredicate is_behind) {
+  for (const auto& entry : report.groups()) {
+    if (entry.group() >= groups_.size()) continue;
+    const wire::Member* member = find_member(membership_.get_group(entry.group()), server);
+    if (!member || member->assignment() != entry.assignment()) continue;
+    replace_replica(
+        entry.group(),
+        {.server = server,
+         .assignment = entry.assignment(),
+         .has_report = true,
+         .is_complete = entry.is_complete(),
+         .has_no_space = entry.error().code() == static_cast<uint32_t>(ErrorCode::kNoSpace),
+         .is_excused = entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
+         .digest = decode_digest(entry.digest()),
+         .finished_repair_attempt = entry.finished_repair_attempt(),
+         .catalog_conflict = entry.catalog_conflict()});
+  }
+}
+
+void SealTally::remove_report(uint32_t server) {
+  for (const uint32_t group : membership_.get_groups_of(server)) {
+    const wire::Member* member = find_member(membership_.get_group(group), server);
+    replace_replica(group, {server, member->assignment()});
+  }
+}
+
+void SealTally::replace_replica(uint32_t id, Replica replica) {
+  Group& group = groups_[id];
+  update_totals(id, -1);
+  const uint32_t server = replica.server;
+  *std::ranges::find(group.replicas, server, &Replica::server) = std::move(replica);
+  group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
+  update_totals(id, 1);
+}
+
+void SealTally::update_totals(uint32_t id, int sign) {
+  const Group& group = groups_[id];
+  if (group.is_empty()) return;
+  sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
+  const int copy_count = group.count_copies();
+  if (copy_count < kMinCopyCount) short_group_count_ += sign;
+
+  const auto update_set = [&](std::set<uint32_t>& groups) {
+    if (sign > 0) {
+      groups.insert(id);
+    } else {
+      groups.erase(id);
+    }
+  };
+  size_t full_count = 0;
+  for (const Replica& replica : group.replicas) {
+    if (group.is_copy(replica)) {
+      if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
+      continue;
+    }
+    if (copy_count < kReplicaCount && !replica.is_excused) awaited_counts_[replica.server] += sign;
+    if (!replica.has_report || replica.digest == group.candidate) continue;
+    update_set(differing_groups_);
+    full_count += replica.has_no_space;
+  }
+  if (group.replicas.size() - full_count < kMinCopyCount) update_set(full_groups_);
+}
+
+std::optional<Digest> SealTally::sum_agreed_digests(
+    const std::set<uint32_t>& abandoned_servers) const {
+  Digest sum;
+  for (const Group& group : groups_) {
+    std::optional<Digest> digest;
+    for (const Replica& replica : group.replicas) {
+      if (abandoned_servers.contains(replica.server)) continue;
+      if (!replica.has_report || (digest && replica.digest != *digest)) return std::nullopt;
+      digest = replica.digest;
+    }
+    if (!digest) return std::nullopt;
+    sum += *digest;
+  }
+  return sum;
+}
+
+void SealTally::add_certificates(stored::CommitEpoch& command) const {
+  for (uint32_t id = 0; id < groups_.size(); ++id) {
+    const Group& group = groups_[id];
+    if (group.is_empty()) continue;
+    auto& certificate = *command.add_certificates();
+    certificate.set_group(id);
+    *certificate.mutable_digest() = encode_digest(group.candidate);
+    for (const Replica& replica : group.replicas) {
+      if (!group.is_copy(replica)) continue;
+      certificate.add_servers(replica.server);
+      certificate.add_assignments(replica.assignment);
+    }
+  }
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/container.h"
+
+namespace epochstore::coordinator {
+
+// What the replicas reported for one sealed epoch under one cluster map. Running totals keep the
+// cost of a report proportional to its size.
+class SealTally {
+ public:
+  struct Replica {
+    uint32_t server = 0;
+    uint64_t assignment = 0;
+    bool has_report = false;
+    bool is_complete = false;
+    bool has_no_space = false;
+    // It failed or is catching up, so a commit that has two copies does not wait for it.
+    bool is_excused = false;
+    Digest digest;
+    uint64_t finished_repair_attempt = 0;
+    std::string catalog_conflict;
+  };
+  struct Group {
+    absl::InlinedVector<Replica, kReplicaCount> replicas;
+    // The reported digest with the most batches. Replicas hold subsets of what the ranks sent, so
+    // the candidates add up to the ranks' sum only if each is the whole of its group.
+    Digest candidate;
+
+    bool is_empty() const { return candidate.batch_count == 0; }
+    bool is_copy(const Replica& replica) const {
+      return replica.is_complete && replica.digest == candidate;
+    }
+    int count_copies() const;
+  };
+  using BehindPredicate =
+      absl::FunctionRef<bool(uint32_t group, const wire::Member&, bool is_complete)>;
+
+  explicit SealTally(const Membership& membership);
+
+  // The server must have no report in the tally. Entries of other assignments are ignored.
+  void add_report(uint32_t server, const wire::SealReport& report, BehindPredicate is_behind);
+  void remove_report(uint32_t server);
+
+  const Group& get_group(uint32_t group) const { return groups_[group]; }
+  const Digest& get_sum() const { return sum_; }
+  // Written groups with fewer than kMinCopyCount copies.
+  size_t get_short_group_count() const { return short_group_count_; }
+  // The sum over the replicas of the servers that are not abandoned. Empty unless each group has
+  // such a replica, and all of them have reported the same digest, so that no repair can change it.
+  std::optional<Digest> sum_agreed_digests(const std::set<uint32_t>& abandoned_servers) const;
+  // Whether the server could add a copy to a written group with fewer than kReplicaCount.
+  bool is_awaited(uint32_t server) const { return awaited_counts_[server] != 0; }
+  // Groups in which a reported digest is not the candidate.
+  const std::set<uint32_t>& get_differing_groups() const { return differing_groups_; }
+  // Groups in which a copy reports a catalog conflict.
+  const std::set<uint32_t>& get_conflicting_groups() const { return conflicting_groups_; }
+  // Groups in which too few members have space for the candidate.
+  const std::set<uint32_t>& get_full_groups() const { return full_groups_; }
+
+  void add_certificates(stored::CommitEpoch& command) const;
+
+ private:
+  void replace_replica(uint32_t group, Replica replica);
+  // Adds the group's share to the totals if `sign` is 1, and removes it if -1.
+  void update_totals(uint32_t group, int sign);
+
+  const Membership& membership_;
+  std::vector<Group> groups_;
+  Digest sum_;
+  size_t short_group_count_ = 0;
+  std::vector<int> awaited_counts_;  // By server.
+  std::set<uint32_t> differing_groups_;
+  std::set<uint32_t> conflicting_groups_;
+  std::set<uint32_t> full_groups_;
+};
+
+}  // namespace epochstore::coordinator

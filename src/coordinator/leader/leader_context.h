@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+
+#include "coordinator/leader/connection_table.h"
+#include "coordinator/leader/proposer.h"
+#include "coordinator/state/state_machine.h"
+#include "protocol/settings.h"
+
+namespace epochstore::coordinator {
+
+// The time for which this leader has run. A stall of the leader counts as two ticks at most, so
+// that it is not mistaken for silence of the servers and writers.
+class ActiveClock {
+ public:
+  ActiveClock(const Runtime& runtime, Duration tick_interval)
+      : runtime_(runtime), tick_interval_(tick_interval), tick_time_(runtime.get_time()) {}
+
+  Duration get_time() const {
+    return elapsed_ + std::min<Duration>(runtime_.get_time() - tick_time_, 2 * tick_interval_);
+  }
+  Duration get_tick_interval() const { return tick_interval_; }
+
+  void handle_tick() {
+    elapsed_ = get_time();
+    tick_time_ = runtime_.get_time();
+  }
+
+ private:
+  const Runtime& runtime_;
+  Duration tick_interval_;
+  Time tick_time_;
+  Duration elapsed_{};
+};
+
+// What the parts of one leadership term share.
+struct LeaderContext {
+  Runtime& runtime;
+  const Settings& settings;
+  const StateMachine& state;
+  const uint64_t& applied_index;
+  ConnectionTable& connections;
+  Proposer proposer;
+  ActiveClock clock;
+
+  const Membership& get_membership() const { return state.get_membership(); }
+  Duration get_time() const { return clock.get_time(); }
+  void increment_metric(std::string_view name, double amount = 1) const {
+    runtime.get_metrics().increment(name, amount);
+  }
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,77 @@
+#include "coordinator/leader/proposer.h"
+
+#include "common/error.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// A second entry is replicated while the first is flushed; more would only shrink the batches.
+constexpr size_t kMaxInFlightCount = 2;
+constexpr size_t kTargetBatchBytes = size_t{4} << 20;
+constexpr size_t kMaxBatchCount = 64;
+constexpr size_t kRequestOverheadBytes = 256;
+
+}  // namespace
+
+void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply) {
+  Batch& batch = add_to_batch(command.ByteSizeLong());
+  *batch.entry.add_commands() = std::move(command);
+  batch.reply_callbacks.push_back(std::move(on_reply));
+}
+
+void Proposer::order_read(Callback<Status> on_ready) {
+  add_to_batch(0).read_callbacks.push_back(std::move(on_ready));
+}
+
+Proposer::Batch& Proposer::add_to_batch(size_t byte_count) {
+  if (batches_.size() == in_flight_count_ || batches_.back().byte_count >= kTargetBatchBytes) {
+    batches_.emplace_back();
+  }
+  batches_.back().byte_count += byte_count + kRequestOverheadBytes;
+  schedule_submission();
+  return batches_.back();
+}
+
+bool Proposer::is_overloaded() const { return batches_.size() >= kMaxBatchCount; }
+
+void Proposer::schedule_submission() {
+  if (timer_ || in_flight_count_ >= std::min(batches_.size(), kMaxInFlightCount)) return;
+  timer_ = runtime_.start_timer({}, [this] { submit_batches(); });
+}
+
+void Proposer::submit_batches() {
+  timer_.reset();
+  while (in_flight_count_ < std::min(batches_.size(), kMaxInFlightCount)) {
+    stored::LogEntry entry = std::move(batches_[in_flight_count_++].entry);
+    entry.set_format_version(kFormatVersion);
+    entry.set_unix_ms(runtime_.get_unix_milliseconds());
+    runtime_.get_metrics().increment("log_entries_total");
+    runtime_.get_metrics().increment("log_commands_total", entry.commands_size());
+    log_.submit_command(entry.SerializeAsString());
+  }
+}
+
+void Proposer::complete_entry(std::vector<Reply> replies) {
+  EPOCHSTORE_CHECK(in_flight_count_ > 0);
+  Batch batch = std::move(batches_.front());
+  batches_.pop_front();
+  --in_flight_count_;
+  EPOCHSTORE_CHECK(replies.size() == batch.reply_callbacks.size());
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (batch.reply_callbacks[index]) batch.reply_callbacks[index](std::move(replies[index]));
+  }
+  for (auto& on_ready : batch.read_callbacks) on_ready(Status());
+  schedule_submission();
+}
+
+void Proposer::fail_all(const Status& error) {
+  in_flight_count_ = 0;
+  for (Batch& batch : std::exchange(batches_, {})) {
+    for (auto& on_reply : batch.reply_callbacks) {
+      if (on_reply) on_reply(error);
+    }
+    for (auto& on_ready : batch.read_callbacks) on_ready(error);
+  }
+}
+
+}  // namespace epochstore::coordinator

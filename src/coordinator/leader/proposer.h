@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "consensus/replicated_log.h"
+#include "coordinator/state/state_machine.h"
+
+namespace epochstore::coordinator {
+
+// Batches the leader's commands into log entries, and routes their results.
+class Proposer {
+ public:
+  Proposer(Runtime& runtime, consensus::ReplicatedLog& log) : runtime_(runtime), log_(log) {}
+
+  // Commands apply in the order of these calls. `on_reply` may be empty.
+  void propose_command(stored::Command command, Callback<Reply> on_reply = {});
+  // Runs `on_ready` once an entry proposed after this call has applied, which proves that the state
+  // is at least as new as anything acknowledged before the call.
+  void order_read(Callback<Status> on_ready);
+
+  // `replies` are those of the oldest entry in flight.
+  void complete_entry(std::vector<Reply> replies);
+  void fail_all(const Status& error);
+  bool is_overloaded() const;
+
+ private:
+  struct Batch {
+    stored::LogEntry entry;
+    size_t byte_count = 0;
+    std::vector<Callback<Reply>> reply_callbacks;
+    std::vector<Callback<Status>> read_callbacks;
+  };
+
+  Batch& add_to_batch(size_t byte_count);
+  void schedule_submission();
+  void submit_batches();
+
+  Runtime& runtime_;
+  consensus::ReplicatedLog& log_;
+  std::deque<Batch> batches_;  // The first `in_flight_count_` are submitted.
+  size_t in_flight_count_ = 0;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,293 @@
+#include "coordinator/leader/server_monitor.h"
+
+#include <algorithm>
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr int kMaxSuspectTimeoutFactor = 4;
+constexpr auto kTransferRateWindow = std::chrono::seconds(1);
+
+}  // namespace
+
+ServerMonitor::ServerMonitor(LeaderContext& context) : context_(context) { handle_map_change(); }
+
+void ServerMonitor::handle_map_change() {
+  servers_.resize(
+      context_.get_membership().get_server_count(),
+      Server{.suspect_timeout = {context_.settings.suspect_timeout, kMaxSuspectTimeoutFactor},
+             .contact_time = context_.get_time()});
+}
+
+void ServerMonitor::handle_container_deletion(uint64_t container) {
+  for (Server& server : servers_) {
+    if (server.session) server.session->containers.erase(container);
+  }
+}
+
+void ServerMonitor::handle_tick() {
+  suspected_servers_.clear();
+  size_t active_count = 0;
+  size_t down_count = 0;
+  for (uint32_t server = 0; server < servers_.size(); ++server) {
+    const Membership& membership = context_.get_membership();
+    if (membership.is_retired(server)) continue;
+    if (is_suspected(server)) suspected_servers_.push_back(server);
+    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
+        membership.get_groups_of(server).empty()) {
+      continue;
+    }
+    ++active_count;
+    down_count += is_suspected(server);
+  }
+  if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
+    calm_time_ = context_.get_time() + context_.settings.lag_timeout;
+  }
+  is_majority_down_ = 2 * down_count > active_count;
+  if (is_majority_down_) outage_end_time_ = context_.get_time();
+  const std::chrono::duration<double> window = context_.get_time() - window_start_time_;
+  if (window < kTransferRateWindow) return;
+  transfer_bytes_per_second_ =
+      static_cast<double>(std::exchange(window_transferred_bytes_, 0)) / window.count();
+  window_start_time_ = context_.get_time();
+}
+
+void ServerMonitor::start_session(uint32_t id) {
+  Server& server = servers_[id];
+  server.session = Session{context_.get_membership().get_process(id).incarnation()};
+  server.contact_time = server.progress_time = context_.get_time();
+  if (!std::exchange(server.was_seen, true)) first_contact_time_ = context_.get_time();
+  std::erase(suspected_servers_, id);
+}
+
+void ServerMonitor::end_session(uint32_t server) { servers_[server].session.reset(); }
+
+void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
+                                  absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) {
+  Server& server = servers_[id];
+  Session& session = *server.session;
+  report_time_ = context_.get_time();
+  server.suspect_timeout.record_silence(report_time_ - server.contact_time, report_time_);
+  server.contact_time = report_time_;
+  server.reported_incarnation = session.incarnation;
+  if (std::exchange(session.progress_counter, report.progress_counter()) !=
+      report.progress_counter()) {
+    server.progress_time = server.contact_time;
+  }
+  if (session.has_report && report.transferred_bytes() > session.transferred_bytes) {
+    window_transferred_bytes_ += report.transferred_bytes() - session.transferred_bytes;
+  }
+  session.has_report = true;
+  session.map_version = report.map_version();
+  session.used_bytes = report.used_bytes();
+  session.available_bytes = report.available_bytes();
+  session.transferred_bytes = report.transferred_bytes();
+  session.remaining_transfer_bytes = report.remaining_transfer_bytes();
+  for (const auto& container : report.containers()) {
+    if (!context_.state.get_containers().contains(container.container())) continue;
+    record_container(session, container, on_progress);
+  }
+}
+
+void ServerMonitor::record_container(
+    Session& session, const wire::ContainerReport& report,
+    absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const {
+  ContainerProgress& progress = session.containers[report.container()];
+  const auto previous_replicas = std::exchange(progress.replicas, {});
+  for (const auto& group : report.groups()) {
+    if (group.group() >= context_.get_membership().get_group_count()) continue;
+    const Replica* previous = find_or_null(previous_replicas, group.group());
+    if (!previous && group.durable_through() == 0) continue;
+    Replica& replica = progress.replicas[group.group()];
+    // A lower durable_through means damage, which voids an earlier certificate.
+    if (previous && previous->assignment == group.assignment() &&
+        previous->durable_through <= group.durable_through()) {
+      replica = *previous;
+    }
+    replica.assignment = group.assignment();
+    if (std::exchange(replica.durable_through, group.durable_through()) !=
+        group.durable_through()) {
+      on_progress(report.container(), group.group());
+    }
+  }
+  progress.retained_bytes.clear();
+  for (const auto& entry : report.retained_bytes()) {
+    progress.retained_bytes[entry.epoch()] = entry.byte_count();
+  }
+}
+
+void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
+  const Duration now = context_.get_time();
+  for (const auto& certificate : commit.certificates()) {
+    for (int index = 0; index < certificate.servers_size(); ++index) {
+      const uint32_t server = certificate.servers(index);
+      std::optional<Session>& session = servers_[server].session;
+      if (!session || session->incarnation != commit.incarnations(server)) continue;
+      Replica& replica = session->containers[commit.container()].replicas[certificate.group()];
+      if (replica.assignment != certificate.assignments(index)) {
+        replica = {certificate.assignments(index)};
+      }
+      replica.certified_through = commit.epoch();
+      replica.certified_time = now;
+    }
+  }
+}
+
+bool ServerMonitor::is_suspected(uint32_t id) const {
+  const Server& server = servers_[id];
+  const Duration silence = context_.get_time() - server.contact_time;
+  if (server.session) return silence >= server.suspect_timeout.get_timeout();
+  // A server needs up to suspect_timeout to notice that the previous leader is gone.
+  return server.was_seen || silence >= 2 * context_.settings.suspect_timeout;
+}
+
+bool ServerMonitor::is_up(uint32_t server) const {
+  const std::optional<Session>& session = servers_[server].session;
+  return session && session->has_report && !is_suspected(server);
+}
+
+Duration ServerMonitor::get_down_duration(uint32_t server) const {
+  const Duration now = context_.get_time();
+  const bool may_be_starting =
+      !servers_[server].was_seen && now - first_contact_time_ < context_.settings.lag_timeout;
+  if (may_be_starting || !is_suspected(server)) return {};
+  return now - servers_[server].contact_time;
+}
+
+Duration ServerMonitor::get_sole_down_duration(uint32_t server) const {
+  if (is_majority_down_) return {};
+  return std::min(get_down_duration(server), context_.get_time() - outage_end_time_);
+}
+
+bool ServerMonitor::has_reported_incarnation(uint32_t server) const {
+  return server < servers_.size() &&
+         servers_[server].reported_incarnation ==
+             context_.get_membership().get_process(server).incarnation();
+}
+
+const ServerMonitor::Replica* ServerMonitor::find_replica(uint64_t container, uint32_t group,
+                                                          const wire::Member& member) const {
+  const std::optional<Session>& session = servers_[member.server()].session;
+  const auto* progress = session ? find_or_null(session->containers, container) : nullptr;
+  const Replica* replica = progress ? find_or_null(progress->replicas, group) : nullptr;
+  return replica && replica->assignment == member.assignment() ? replica : nullptr;
+}
+
+EpochNumber ServerMonitor::get_durable_through(uint64_t container, uint32_t group,
+                                               const wire::Member& member) const {
+  const Replica* replica = find_replica(container, group, member);
+  return replica ? replica->durable_through : 0;
+}
+
+bool ServerMonitor::is_caught_up(const Container& container, uint32_t group,
+                                 const wire::Member& member) const {
+  const wire::GroupHistory* history = find_or_null(container.get_histories(), group);
+  if (!history) return true;
+  const Replica* replica = find_replica(container.get_id(), group, member);
+  if (!replica) return false;
+  const EpochNumber last_written = get_last_written(*history);
+  return replica->durable_through >= last_written ||
+         (replica->certified_through >= last_written &&
+          context_.get_time() - replica->certified_time < context_.settings.lag_timeout);
+}
+
+bool ServerMonitor::is_caught_up(uint32_t group, const wire::Member& member) const {
+  return is_up(member.server()) &&
+         std::ranges::all_of(context_.state.get_containers(), [&](const auto& entry) {
+           return is_caught_up(entry.second, group, member);
+         });
+}
+
+std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() const {
+  const Membership& membership = context_.get_membership();
+  std::vector<MemberMask> masks(membership.get_group_count());
+  const auto mark_members = [&](uint32_t group, auto is_lagging) {
+    const auto& members = membership.get_group(group).members();
+    for (int index = 0; index < members.size(); ++index) {
+      if (is_lagging(members[index])) masks[group].set(index);
+    }
+  };
+  for (uint32_t group = 0; group < masks.size(); ++group) {
+    mark_members(group, [this](const wire::Member& member) { return !is_up(member.server()); });
+  }
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    for (const auto& [group, history] : container.get_histories()) {
+      mark_members(group,
+                   [&](const auto& member) { return !is_caught_up(container, group, member); });
+    }
+  }
+  return masks;
+}
+
+stored::Witness ServerMonitor::make_witness(uint32_t group, const wire::Member& member) const {
+  stored::Witness witness;
+  witness.set_server(member.server());
+  witness.set_assignment(member.assignment());
+  const std::optional<Session>& session = servers_[member.server()].session;
+  if (!session) return witness;
+  witness.set_incarnation(session->incarnation);
+  for (const auto& [container, progress] : session->containers) {
+    const EpochNumber durable_through = get_durable_through(container, group, member);
+    if (durable_through == 0) continue;
+    witness.add_containers(container);
+    witness.add_durable_through(durable_through);
+  }
+  return witness;
+}
+
+std::map<EpochNumber, uint64_t> ServerMonitor::sum_retained_bytes(uint64_t container) const {
+  std::map<EpochNumber, uint64_t> sums;
+  for (const Server& server : servers_) {
+    if (!server.session) continue;
+    if (const auto* progress = find_or_null(server.session->containers, container)) {
+      for (const auto& [epoch, byte_count] : progress->retained_bytes) sums[epoch] += byte_count;
+    }
+  }
+  return sums;
+}
+
+wire::ClusterStatus ServerMonitor::describe_cluster() const {
+  const Membership& membership = context_.get_membership();
+  wire::ClusterStatus status;
+  status.set_map_version(membership.get_map().version());
+  status.set_group_count(membership.get_group_count());
+  status.set_rebuild_bytes_per_second(transfer_bytes_per_second_);
+  for (uint32_t id = 0; id < servers_.size(); ++id) {
+    auto& server = *status.add_servers();
+    *server.mutable_entry() = membership.get_server(id);
+    server.set_is_up(is_up(id));
+    server.set_pid(membership.get_process(id).pid());
+    server.set_group_count(static_cast<uint32_t>(membership.get_groups_of(id).size()));
+    if (const std::optional<Session>& session = servers_[id].session) {
+      server.set_used_bytes(session->used_bytes);
+      server.set_available_bytes(session->available_bytes);
+      status.set_rebuild_remaining_bytes(status.rebuild_remaining_bytes() +
+                                         session->remaining_transfer_bytes);
+    }
+  }
+  const std::vector<MemberMask> lagging_members = find_lagging_members();
+  for (uint32_t group = 0; group < membership.get_group_count(); ++group) {
+    const auto& members = membership.get_group(group).members();
+    int complete_count = 0;
+    bool is_moving = members.size() > kReplicaCount;
+    for (int index = 0; index < members.size(); ++index) {
+      const wire::Member& member = members[index];
+      auto& server = *status.mutable_servers(member.server());
+      is_moving |= server.entry().state() != wire::ServerEntry::ACTIVE || is_lost(member.server());
+      if (!lagging_members[group][index]) {
+        ++complete_count;
+      } else {
+        server.set_incomplete_group_count(server.incomplete_group_count() + 1);
+      }
+    }
+    status.set_degraded_group_count(status.degraded_group_count() +
+                                    (complete_count < kReplicaCount));
+    status.set_unavailable_group_count(status.unavailable_group_count() + (complete_count == 0));
+    status.set_moving_group_count(status.moving_group_count() + is_moving);
+  }
+  return status;
+}
+
+}  // namespace epochstore::coordinator

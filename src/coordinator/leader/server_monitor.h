@@ -1,0 +1,126 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "coordinator/leader/leader_context.h"
+#include "protocol/rpc/adaptive_timeout.h"
+
+namespace epochstore::coordinator {
+
+// The leader's volatile knowledge of each server: whether it is alive, and what it reported in its
+// current session.
+class ServerMonitor {
+ public:
+  using MemberMask = std::bitset<kMaxMemberCount>;
+
+  explicit ServerMonitor(LeaderContext& context);
+
+  void handle_map_change();
+  void handle_container_deletion(uint64_t container);
+  void handle_tick();
+
+  void start_session(uint32_t server);
+  void end_session(uint32_t server);
+  // Calls `on_progress` for each container and group whose durable_through changed.
+  void record_report(uint32_t server, const wire::ServerReport& report,
+                     absl::FunctionRef<void(uint64_t, uint32_t)> on_progress);
+  void record_commit(const stored::CommitEpoch& commit);
+
+  // Its connection closed, or it has been silent for suspect_timeout; for longer if it recently
+  // outlived that.
+  bool is_suspected(uint32_t server) const;
+  // It has reported in its current session, and is not suspected.
+  bool is_up(uint32_t server) const;
+  // Zero unless it is suspected, and while it may still be starting.
+  Duration get_down_duration(uint32_t server) const;
+  // The same, but zero during an outage of most servers, and counted from the end of the last one.
+  Duration get_sole_down_duration(uint32_t server) const;
+  bool is_lost(uint32_t server) const {
+    return get_sole_down_duration(server) > context_.settings.rebuild_delay;
+  }
+  // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
+  bool is_majority_down() const { return is_majority_down_; }
+  // More than a tenth of the servers, and more than two, were suspected within lag_timeout.
+  bool is_suspicion_widespread() const { return context_.get_time() < calm_time_; }
+  bool is_every_server_silent() const {
+    return context_.get_time() - report_time_ > 2 * context_.settings.heartbeat_interval;
+  }
+  Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
+  bool has_reported_incarnation(uint32_t server) const;
+  // The map version in its last report; 0 without a session.
+  uint64_t get_map_version(uint32_t server) const {
+    const std::optional<Session>& session = servers_[server].session;
+    return session ? session->map_version : 0;
+  }
+  // As of the last tick.
+  const std::vector<uint32_t>& get_suspected_servers() const { return suspected_servers_; }
+
+  EpochNumber get_durable_through(uint64_t container, uint32_t group,
+                                  const wire::Member& member) const;
+  // Whether the member has installed the group's last write, or has just certified it and is about
+  // to. This guides decisions and status; only a witness permits a removal.
+  bool is_caught_up(const Container& container, uint32_t group, const wire::Member& member) const;
+  // In every container, and the server is up.
+  bool is_caught_up(uint32_t group, const wire::Member& member) const;
+  // The same for all groups, in time proportional to the groups that containers have written. Bit i
+  // of a group's mask is set if its member i is not caught up.
+  std::vector<MemberMask> find_lagging_members() const;
+  stored::Witness make_witness(uint32_t group, const wire::Member& member) const;
+
+  // By retained epoch, summed over servers.
+  std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
+  wire::ClusterStatus describe_cluster() const;
+
+ private:
+  struct Replica {
+    uint64_t assignment = 0;
+    EpochNumber durable_through = 0;
+    EpochNumber certified_through = 0;
+    Duration certified_time{};
+  };
+  struct ContainerProgress {
+    std::unordered_map<uint32_t, Replica> replicas;  // By group; never iterated.
+    std::map<EpochNumber, uint64_t> retained_bytes;
+  };
+  struct Session {
+    uint64_t incarnation = 0;
+    bool has_report = false;
+    uint64_t map_version = 0;
+    std::map<uint64_t, ContainerProgress> containers;
+    uint64_t progress_counter = 0;
+    uint64_t used_bytes = 0;
+    uint64_t available_bytes = 0;
+    uint64_t transferred_bytes = 0;
+    uint64_t remaining_transfer_bytes = 0;
+  };
+  struct Server {
+    AdaptiveTimeout suspect_timeout;
+    std::optional<Session> session;
+    bool was_seen = false;
+    uint64_t reported_incarnation = 0;
+    Duration contact_time{};
+    Duration progress_time{};
+  };
+
+  void record_container(Session& session, const wire::ContainerReport& report,
+                        absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const;
+  const Replica* find_replica(uint64_t container, uint32_t group, const wire::Member& member) const;
+
+  LeaderContext& context_;
+  std::vector<Server> servers_;
+  std::vector<uint32_t> suspected_servers_;
+  Duration first_contact_time_{};  // The latest first contact of any server.
+  Duration report_time_{};         // The latest of any server.
+  bool is_majority_down_ = false;
+  Duration outage_end_time_{};
+  Duration calm_time_{};
+  uint64_t window_transferred_bytes_ = 0;
+  Duration window_start_time_{};
+  double transfer_bytes_per_second_ = 0;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,191 @@
+#include "coordinator/leader/server_sessions.h"
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
+
+// An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
+// one serialization.
+void add_encoded_field(google::protobuf::Message& message, int field_number,
+                       const std::string& encoded) {
+  message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(field_number,
+                                                                              encoded);
+}
+
+}  // namespace
+
+void ServerSessions::open_session(uint32_t server, ConnectionId connection,
+                                  bool accepts_map_delta) {
+  const Membership& membership = context_.get_membership();
+  sessions_[server] = {connection, membership.get_process(server).incarnation(),
+                       membership.get_map().version(), accepts_map_delta};
+  servers_[connection] = server;
+}
+
+void ServerSessions::erase_session(uint32_t server) {
+  if (const auto session = sessions_.extract(server)) servers_.erase(session.mapped().connection);
+}
+
+void ServerSessions::close_all_connections() {
+  for (const auto& [connection, server] : servers_) {
+    context_.connections.close_connection(connection);
+  }
+}
+
+std::optional<uint32_t> ServerSessions::find_server(ConnectionId connection) const {
+  const uint32_t* server = find_or_null(servers_, connection);
+  return server ? std::optional(*server) : std::nullopt;
+}
+
+std::optional<ConnectionId> ServerSessions::find_connection(uint32_t server) const {
+  const Session* session = find_or_null(sessions_, server);
+  return session ? std::optional(session->connection) : std::nullopt;
+}
+
+bool ServerSessions::is_current(uint32_t server) const {
+  const Session* session = find_or_null(sessions_, server);
+  return session &&
+         session->incarnation == context_.get_membership().get_process(server).incarnation();
+}
+
+wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t known_map_version) {
+  Session everything{.incarnation = sessions_.at(server).incarnation,
+                     .map_version = known_map_version};
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    everything.changed_containers.insert(id);
+  }
+  for (const auto& [id, credential] : context_.state.get_credentials()) {
+    if (credential.is_revoked()) everything.revoked_credentials.push_back(id);
+  }
+  wire::Message message = make_directive(server, everything);
+  message.mutable_directive()->set_is_complete(true);
+  return message;
+}
+
+wire::Message ServerSessions::make_map_response(uint64_t known_version) {
+  wire::Message message;
+  if (map_changes_.can_make_delta(known_version)) {
+    add_encoded_field(message, wire::Message::kClusterMapDeltaFieldNumber,
+                      encode_map_delta(known_version));
+  } else {
+    add_encoded_field(message, wire::Message::kClusterMapFieldNumber, encode_map());
+  }
+  return message;
+}
+
+const std::string& ServerSessions::encode_map() {
+  const wire::ClusterMap& map = context_.get_membership().get_map();
+  if (std::exchange(encoded_map_version_, map.version()) != map.version()) {
+    encoded_map_ = map.SerializeAsString();
+  }
+  context_.increment_metric("sent_maps_total");
+  return encoded_map_;
+}
+
+const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
+  const std::pair versions(base_version, context_.get_membership().get_map().version());
+  if (std::exchange(encoded_delta_versions_, versions) != versions) {
+    encoded_delta_ = map_changes_.make_delta(base_version).SerializeAsString();
+  }
+  context_.increment_metric("sent_map_deltas_total");
+  return encoded_delta_;
+}
+
+void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
+  map_changes_.record_map(context_.get_membership().get_map());
+  for (const uint64_t container : changes.containers) publish_container(container);
+  for (const uint32_t server : changes.servers) {
+    for (const auto& [id, container] : context_.state.get_containers()) {
+      publish_container(id, server);
+    }
+  }
+  if (!has_map_changed && changes.revoked_credentials.empty()) return;
+  for (auto& [server, session] : sessions_) {
+    std::ranges::copy(changes.revoked_credentials, std::back_inserter(session.revoked_credentials));
+    request_directive(server);
+  }
+}
+
+void ServerSessions::publish_container(uint64_t container) {
+  for (const auto& [server, session] : sessions_) publish_container(container, server);
+}
+
+void ServerSessions::publish_container(uint64_t container, uint32_t server) {
+  Session* session = find_or_null(sessions_, server);
+  if (!session) return;
+  session->changed_containers.insert(container);
+  request_directive(server);
+}
+
+void ServerSessions::request_directive(uint32_t server) {
+  pending_servers_.insert(server);
+  if (!timer_) timer_ = context_.runtime.start_timer({}, [this] { send_directives(); });
+}
+
+void ServerSessions::send_directives() {
+  timer_.reset();
+  for (const uint32_t server : std::exchange(pending_servers_, {})) {
+    Session* session = find_or_null(sessions_, server);
+    Channel* channel = session ? context_.connections.find_channel(session->connection) : nullptr;
+    if (!channel) continue;
+    if (channel->get_queued_bytes() > kMaxQueuedBytes) {
+      // The server's next heartbeat requests it again.
+      context_.increment_metric("deferred_directives_total");
+      continue;
+    }
+    channel->send(make_directive(server, *session));
+    session->map_version = context_.get_membership().get_map().version();
+    session->changed_containers.clear();
+    session->revoked_credentials.clear();
+  }
+}
+
+wire::Message ServerSessions::make_directive(uint32_t server, const Session& session) {
+  wire::Message message;
+  wire::Directive& directive = *message.mutable_directive();
+  directive.set_log_index(context_.applied_index);
+  directive.set_incarnation(session.incarnation);
+  directive.set_next_container(context_.state.get_next_container());
+  if (session.map_version != context_.get_membership().get_map().version()) {
+    if (session.accepts_map_delta && map_changes_.can_make_delta(session.map_version)) {
+      add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
+                        encode_map_delta(session.map_version));
+    } else {
+      add_encoded_field(directive, wire::Directive::kMapFieldNumber, encode_map());
+    }
+  }
+  for (const uint64_t id : session.changed_containers) {
+    if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
+      add_container(server, *container, directive);
+    } else {
+      directive.add_deleted_containers(id);
+    }
+  }
+  for (const uint64_t id : session.revoked_credentials) directive.add_revoked_credentials(id);
+  for (const uint32_t id : monitor_.get_suspected_servers()) directive.add_suspected_servers(id);
+  return message;
+}
+
+void ServerSessions::add_container(uint32_t server, const Container& container,
+                                   wire::Directive& directive) {
+  wire::ContainerDirective& output = *directive.add_containers();
+  output.set_container(container.get_id());
+  output.set_highest_committed_epoch(container.get_committed_epoch());
+  for (const EpochNumber epoch : container.get_retention().list_retained_epochs()) {
+    output.add_retained_epochs(epoch);
+  }
+  for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {
+    *output.add_aborted_epochs() = std::move(range);
+  }
+  for (const uint32_t group : context_.get_membership().get_groups_of(server)) {
+    if (const auto* history = find_or_null(container.get_histories(), group)) {
+      *output.add_groups() = *history;
+    }
+  }
+  add_seals_(server, container, output);
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/server_monitor.h"
+#include "protocol/map_delta.h"
+
+namespace epochstore::coordinator {
+
+// The leader's connection to each server, and the directives that it sends there. A session keeps
+// only the ids of what changed, so a slow server costs bounded memory.
+class ServerSessions {
+ public:
+  // Adds the seal orders for one server and container.
+  using SealSource = Callback<uint32_t /*server*/, const Container&, wire::ContainerDirective&>;
+
+  ServerSessions(LeaderContext& context, const ServerMonitor& monitor, SealSource add_seals)
+      : context_(context), monitor_(monitor), add_seals_(std::move(add_seals)) {
+    map_changes_.record_map(context.get_membership().get_map());
+  }
+
+  // The server has no session. The caller sends make_complete_directive() at once.
+  void open_session(uint32_t server, ConnectionId connection, bool accepts_map_delta);
+  void erase_session(uint32_t server);
+  void close_all_connections();
+  std::optional<uint32_t> find_server(ConnectionId connection) const;
+  std::optional<ConnectionId> find_connection(uint32_t server) const;
+  // Whether the server has a session of its current incarnation.
+  bool is_current(uint32_t server) const;
+
+  wire::Message make_complete_directive(uint32_t server, uint64_t known_map_version);
+  wire::Message make_map_response(uint64_t known_version);
+
+  // These send a directive at the end of the loop iteration.
+  void publish_changes(const Changes& changes, bool has_map_changed);
+  void publish_container(uint64_t container);
+  void publish_container(uint64_t container, uint32_t server);
+  void request_directive(uint32_t server);
+
+ private:
+  struct Session {
+    ConnectionId connection = 0;
+    uint64_t incarnation = 0;
+    uint64_t map_version = 0;
+    bool accepts_map_delta = false;
+    std::set<uint64_t> changed_containers;
+    std::vector<uint64_t> revoked_credentials;
+  };
+
+  void send_directives();
+  wire::Message make_directive(uint32_t server, const Session& session);
+  void add_container(uint32_t server, const Container& container, wire::Directive& directive);
+  const std::string& encode_map();
+  const std::string& encode_map_delta(uint64_t base_version);
+
+  LeaderContext& context_;
+  const ServerMonitor& monitor_;
+  SealSource add_seals_;
+  std::map<uint32_t, Session> sessions_;
+  std::map<ConnectionId, uint32_t> servers_;
+  std::set<uint32_t> pending_servers_;
+  std::unique_ptr<Timer> timer_;
+  std::string encoded_map_;
+  uint64_t encoded_map_version_ = 0;
+  MapChangeTracker map_changes_;
+  std::string encoded_delta_;
+  std::pair<uint64_t, uint64_t> encoded_delta_versions_;  // From and to.
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,446 @@
+#include "coordinator/state/container.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "coordinator/state/validation.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr uint32_t kDefaultRetainCount = 2;
+constexpr uint64_t kDefaultWriterTimeoutMs = 30'000;
+constexpr uint64_t kDefaultStallTimeoutMs = 120'000;
+constexpr uint64_t kDefaultEpochTimeoutMs = 600'000;
+constexpr size_t kMaxReasonBytes = 4096;
+constexpr size_t kMaxDependencyCount = 2 * kMaxOpenEpochCount;
+
+// Returns the minimum copy count, if the certificates are current and account for `expected`.
+Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
+                                    const Membership& membership) {
+  Digest sum;
+  uint32_t min_copy_count = kReplicaCount;
+  int64_t previous_group = -1;
+  for (const auto& certificate : command.certificates()) {
+    if (certificate.group() <= previous_group ||
+        certificate.servers_size() != certificate.assignments_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "the certificate of group {} is malformed",
+                        certificate.group());
+    }
+    previous_group = certificate.group();
+    const auto& servers = certificate.servers();
+    uint32_t copy_count = 0;
+    for (int index = 0; index < servers.size(); ++index) {
+      const uint32_t server = servers[index];
+      copy_count +=
+          std::ranges::find(servers, server) == servers.begin() + index &&
+          server < static_cast<uint32_t>(command.incarnations_size()) &&
+          membership.is_current_replica(certificate.group(), server, command.incarnations(server),
+                                        certificate.assignments(index));
+    }
+    if (copy_count < kMinCopyCount) {
+      return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
+                        certificate.group(), copy_count, kMinCopyCount);
+    }
+    min_copy_count = std::min(min_copy_count, copy_count);
+    sum += decode_digest(certificate.digest());
+  }
+  if (sum == expected) return min_copy_count;
+  return make_error(ErrorCode::kConflict,
+                    "the digest of the groups' {} batches differs from that of the ranks' {}",
+                    sum.batch_count, expected.batch_count);
+}
+
+}  // namespace
+
+EpochNumber get_last_written(const wire::GroupHistory& history) {
+  return history.digests().empty() ? history.digest_floor() : history.digests().rbegin()->epoch();
+}
+
+Container::Container(uint64_t id, std::string name) {
+  info_.set_id(id);
+  info_.set_name(std::move(name));
+  info_.set_next_epoch(1);
+  wire::ContainerSettings& settings = *info_.mutable_settings();
+  settings.set_retain_count(kDefaultRetainCount);
+  settings.set_writer_timeout_ms(kDefaultWriterTimeoutMs);
+  settings.set_stall_timeout_ms(kDefaultStallTimeoutMs);
+  settings.set_epoch_timeout_ms(kDefaultEpochTimeoutMs);
+}
+
+Container::Container(const stored::Container& saved)
+    : info_(saved.info()), outcomes_(saved.outcomes()), retention_(saved.retention()) {
+  for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
+  for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
+}
+
+stored::Container Container::save_state() const {
+  stored::Container saved;
+  *saved.mutable_info() = info_;
+  for (const auto& [number, epoch] : open_epochs_) *saved.add_open_epochs() = epoch.save_state();
+  *saved.mutable_outcomes() = outcomes_.save_state();
+  *saved.mutable_retention() = retention_.save_state();
+  for (const auto& [group, history] : histories_) *saved.add_histories() = history;
+  return saved;
+}
+
+Status Container::update_settings(const wire::ContainerSettings& settings, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_settings(settings));
+  info_.mutable_settings()->MergeFrom(settings);  // Copies the fields that are not 0.
+  retention_.trim_newest_epochs(get_settings().retain_count());
+  context.changes.containers.insert(get_id());
+  return {};
+}
+
+Status Container::make_aborted_error(EpochNumber epoch) const {
+  return make_error(ErrorCode::kEpochAborted, "epoch {} was aborted: {}", epoch,
+                    outcomes_.describe_epoch(epoch).detail());
+}
+
+Status Container::check_epoch_is_joinable(const wire::JoinEpochRequest& request) const {
+  const EpochNumber epoch = request.epoch();
+  if (epoch <= get_committed_epoch()) {
+    return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: highest_committed_epoch is {}",
+                      epoch, get_committed_epoch());
+  }
+  if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) return make_aborted_error(epoch);
+  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
+  // In a sealed epoch every rank is held, so only a retry passes.
+  Status status = open ? open->check_join(request) : Status();
+  if (open && status.is_ok()) return {};
+  if (!open_epochs_.empty()) {
+    const auto& [lowest_number, lowest] = *open_epochs_.begin();
+    if (lowest.is_sealed() && epoch <= lowest_number) {
+      return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} is being certified",
+                        epoch, lowest_number);
+    }
+  }
+  if (!open && open_epochs_.size() >= kMaxOpenEpochCount) {
+    return make_error(ErrorCode::kLimitExceeded, "container {} has {} open epochs, the limit",
+                      quote_text(get_name()), kMaxOpenEpochCount);
+  }
+  return status;
+}
+
+Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochRequest& request,
+                                                      ApplyContext& context) {
+  RETURN_IF_ERROR(validate_join(request));
+  RETURN_IF_ERROR(check_epoch_is_joinable(request));
+  OpenEpoch& epoch = open_epochs_
+                         .try_emplace(request.epoch(), request, context.unix_ms,
+                                      context.membership.get_map().version())
+                         .first->second;
+  info_.set_next_epoch(std::max(info_.next_epoch(), request.epoch() + 1));
+  const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
+                                                               : get_settings().writer_timeout_ms();
+  wire::JoinEpochResponse response;
+  response.set_highest_committed_epoch(get_committed_epoch());
+  response.set_map_version(epoch.get_open_map_version());
+  response.set_writer_timeout_ms(
+      epoch.join_ranks(request, timeout_ms, context.principal.credential_id));
+  RETURN_IF_ERROR(add_dependencies(request, context));
+  return response;
+}
+
+Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context) {
+  OpenEpoch& epoch = open_epochs_.at(request.epoch());
+  for (const auto& claim : request.ranks()) {
+    for (const EpochNumber dependency : claim.dependencies()) {
+      const auto state = outcomes_.get_state(dependency);
+      if (state == wire::EpochInfo::COMMITTED) continue;
+      if (state == wire::EpochInfo::ABORTED || dependency <= get_committed_epoch() ||
+          epoch.get_dependencies().size() >= kMaxDependencyCount) {
+        return abort_for_dependency(request.epoch(), dependency, context);
+      }
+      epoch.add_dependency(dependency);
+    }
+  }
+  return {};
+}
+
+Status Container::abort_for_dependency(EpochNumber epoch, EpochNumber dependency,
+                                       ApplyContext& context) {
+  wire::EpochInfo info = open_epochs_.at(epoch).describe_epoch();
+  const bool is_aborted = outcomes_.get_state(dependency) == wire::EpochInfo::ABORTED;
+  info.set_detail(fmt::format("it depends on epoch {}, which {}", dependency,
+                              is_aborted ? "was aborted" : "has no recorded commit"));
+  abort_with_dependents(std::move(info), context);
+  return make_aborted_error(epoch);
+}
+
+Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyContext& context) {
+  OpenEpoch* epoch = find_or_null(open_epochs_, request.epoch());
+  if (!epoch) {
+    if (request.epoch() <= get_committed_epoch() ||
+        outcomes_.get_state(request.epoch()) == wire::EpochInfo::ABORTED) {
+      return {};
+    }
+    return make_error(ErrorCode::kNotFound, "epoch {} was never opened", request.epoch());
+  }
+  RETURN_IF_ERROR(epoch->check_finish(request));
+  if (epoch->is_sealed()) return {};
+  epoch->finish_ranks(request);
+  if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
+  return {};
+}
+
+Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& request,
+                                               ApplyContext& context) {
+  if (const OpenEpoch* epoch = find_or_null(open_epochs_, request.epoch())) {
+    wire::EpochInfo info = epoch->describe_epoch();
+    std::string detail = "an operator aborted it";
+    if (request.has_rank()) {
+      RETURN_IF_ERROR(epoch->check_session(request.rank(), request.session()));
+      epoch->list_rank(request.rank(), info);
+      detail = fmt::format("rank {} aborted it", request.rank());
+    }
+    if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
+    info.set_detail(std::move(detail));
+    abort_with_dependents(std::move(info), context);
+  }
+  wire::EpochInfo info = describe_epoch(request.epoch());
+  if (info.state() != wire::EpochInfo::UNKNOWN) return info;
+  return make_error(ErrorCode::kNotFound, "epoch {} is not open and has no recorded outcome",
+                    request.epoch());
+}
+
+Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& context) {
+  const OpenEpoch* epoch = find_or_null(open_epochs_, command.epoch());
+  if (!epoch) return make_error(ErrorCode::kEpochClosed, "epoch {} is decided", command.epoch());
+  wire::EpochInfo info = epoch->describe_epoch();
+  std::string detail = command.reason().substr(0, kMaxReasonBytes);
+  if (command.blames_unfinished_ranks()) {
+    epoch->list_unfinished_ranks({command.silent_clients().begin(), command.silent_clients().end()},
+                                 info);
+    if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
+    const auto& first = info.ranks(0);
+    detail += first.host().empty() && first.pid() == 0
+                  ? fmt::format(": rank {} (never joined)", first.rank())
+                  : fmt::format(": rank {} (pid {} on host {})", first.rank(), first.pid(),
+                                quote_text(first.host()));
+    if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
+  }
+  info.set_detail(std::move(detail));
+  abort_with_dependents(std::move(info), context);
+  return {};
+}
+
+void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& context) {
+  std::set<EpochNumber> aborted = {info.epoch()};
+  close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+  // Dependencies point to lower epochs, so one ascending pass finds the transitive ones.
+  for (auto next = open_epochs_.upper_bound(*aborted.begin()); next != open_epochs_.end();) {
+    const OpenEpoch& epoch = (next++)->second;
+    const auto& dependencies = epoch.get_dependencies();
+    const auto cause = std::ranges::find_if(
+        dependencies, [&](EpochNumber base) { return aborted.contains(base); });
+    if (cause == dependencies.end()) continue;
+    wire::EpochInfo dependent = epoch.describe_epoch();
+    dependent.set_detail(fmt::format("it depends on epoch {}, which was aborted", *cause));
+    aborted.insert(dependent.epoch());
+    close_epoch(std::move(dependent), wire::EpochInfo::ABORTED, context);
+  }
+}
+
+void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
+                            ApplyContext& context) {
+  info.set_state(state);
+  info.set_decision_unix_ms(context.unix_ms);
+  open_epochs_.erase(info.epoch());
+  context.changes.containers.insert(get_id());
+  context.changes.decided_epochs.push_back({get_id(), info.epoch()});
+  if (state == wire::EpochInfo::COMMITTED) {
+    outcomes_.add_commit(std::move(info));
+    return;
+  }
+  outcomes_.add_abort(std::move(info), [this](EpochNumber low, EpochNumber high) {
+    const auto next = open_epochs_.upper_bound(low);
+    return next != open_epochs_.end() && next->first < high;
+  });
+}
+
+Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext& context) {
+  if (open_epochs_.empty() || open_epochs_.begin()->first != command.epoch()) {
+    return make_error(ErrorCode::kConflict, "epoch {} is not the lowest undecided epoch",
+                      command.epoch());
+  }
+  const OpenEpoch& epoch = open_epochs_.begin()->second;
+  if (!epoch.is_sealed()) {
+    return make_error(ErrorCode::kConflict, "epoch {} has unfinished ranks", command.epoch());
+  }
+  if (command.base_epoch() != get_committed_epoch()) {
+    return make_error(ErrorCode::kConflict, "base_epoch is {}, but highest_committed_epoch is {}",
+                      command.base_epoch(), get_committed_epoch());
+  }
+  for (const EpochNumber dependency : epoch.get_dependencies()) {
+    if (outcomes_.get_state(dependency) == wire::EpochInfo::COMMITTED) continue;
+    return abort_for_dependency(command.epoch(), dependency, context);
+  }
+  const auto min_copy_count = check_certificates(command, epoch.get_digest(), context.membership);
+  RETURN_IF_ERROR(min_copy_count);
+
+  for (const auto& certificate : command.certificates()) {
+    wire::GroupHistory& history = histories_[certificate.group()];
+    history.set_group(certificate.group());
+    auto& commit = *history.add_digests();
+    commit.set_epoch(command.epoch());
+    *commit.mutable_digest() = certificate.digest();
+  }
+  info_.set_highest_committed_epoch(command.epoch());
+  info_.set_commit_unix_ms(context.unix_ms);
+  retention_.add_committed_epoch(command.epoch(), get_settings().retain_count());
+  wire::EpochInfo info = epoch.describe_epoch();
+  info.set_min_copy_count(*min_copy_count);
+  close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
+  return {};
+}
+
+Status Container::drop_digests(const stored::DropDigests& command) {
+  if (command.groups_size() != command.through_epochs_size()) {
+    return {ErrorCode::kInvalidArgument, "groups and through_epochs differ in length"};
+  }
+  for (int index = 0; index < command.groups_size(); ++index) {
+    wire::GroupHistory* history = find_or_null(histories_, command.groups(index));
+    if (!history) continue;
+    int drop_count = 0;
+    for (const auto& commit : history->digests()) {
+      if (commit.epoch() > command.through_epochs(index)) break;
+      history->set_digest_floor(commit.epoch());
+      ++drop_count;
+    }
+    history->mutable_digests()->DeleteSubrange(0, drop_count);
+  }
+  return {};
+}
+
+Status Container::check_epoch_is_retained(EpochNumber epoch) const {
+  if (retention_.is_retained(epoch)) return {};
+  if (epoch > get_committed_epoch()) {
+    return make_error(ErrorCode::kNotFound,
+                      "epoch {} is not committed: highest_committed_epoch is {}", epoch,
+                      get_committed_epoch());
+  }
+  if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) {
+    return make_error(ErrorCode::kNotFound, "epoch {} is not committed: it was aborted", epoch);
+  }
+  return make_error(
+      ErrorCode::kSnapshotReleased,
+      "epoch {} is not retained: highest_committed_epoch is {} and retain_count is {}", epoch,
+      get_committed_epoch(), get_settings().retain_count());
+}
+
+Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& request,
+                                             ApplyContext& context) {
+  RETURN_IF_ERROR(validate_acquire(request));
+  if (const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin())) {
+    if (held->credential() == context.principal.credential_id &&
+        held->info().holder().client_id() == request.holder().client_id()) {
+      return held->info();
+    }
+    return make_error(ErrorCode::kConflict, "pin {:016x} has another holder", request.pin());
+  }
+  if (retention_.is_released(request.pin())) {
+    return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} was released", request.pin());
+  }
+  if (retention_.get_pins().size() >= Retention::kMaxPinCount) {
+    return make_error(ErrorCode::kLimitExceeded, "container {} has {} pins, the limit",
+                      quote_text(get_name()), Retention::kMaxPinCount);
+  }
+  EpochNumber epoch = request.has_epoch() ? request.epoch() : get_committed_epoch();
+  if (request.has_name()) {
+    const wire::PinInfo* snapshot = find_or_null(retention_.get_named_snapshots(), request.name());
+    if (!snapshot) {
+      return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
+                        quote_text(request.name()));
+    }
+    epoch = snapshot->epoch();
+  }
+  RETURN_IF_ERROR(check_epoch_is_retained(epoch));
+  stored::Pin pin;
+  pin.set_credential(context.principal.credential_id);
+  wire::PinInfo& info = *pin.mutable_info();
+  info.set_pin(request.pin());
+  info.set_epoch(epoch);
+  *info.mutable_holder() = request.holder();
+  info.set_acquire_unix_ms(context.unix_ms);
+  info.set_last_contact_unix_ms(context.unix_ms);
+  info.set_time_to_live_ms(request.time_to_live_ms());
+  retention_.add_pin(pin);
+  return info;
+}
+
+Status Container::release_pin(const wire::ReleasePinRequest& request, ApplyContext& context) {
+  const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin());
+  if (held && context.principal.access != Access::kCluster &&
+      (held->credential() != context.principal.credential_id ||
+       held->info().holder().client_id() != request.client_id())) {
+    return make_error(ErrorCode::kPermissionDenied, "pin {:016x} has another holder",
+                      request.pin());
+  }
+  const size_t retained_count = retention_.get_retained_count();
+  retention_.release_pin(request.pin());
+  note_retention_change(retained_count, context);
+  return {};
+}
+
+Result<wire::PinInfo> Container::create_named_snapshot(
+    const wire::CreateNamedSnapshotRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_name("snapshot name", request.name()));
+  const auto& snapshots = retention_.get_named_snapshots();
+  if (const wire::PinInfo* existing = find_or_null(snapshots, request.name())) {
+    return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists, at epoch {}",
+                      quote_text(request.name()), existing->epoch());
+  }
+  if (snapshots.size() >= Retention::kMaxNamedSnapshotCount) {
+    return make_error(ErrorCode::kLimitExceeded, "container {} has {} named snapshots, the limit",
+                      quote_text(get_name()), Retention::kMaxNamedSnapshotCount);
+  }
+  wire::PinInfo snapshot;
+  snapshot.set_name(request.name());
+  snapshot.set_epoch(request.has_epoch() ? request.epoch() : get_committed_epoch());
+  snapshot.set_acquire_unix_ms(context.unix_ms);
+  RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
+  retention_.add_named_snapshot(snapshot);
+  return snapshot;
+}
+
+Status Container::delete_named_snapshot(const std::string& name, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_name("snapshot name", name));
+  const size_t retained_count = retention_.get_retained_count();
+  if (!retention_.delete_named_snapshot(name)) {
+    return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
+  }
+  note_retention_change(retained_count, context);
+  return {};
+}
+
+void Container::note_retention_change(size_t previous_retained_count, ApplyContext& context) const {
+  if (retention_.get_retained_count() != previous_retained_count) {
+    context.changes.containers.insert(get_id());
+  }
+}
+
+wire::ContainerInfo Container::describe_container() const {
+  wire::ContainerInfo info = info_;
+  for (const EpochNumber epoch : retention_.list_retained_epochs()) info.add_retained_epochs(epoch);
+  for (const auto& [number, epoch] : open_epochs_) info.add_open_epochs(number);
+  return info;
+}
+
+wire::EpochInfo Container::describe_epoch(EpochNumber epoch) const {
+  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
+  if (!open) return outcomes_.describe_epoch(epoch);
+  wire::EpochInfo info = open->describe_epoch();
+  if (!open->is_sealed()) {
+    open->list_unfinished_ranks({}, info);
+    info.set_detail(
+        fmt::format("waits for {} of {} ranks", info.rank_count(), info.writer_count()));
+  } else if (epoch != open_epochs_.begin()->first) {
+    info.set_detail(fmt::format("waits for epoch {}", open_epochs_.begin()->first));
+  }
+  return info;
+}
+
+}  // namespace epochstore::coordinator

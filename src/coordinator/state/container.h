@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/membership.h"
+#include "coordinator/state/open_epoch.h"
+#include "coordinator/state/outcomes.h"
+#include "coordinator/state/retention.h"
+#include "runtime/network/network.h"
+
+namespace epochstore::coordinator {
+
+struct EpochId {
+  uint64_t container = 0;
+  EpochNumber epoch = 0;
+
+  auto operator<=>(const EpochId&) const = default;
+};
+
+// What applying log entries changed, for the leader to act on.
+struct Changes {
+  std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
+  std::set<uint32_t> servers;     // They joined or left a group.
+  std::vector<EpochId> sealed_epochs;
+  std::vector<EpochId> decided_epochs;
+  std::vector<uint64_t> revoked_credentials;
+};
+
+struct ApplyContext {
+  uint64_t unix_ms = 0;
+  Principal principal;
+  const Membership& membership;
+  Changes& changes;
+};
+
+// The last committed epoch that wrote to the group, or 0.
+EpochNumber get_last_written(const wire::GroupHistory& history);
+
+// The replicated state of one container. A method that returns an error changes nothing, except
+// that a join or commit whose dependency has not committed aborts its epoch.
+class Container {
+ public:
+  Container(uint64_t id, std::string name);
+  explicit Container(const stored::Container& saved);
+  stored::Container save_state() const;
+
+  Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
+
+  Result<wire::JoinEpochResponse> join_epoch(const wire::JoinEpochRequest& request,
+                                             ApplyContext& context);
+  Status finish_epoch(const wire::FinishEpochRequest& request, ApplyContext& context);
+  Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
+                                      ApplyContext& context);
+  Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
+  Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
+  Status drop_digests(const stored::DropDigests& command);
+
+  Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context);
+  Status release_pin(const wire::ReleasePinRequest& request, ApplyContext& context);
+  Result<wire::PinInfo> create_named_snapshot(const wire::CreateNamedSnapshotRequest& request,
+                                              ApplyContext& context);
+  Status delete_named_snapshot(const std::string& name, ApplyContext& context);
+
+  wire::ContainerInfo describe_container() const;
+  wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+
+  uint64_t get_id() const { return info_.id(); }
+  const std::string& get_name() const { return info_.name(); }
+  const wire::ContainerSettings& get_settings() const { return info_.settings(); }
+  EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
+  const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }
+  const Outcomes& get_outcomes() const { return outcomes_; }
+  const Retention& get_retention() const { return retention_; }
+  // By group; only groups that were ever written.
+  const std::map<uint32_t, wire::GroupHistory>& get_histories() const { return histories_; }
+
+ private:
+  Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
+  Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
+  Status make_aborted_error(EpochNumber epoch) const;
+  Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
+  // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
+  void abort_with_dependents(wire::EpochInfo info, ApplyContext& context);
+  void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
+  Status check_epoch_is_retained(EpochNumber epoch) const;
+  void note_retention_change(size_t previous_retained_count, ApplyContext& context) const;
+
+  wire::ContainerInfo info_;
+  std::map<EpochNumber, OpenEpoch> open_epochs_;
+  Outcomes outcomes_;
+  Retention retention_;
+  std::map<uint32_t, wire::GroupHistory> histories_;
+};
+
+}  // namespace epochstore::coordinator

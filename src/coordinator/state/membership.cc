@@ -1,0 +1,227 @@
+#include "coordinator/state/membership.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::coordinator {
+
+const wire::Member* find_member(const wire::GroupEntry& group, uint32_t server) {
+  for (const wire::Member& member : group.members()) {
+    if (member.server() == server) return &member;
+  }
+  return nullptr;
+}
+
+Membership::Membership(const stored::Snapshot& saved)
+    : map_(saved.map()), processes_(saved.processes().begin(), saved.processes().end()) {
+  index_groups();
+}
+
+void Membership::save_state(stored::Snapshot& saved) const {
+  *saved.mutable_map() = map_;
+  for (const auto& process : processes_) *saved.add_processes() = process;
+}
+
+Status Membership::format_cluster(const wire::ClusterMap& map) {
+  if (map_.version() != 0) return {ErrorCode::kAlreadyExists, "the cluster is already formatted"};
+  for (const auto& group : map.groups()) {
+    for (const auto& member : group.members()) {
+      if (member.server() < static_cast<uint32_t>(map.servers_size())) continue;
+      return make_error(ErrorCode::kInvalidArgument, "the map has no server {}", member.server());
+    }
+  }
+  map_ = map;
+  index_groups();
+  return {};
+}
+
+Status Membership::check_server_id(uint32_t server) const {
+  if (server < get_server_count()) return {};
+  return make_error(ErrorCode::kNotFound, "server {} does not exist: the cluster has {} servers",
+                    server, get_server_count());
+}
+
+bool Membership::is_retired(uint32_t server) const {
+  return get_server(server).state() == wire::ServerEntry::REMOVED && groups_[server].empty();
+}
+
+Status Membership::register_server(const stored::RegisterServer& command) {
+  const wire::RegisterServerRequest& request = command.request();
+  RETURN_IF_ERROR(check_server_id(request.server()));
+  if (is_retired(request.server())) {
+    return make_error(ErrorCode::kNotFound, "server {} was removed from the cluster",
+                      request.server());
+  }
+  stored::ServerProcess& process = processes_[request.server()];
+  if (process.incarnation() != 0 && process.start_nonce() == request.start_nonce()) return {};
+  if (request.previous_incarnation() != 0 && !command.allow_takeover()) {
+    return make_error(ErrorCode::kConflict,
+                      "incarnation {} of server {} was replaced by incarnation {} with pid {}",
+                      request.previous_incarnation(), request.server(), process.incarnation(),
+                      process.pid());
+  }
+  process.set_incarnation(process.incarnation() + 1);
+  process.set_start_nonce(request.start_nonce());
+  process.set_pid(request.pid());
+  return {};
+}
+
+Result<uint32_t> Membership::add_server(const wire::AddServerRequest& request) {
+  RETURN_IF_ERROR(validate_name("address", request.address()));
+  RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
+  for (uint32_t server = 0; server < get_server_count(); ++server) {
+    const wire::ServerEntry& entry = get_server(server);
+    if (entry.address() != request.address() || entry.state() == wire::ServerEntry::REMOVED) {
+      continue;
+    }
+    if (entry.failure_domain() == request.failure_domain()) return server;
+    return make_error(ErrorCode::kConflict, "address {} belongs to server {} in failure_domain {}",
+                      quote_text(entry.address()), server, quote_text(entry.failure_domain()));
+  }
+  if (map_.servers_size() >= kMaxServerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "all {} server ids are used", kMaxServerCount);
+  }
+  wire::ServerEntry& entry = *map_.add_servers();
+  entry.set_address(request.address());
+  entry.set_failure_domain(request.failure_domain());
+  publish_map();
+  return get_server_count() - 1;
+}
+
+Status Membership::set_server_state(const wire::SetServerStateRequest& request) {
+  RETURN_IF_ERROR(check_server_id(request.server()));
+  if (!wire::ServerEntry::State_IsValid(request.state())) {
+    return make_error(ErrorCode::kInvalidArgument, "server state {} is not defined",
+                      static_cast<int>(request.state()));
+  }
+  wire::ServerEntry& entry = *map_.mutable_servers(request.server());
+  if (entry.state() == request.state()) return {};
+  if (entry.state() == wire::ServerEntry::REMOVED) {
+    return make_error(ErrorCode::kConflict, "server {} was removed from the cluster",
+                      request.server());
+  }
+  std::set<std::string_view> domains;
+  for (const wire::ServerEntry& other : map_.servers()) {
+    const auto state = &other == &entry ? request.state() : other.state();
+    if (state == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
+  }
+  if (domains.size() < kReplicaCount) {
+    return make_error(ErrorCode::kConflict,
+                      "without server {}, {} failure domains would remain, and {} are required",
+                      request.server(), domains.size(), kReplicaCount);
+  }
+  entry.set_state(request.state());
+  publish_map();
+  return {};
+}
+
+bool Membership::is_current_replica(uint32_t group, uint32_t server, uint64_t incarnation,
+                                    uint64_t assignment) const {
+  if (group >= get_group_count()) return false;
+  const wire::Member* member = find_member(get_group(group), server);
+  return member && member->assignment() == assignment && incarnation != 0 &&
+         processes_[server].incarnation() == incarnation;
+}
+
+Status Membership::change_members(const stored::ChangeMembers& command,
+                                  CompletenessPredicate is_complete,
+                                  std::set<uint32_t>& changed_servers) {
+  if (command.map_version() != map_.version()) {
+    return make_error(ErrorCode::kConflict, "the change is for map version {}, not {}",
+                      command.map_version(), map_.version());
+  }
+  int applied_count = 0;
+  for (const auto& addition : command.additions()) {
+    if (!add_learner(addition)) continue;
+    ++applied_count;
+    changed_servers.insert(addition.server());
+  }
+  for (const auto& promotion : command.promotions()) applied_count += promote_learner(promotion);
+  for (const auto& departure : command.departures()) applied_count += set_departure(departure);
+  for (const auto& removal : command.removals()) {
+    if (!remove_member(removal, is_complete)) continue;
+    ++applied_count;
+    changed_servers.insert(removal.server());
+  }
+  if (applied_count > 0) publish_map();
+  const int change_count = count_changes(command);
+  if (applied_count == change_count) return {};
+  return make_error(ErrorCode::kConflict, "{} of {} member changes are no longer valid",
+                    change_count - applied_count, change_count);
+}
+
+bool Membership::add_learner(const stored::ChangeMembers::Addition& addition) {
+  if (addition.group() >= get_group_count() || addition.server() >= get_server_count() ||
+      get_server(addition.server()).state() != wire::ServerEntry::ACTIVE) {
+    return false;
+  }
+  wire::GroupEntry& group = *map_.mutable_groups(addition.group());
+  if (find_member(group, addition.server()) || group.members_size() >= kMaxMemberCount) {
+    return false;
+  }
+  wire::Member& member = *group.add_members();
+  member.set_server(addition.server());
+  member.set_assignment(map_.version() + 1);
+  member.set_is_learner(true);
+  if (addition.has_replaced_server()) member.set_replaced_server(addition.replaced_server());
+  return true;
+}
+
+wire::Member* Membership::find_mutable_member(uint32_t group, uint32_t server) {
+  if (group >= get_group_count()) return nullptr;
+  auto& members = *map_.mutable_groups(group)->mutable_members();
+  const auto member = std::ranges::find(members, server, &wire::Member::server);
+  return member == members.end() ? nullptr : &*member;
+}
+
+bool Membership::promote_learner(const stored::ChangeMembers::Promotion& promotion) {
+  wire::Member* member = find_mutable_member(promotion.group(), promotion.server());
+  if (member) member->set_is_learner(false);
+  return member != nullptr;
+}
+
+bool Membership::set_departure(const stored::ChangeMembers::Departure& departure) {
+  wire::Member* member = find_mutable_member(departure.group(), departure.server());
+  if (member) member->set_departure_version(departure.is_cancelled() ? 0 : map_.version() + 1);
+  return member != nullptr;
+}
+
+bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
+                               CompletenessPredicate is_complete) {
+  std::set<uint32_t> complete_servers;
+  for (const stored::Witness& witness : removal.witnesses()) {
+    if (witness.server() != removal.server() &&
+        is_current_replica(removal.group(), witness.server(), witness.incarnation(),
+                           witness.assignment()) &&
+        is_complete(removal.group(), witness)) {
+      complete_servers.insert(witness.server());
+    }
+  }
+  if (complete_servers.size() < kMinCopyCount) return false;
+  auto& members = *map_.mutable_groups(removal.group())->mutable_members();
+  const auto removed = std::ranges::find(members, removal.server(), &wire::Member::server);
+  if (removed == members.end()) return false;
+  members.erase(removed);
+  processes_[removal.server()].set_removal_version(map_.version() + 1);
+  for (wire::Member& member : members) {
+    if (member.replaced_server() == removal.server()) member.clear_replaced_server();
+  }
+  return true;
+}
+
+void Membership::publish_map() {
+  map_.set_version(map_.version() + 1);
+  index_groups();
+}
+
+void Membership::index_groups() {
+  processes_.resize(get_server_count());
+  groups_.assign(get_server_count(), {});
+  for (uint32_t group = 0; group < get_group_count(); ++group) {
+    for (const auto& member : get_group(group).members()) groups_[member.server()].push_back(group);
+  }
+}
+
+}  // namespace epochstore::coordinator

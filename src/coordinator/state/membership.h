@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+#include <vector>
+
+#include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+
+namespace epochstore::coordinator {
+
+inline constexpr int kReplicaCount = 3;
+inline constexpr int kMinCopyCount = 2;
+inline constexpr int kMaxMemberCount = 8;  // Of one group, learners included.
+inline constexpr int kMaxServerCount = 1 << 16;
+
+// Returns null if `server` is not a member of `group`.
+const wire::Member* find_member(const wire::GroupEntry& group, uint32_t server);
+
+inline int count_changes(const stored::ChangeMembers& command) {
+  return command.additions_size() + command.promotions_size() + command.departures_size() +
+         command.removals_size();
+}
+
+// The cluster map and the incarnation of each server.
+class Membership {
+ public:
+  // Whether the witness holds everything that was committed to the group.
+  using CompletenessPredicate = absl::FunctionRef<bool(uint32_t group, const stored::Witness&)>;
+
+  Membership() = default;
+  explicit Membership(const stored::Snapshot& saved);
+  void save_state(stored::Snapshot& saved) const;
+
+  Status format_cluster(const wire::ClusterMap& map);
+  Status register_server(const stored::RegisterServer& command);
+  Result<uint32_t> add_server(const wire::AddServerRequest& request);
+  Status set_server_state(const wire::SetServerStateRequest& request);
+  // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
+  // servers that joined or left a group to `changed_servers`.
+  Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,
+                        std::set<uint32_t>& changed_servers);
+
+  // Whether a report with these values comes from a current member's current process.
+  bool is_current_replica(uint32_t group, uint32_t server, uint64_t incarnation,
+                          uint64_t assignment) const;
+
+  const wire::ClusterMap& get_map() const { return map_; }
+  uint32_t get_server_count() const { return map_.servers_size(); }
+  uint32_t get_group_count() const { return map_.groups_size(); }
+  const wire::ServerEntry& get_server(uint32_t server) const { return map_.servers(server); }
+  const wire::GroupEntry& get_group(uint32_t group) const { return map_.groups(group); }
+  const stored::ServerProcess& get_process(uint32_t server) const { return processes_[server]; }
+  // Ascending.
+  const std::vector<uint32_t>& get_groups_of(uint32_t server) const { return groups_[server]; }
+  // Removed, and a member of no group.
+  bool is_retired(uint32_t server) const;
+
+ private:
+  Status check_server_id(uint32_t server) const;
+  bool add_learner(const stored::ChangeMembers::Addition& addition);
+  wire::Member* find_mutable_member(uint32_t group, uint32_t server);
+  bool set_departure(const stored::ChangeMembers::Departure& departure);
+  bool promote_learner(const stored::ChangeMembers::Promotion& promotion);
+  bool remove_member(const stored::ChangeMembers::Removal& removal,
+                     CompletenessPredicate is_complete);
+  void publish_map();
+  void index_groups();
+
+  wire::ClusterMap map_;  // Version 0 until the cluster is formatted.
+  std::vector<stored::ServerProcess> processes_;
+  std::vector<std::vector<uint32_t>> groups_;  // By server.
+};
+
+}  // namespace epochstore::coordinator

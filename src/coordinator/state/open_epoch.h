@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "protocol/data/digest.h"
+
+namespace epochstore::coordinator {
+
+// An undecided epoch: which session holds each rank, and what the finished ranks wrote.
+class OpenEpoch {
+ public:
+  struct Process {
+    stored::OpenEpoch::Process record;
+    uint32_t unfinished_count = 0;
+  };
+
+  OpenEpoch(const wire::JoinEpochRequest& request, uint64_t unix_ms, uint64_t map_version);
+  explicit OpenEpoch(const stored::OpenEpoch& saved);
+  stored::OpenEpoch save_state() const;
+
+  Status check_join(const wire::JoinEpochRequest& request) const;
+  // Requires check_join(). Returns the lease of the request's process in milliseconds.
+  uint64_t join_ranks(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
+                      uint64_t credential);
+  Status check_session(uint32_t rank, uint64_t session) const;
+  Status check_finish(const wire::FinishEpochRequest& request) const;
+  // Requires check_finish().
+  void finish_ranks(const wire::FinishEpochRequest& request);
+  void add_dependency(EpochNumber epoch) { dependencies_.insert(epoch); }
+
+  // The result lists no ranks.
+  wire::EpochInfo describe_epoch() const;
+  // Appends one rank that has joined to `info`.
+  void list_rank(uint32_t rank, wire::EpochInfo& info) const;
+  // Appends the unfinished ranks of `clients` to `info`; if that is empty, all unfinished ranks,
+  // joined or not.
+  void list_unfinished_ranks(const std::set<uint64_t>& clients, wire::EpochInfo& info) const;
+
+  bool is_sealed() const { return finished_count_ == writer_count_; }
+  bool is_finished(uint32_t rank) const;
+  uint32_t get_writer_count() const { return writer_count_; }
+  uint32_t get_finished_count() const { return finished_count_; }
+  uint64_t get_open_map_version() const { return open_map_version_; }
+  const Digest& get_digest() const { return digest_; }
+  const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
+  // By client id.
+  const std::map<uint64_t, Process>& get_processes() const { return processes_; }
+
+ private:
+  struct Rank {
+    uint64_t session = 0;
+    uint64_t client_id = 0;
+    bool is_finished = false;
+  };
+
+  EpochNumber epoch_;
+  std::string run_id_;
+  uint32_t writer_count_;
+  uint64_t open_unix_ms_;
+  uint64_t open_map_version_;
+  uint32_t finished_count_ = 0;
+  Digest digest_;
+  std::set<EpochNumber> dependencies_;
+  std::map<uint64_t, Process> processes_;
+  std::map<uint32_t, Rank> ranks_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,76 @@
+#include "coordinator/state/request_traits.h"
+
+namespace epochstore::coordinator {
+
+std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
+  using enum Access;
+  using Message = wire::Message;
+  const auto describe_read = [](Access access, std::optional<uint64_t> container = {}) {
+    return RequestTraits{access, false, container};
+  };
+  const auto describe_write = [](Access access, std::optional<uint64_t> container = {},
+                                 uint64_t token = 0) {
+    return RequestTraits{access, true, container, token};
+  };
+  switch (request.body_case()) {
+    case Message::kConsensus:
+    case Message::kGetNodeStatus:
+    case Message::kRegisterServer:
+    case Message::kServerReport:
+    case Message::kRedirectReport:
+    case Message::kGetClusterStatus:
+    case Message::kListCredentials:
+      return describe_read(kCluster);
+    case Message::kGetClusterMap:
+    case Message::kListContainers:
+    case Message::kHeartbeat:
+      return describe_read(kReadOnly);
+    case Message::kGetContainer:
+      if (request.get_container().container() == 0) return describe_read(kReadOnly);
+      return describe_read(kReadOnly, request.get_container().container());
+    case Message::kGetEpoch:
+      return describe_read(kReadOnly, request.get_epoch().container());
+    case Message::kListEpochs:
+      return describe_read(kReadOnly, request.list_epochs().container());
+    case Message::kWaitForEpoch:
+      return describe_read(kReadOnly, request.wait_for_epoch().container());
+    case Message::kListPins:
+      return describe_read(kReadOnly, request.list_pins().container());
+    case Message::kAcquirePin:
+      return describe_write(kReadOnly, request.acquire_pin().container());
+    case Message::kReleasePin:
+      return describe_write(kReadOnly, request.release_pin().container());
+    case Message::kJoinEpoch:
+      return describe_write(kReadWrite, request.join_epoch().container());
+    case Message::kFinishEpoch:
+      return describe_write(kReadWrite, request.finish_epoch().container());
+    case Message::kAbortEpoch:
+      return describe_write(request.abort_epoch().has_rank() ? kReadWrite : kCluster,
+                            request.abort_epoch().container());
+    case Message::kCreateNamedSnapshot:
+      return describe_write(kReadWrite, request.create_named_snapshot().container(),
+                            request.create_named_snapshot().token());
+    case Message::kDeleteNamedSnapshot:
+      return describe_write(kReadWrite, request.delete_named_snapshot().container(),
+                            request.delete_named_snapshot().token());
+    case Message::kUpdateContainer:
+      return describe_write(kCluster, request.update_container().container(),
+                            request.update_container().token());
+    case Message::kDeleteContainer:
+      return describe_write(kCluster, request.delete_container().container(),
+                            request.delete_container().token());
+    case Message::kIssueCredential:
+      return describe_write(kCluster, request.issue_credential().container(),
+                            request.issue_credential().token());
+    case Message::kCreateContainer:
+      return describe_write(kCluster, {}, request.create_container().token());
+    case Message::kAddServer:
+    case Message::kSetServerState:
+    case Message::kRevokeCredential:
+      return describe_write(kCluster);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace epochstore::coordinator

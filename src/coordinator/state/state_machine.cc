@@ -1,0 +1,344 @@
+#include "coordinator/state/state_machine.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/hash.h"
+#include "common/lookup.h"
+#include "coordinator/state/request_traits.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using wire::Message;
+
+constexpr size_t kMaxContainerCount = 1 << 14;
+constexpr size_t kMaxCredentialCount = 1 << 16;
+
+Reply make_reply(const Status& status) {
+  RETURN_IF_ERROR(status);
+  Message reply;
+  reply.mutable_empty();
+  return reply;
+}
+
+template <typename Body>
+Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
+  RETURN_IF_ERROR(body);
+  Message reply;
+  *(reply.*get_mutable_body)() = *std::move(body);
+  return reply;
+}
+
+// Covers the whole request, so that a reused token never returns another request's response.
+uint64_t get_token_key(const stored::Request& request) {
+  return compute_hash64(request.SerializeAsString());
+}
+
+}  // namespace
+
+stored::Command make_request_command(const Principal& principal, Message request) {
+  request.clear_request_id();
+  request.DiscardUnknownFields();
+  stored::Command command;
+  stored::Request& body = *command.mutable_request();
+  body.set_access(static_cast<uint32_t>(principal.access));
+  body.set_container(principal.container.value);
+  body.set_credential(principal.credential_id);
+  *body.mutable_message() = std::move(request);
+  return command;
+}
+
+Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
+  stored::Snapshot saved;
+  if (!saved.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size()))) {
+    return make_error(ErrorCode::kCorruption, "the snapshot of {} bytes does not parse",
+                      snapshot.size());
+  }
+  if (!is_readable_format(saved.format_version())) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the snapshot has format_version {}, and this program supports 1 to {}",
+                      saved.format_version(), kFormatVersion);
+  }
+  StateMachine state;
+  state.membership_ = Membership(saved);
+  for (const auto& container : saved.containers()) {
+    state.containers_.try_emplace(container.info().id(), container);
+    state.container_ids_.emplace(container.info().name(), container.info().id());
+  }
+  state.next_container_ = saved.next_container();
+  for (const auto& credential : saved.credentials())
+    state.credentials_[credential.id()] = credential;
+  state.next_credential_ = saved.next_credential();
+  for (const auto& result : saved.token_results()) {
+    state.token_results_.insert_entry(result.key(), result.response());
+  }
+  return state;
+}
+
+std::string StateMachine::save_snapshot() const {
+  stored::Snapshot saved;
+  saved.set_format_version(kFormatVersion);
+  membership_.save_state(saved);
+  for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
+  saved.set_next_container(next_container_);
+  for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
+  saved.set_next_credential(next_credential_);
+  for (const uint64_t key : token_results_.get_keys()) {
+    stored::TokenResult& result = *saved.add_token_results();
+    result.set_key(key);
+    *result.mutable_response() = *token_results_.find_value(key);
+  }
+  return saved.SerializeAsString();
+}
+
+Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
+                                  Changes& changes) {
+  ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
+  if (command.has_request()) return apply_request(command.request(), context);
+  return make_reply(apply_leader_command(command, context));
+}
+
+Status StateMachine::apply_leader_command(const stored::Command& command, ApplyContext& context) {
+  const auto apply_to_container = [&](const auto& body, auto apply) -> Status {
+    const Result<Container*> container = get_mutable_container(body.container());
+    RETURN_IF_ERROR(container);
+    return apply(**container, body);
+  };
+  switch (command.body_case()) {
+    case stored::Command::kFormat:
+      return membership_.format_cluster(command.format());
+    case stored::Command::kRegisterServer:
+      return membership_.register_server(command.register_server());
+    case stored::Command::kChangeMembers:
+      return membership_.change_members(
+          command.change_members(),
+          [this](uint32_t group, const auto& witness) { return is_complete(group, witness); },
+          context.changes.servers);
+    case stored::Command::kCommitEpoch:
+      return apply_to_container(command.commit_epoch(), [&](Container& target, const auto& body) {
+        return target.commit_epoch(body, context);
+      });
+    case stored::Command::kAbortEpoch:
+      return apply_to_container(command.abort_epoch(), [&](Container& target, const auto& body) {
+        return target.abort_epoch(body, context);
+      });
+    case stored::Command::kDropDigests:
+      return apply_to_container(command.drop_digests(), [](Container& target, const auto& body) {
+        return target.drop_digests(body);
+      });
+    case stored::Command::kExpirePin:
+      return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
+        const stored::Pin* pin = find_or_null(target.get_retention().get_pins(), body.pin());
+        if (!pin || pin->info().time_to_live_ms() == 0) {
+          return make_error(ErrorCode::kNotFound, "pin {:016x} has no time_to_live", body.pin());
+        }
+        wire::ReleasePinRequest release;
+        release.set_pin(body.pin());
+        return target.release_pin(release, context);
+      });
+    default:
+      return {ErrorCode::kInvalidArgument, "the command has no known body"};
+  }
+}
+
+Status StateMachine::authorize_request(const Principal& principal, const Message& request) const {
+  const std::optional<RequestTraits> traits = get_request_traits(request);
+  if (!traits) {
+    return make_error(ErrorCode::kInvalidArgument, "a coordinator does not serve message type {}",
+                      static_cast<int>(request.body_case()));
+  }
+  if (principal.access == Access::kCluster) return {};
+  const auto refuse_request = [&](std::string_view reason) {
+    return make_error(ErrorCode::kPermissionDenied, "credential {} {}", principal.credential_id,
+                      reason);
+  };
+  const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
+  if (credential && credential->is_revoked()) return refuse_request("is revoked");
+  if (traits->required_access == Access::kCluster) {
+    return refuse_request("does not permit this request, which needs the cluster key");
+  }
+  if (traits->required_access == Access::kReadWrite && principal.access != Access::kReadWrite) {
+    return refuse_request("is read-only");
+  }
+  const Container* container = find_or_null(containers_, principal.container.value);
+  // Deleting a container forgets its revocations, so it must end all of its credentials.
+  if (!container && principal.container.value < next_container_) {
+    return get_container(principal.container.value).status();
+  }
+  const bool names_other_container =
+      traits->container ? *traits->container != principal.container.value
+                        : request.has_get_container() && container &&
+                              request.get_container().name() != container->get_name();
+  if (!names_other_container) return {};
+  return refuse_request(fmt::format("is valid only for container {}", principal.container));
+}
+
+Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& context) {
+  if (request.access() != static_cast<uint32_t>(Access::kCluster)) {
+    const bool can_write = request.access() == static_cast<uint32_t>(Access::kReadWrite);
+    context.principal = {can_write ? Access::kReadWrite : Access::kReadOnly,
+                         ContainerId(request.container()), request.credential()};
+  }
+  RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
+  const RequestTraits traits = *get_request_traits(request.message());
+  if (traits.token != 0) {
+    if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
+  }
+  Reply reply = traits.container ? apply_container_request(request.message(), context)
+                                 : apply_cluster_request(request.message(), context);
+  if (traits.token != 0 && reply.is_ok())
+    token_results_.insert_entry(get_token_key(request), *reply);
+  return reply;
+}
+
+Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& context) {
+  switch (request.body_case()) {
+    case Message::kCreateContainer:
+      return make_reply(create_container(request.create_container(), context),
+                        &Message::mutable_container_info);
+    case Message::kAddServer: {
+      const Result<uint32_t> server = membership_.add_server(request.add_server());
+      RETURN_IF_ERROR(server);
+      Message reply;
+      reply.mutable_add_server_response()->set_server(*server);
+      return reply;
+    }
+    case Message::kSetServerState:
+      return make_reply(membership_.set_server_state(request.set_server_state()));
+    case Message::kRevokeCredential:
+      return make_reply(revoke_credential(request.revoke_credential().credential(), context));
+    default:
+      return Status(ErrorCode::kInvalidArgument, "the request is not a command");
+  }
+}
+
+Reply StateMachine::apply_container_request(const Message& request, ApplyContext& context) {
+  const Result<Container*> found = get_mutable_container(*get_request_traits(request)->container);
+  RETURN_IF_ERROR(found);
+  Container& container = **found;
+  switch (request.body_case()) {
+    case Message::kJoinEpoch:
+      return make_reply(container.join_epoch(request.join_epoch(), context),
+                        &Message::mutable_join_epoch_response);
+    case Message::kFinishEpoch:
+      return make_reply(container.finish_epoch(request.finish_epoch(), context));
+    case Message::kAbortEpoch:
+      return make_reply(container.abort_epoch(request.abort_epoch(), context),
+                        &Message::mutable_epoch_info);
+    case Message::kAcquirePin:
+      return make_reply(container.acquire_pin(request.acquire_pin(), context),
+                        &Message::mutable_pin_info);
+    case Message::kReleasePin:
+      return make_reply(container.release_pin(request.release_pin(), context));
+    case Message::kCreateNamedSnapshot:
+      return make_reply(container.create_named_snapshot(request.create_named_snapshot(), context),
+                        &Message::mutable_pin_info);
+    case Message::kDeleteNamedSnapshot:
+      return make_reply(
+          container.delete_named_snapshot(request.delete_named_snapshot().name(), context));
+    case Message::kUpdateContainer:
+      RETURN_IF_ERROR(container.update_settings(request.update_container().settings(), context));
+      return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
+    case Message::kDeleteContainer:
+      return make_reply(delete_container(container, context));
+    case Message::kIssueCredential:
+      return make_reply(issue_credential(request.issue_credential()),
+                        &Message::mutable_credential_info);
+    default:
+      return Status(ErrorCode::kInvalidArgument, "the request is not a command");
+  }
+}
+
+Result<wire::ContainerInfo> StateMachine::create_container(
+    const wire::CreateContainerRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_name("container name", request.name()));
+  if (container_ids_.contains(request.name())) {
+    return make_error(ErrorCode::kAlreadyExists, "container {} already exists",
+                      quote_text(request.name()));
+  }
+  if (containers_.size() >= kMaxContainerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} containers, the limit",
+                      kMaxContainerCount);
+  }
+  Container container(next_container_, request.name());
+  RETURN_IF_ERROR(container.update_settings(request.settings(), context));
+  container_ids_.emplace(request.name(), next_container_);
+  return containers_.emplace(next_container_++, std::move(container))
+      .first->second.describe_container();
+}
+
+Status StateMachine::delete_container(const Container& container, ApplyContext& context) {
+  if (const size_t pin_count = container.get_retention().get_pins().size(); pin_count > 0) {
+    return make_error(ErrorCode::kConflict, "container {} has {} pins; release them first",
+                      quote_text(container.get_name()), pin_count);
+  }
+  const uint64_t id = container.get_id();
+  for (const auto& [number, epoch] : container.get_open_epochs()) {
+    context.changes.decided_epochs.push_back({id, number});
+  }
+  context.changes.containers.insert(id);
+  std::erase_if(credentials_, [id](const auto& entry) { return entry.second.container() == id; });
+  container_ids_.erase(container.get_name());
+  containers_.erase(id);
+  return {};
+}
+
+Result<wire::CredentialInfo> StateMachine::issue_credential(
+    const wire::IssueCredentialRequest& request) {
+  if (!request.label().empty()) RETURN_IF_ERROR(validate_name("label", request.label()));
+  if (credentials_.size() >= kMaxCredentialCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} credentials, the limit",
+                      kMaxCredentialCount);
+  }
+  wire::CredentialInfo& credential = credentials_[next_credential_];
+  credential.set_id(next_credential_++);
+  credential.set_container(request.container());
+  credential.set_can_write(request.can_write());
+  credential.set_label(request.label());
+  return credential;
+}
+
+Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
+  wire::CredentialInfo* credential = find_or_null(credentials_, id);
+  if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
+  if (!credential->is_revoked()) context.changes.revoked_credentials.push_back(id);
+  credential->set_is_revoked(true);
+  return {};
+}
+
+bool StateMachine::is_complete(uint32_t group, const stored::Witness& witness) const {
+  return std::ranges::all_of(containers_, [&](const auto& entry) {
+    const wire::GroupHistory* history = find_or_null(entry.second.get_histories(), group);
+    if (!history) return true;
+    const auto [first, last] = std::ranges::equal_range(witness.containers(), entry.first);
+    const auto index = static_cast<int>(first - witness.containers().begin());
+    return first != last && index < witness.durable_through_size() &&
+           witness.durable_through(index) >= get_last_written(*history);
+  });
+}
+
+Result<const Container*> StateMachine::get_container(uint64_t id) const {
+  if (const Container* container = find_or_null(containers_, id)) return container;
+  return make_error(ErrorCode::kNotFound, "container {} {}", id,
+                    id != 0 && id < next_container_ ? "was deleted" : "does not exist");
+}
+
+Result<Container*> StateMachine::get_mutable_container(uint64_t id) {
+  if (Container* container = find_or_null(containers_, id)) return container;
+  return get_container(id).status();
+}
+
+Result<const Container*> StateMachine::get_container_by_name(const std::string& name) const {
+  RETURN_IF_ERROR(validate_name("container name", name));
+  if (const uint64_t* id = find_or_null(container_ids_, name)) return get_container(*id);
+  return make_error(ErrorCode::kNotFound, "container {} does not exist", quote_text(name));
+}
+
+const OpenEpoch* StateMachine::find_open_epoch(EpochId id) const {
+  const Container* container = find_or_null(containers_, id.container);
+  return container ? find_or_null(container->get_open_epochs(), id.epoch) : nullptr;
+}
+
+}  // namespace epochstore::coordinator

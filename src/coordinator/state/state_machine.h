@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/bounded_map.h"
+#include "coordinator/state/container.h"
+#include "coordinator/state/membership.h"
+
+namespace epochstore::coordinator {
+
+// Of stored.proto. Every version since 1 is read.
+inline constexpr uint32_t kFormatVersion = 2;
+constexpr bool is_readable_format(uint32_t version) {
+  return version >= 1 && version <= kFormatVersion;
+}
+
+using Reply = Result<wire::Message>;
+
+stored::Command make_request_command(const Principal& principal, wire::Message request);
+
+// The state that the Raft log replicates. It is a pure function of the commands applied: each is
+// validated here, whatever the leader believed when it proposed it, and time enters only as an
+// argument that is in the log too.
+class StateMachine {
+ public:
+  static Result<StateMachine> restore_snapshot(std::string_view snapshot);
+  std::string save_snapshot() const;
+
+  Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes);
+
+  // Checks that `principal` may send `request`.
+  Status authorize_request(const Principal& principal, const wire::Message& request) const;
+  // Whether the witness has installed the group's last write in every container.
+  bool is_complete(uint32_t group, const stored::Witness& witness) const;
+
+  const Membership& get_membership() const { return membership_; }
+  const std::map<uint64_t, Container>& get_containers() const { return containers_; }
+  Result<const Container*> get_container(uint64_t id) const;
+  Result<const Container*> get_container_by_name(const std::string& name) const;
+  // Null if the epoch is not undecided.
+  const OpenEpoch* find_open_epoch(EpochId id) const;
+  uint64_t get_next_container() const { return next_container_; }
+  const std::map<uint64_t, wire::CredentialInfo>& get_credentials() const { return credentials_; }
+
+ private:
+  static constexpr size_t kTokenResultCount = 4096;
+
+  Reply apply_request(const stored::Request& request, ApplyContext& context);
+  Reply apply_cluster_request(const wire::Message& request, ApplyContext& context);
+  Reply apply_container_request(const wire::Message& request, ApplyContext& context);
+  Status apply_leader_command(const stored::Command& command, ApplyContext& context);
+
+  Result<Container*> get_mutable_container(uint64_t id);
+  Result<wire::ContainerInfo> create_container(const wire::CreateContainerRequest& request,
+                                               ApplyContext& context);
+  Status delete_container(const Container& container, ApplyContext& context);
+  Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);
+  Status revoke_credential(uint64_t id, ApplyContext& context);
+
+  Membership membership_;
+  std::map<uint64_t, Container> containers_;
+  std::map<std::string, uint64_t> container_ids_;
+  uint64_t next_container_ = 1;
+  std::map<uint64_t, wire::CredentialInfo> credentials_;  // Of the existing containers.
+  uint64_t next_credential_ = 1;
+  BoundedMap<wire::Message, kTokenResultCount> token_results_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "epochstore/status.h"
+#include "protocol/schema/coordinator_service.pb.h"
+
+// Checks of request fields that need no state.
+namespace epochstore::coordinator {
+
+Status validate_settings(const wire::ContainerSettings& settings);
+Status validate_join(const wire::JoinEpochRequest& request);
+Status validate_acquire(const wire::AcquirePinRequest& request);
+
+}  // namespace epochstore::coordinator

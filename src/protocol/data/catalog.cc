@@ -1,0 +1,245 @@
+#include "protocol/data/catalog.h"
+
+#include <fmt/ranges.h>
+#include <google/protobuf/stubs/common.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "common/error.h"
+#include "epochstore/limits.h"
+
+namespace epochstore {
+namespace {
+
+struct DataTypeInfo {
+  std::string_view name;
+  uint32_t element_bytes = 0;
+};
+
+// Indexed by DataType.
+constexpr auto kDataTypes = std::to_array<DataTypeInfo>({{"invalid", 0},
+                                                         {"int8", 1},
+                                                         {"int16", 2},
+                                                         {"int32", 4},
+                                                         {"int64", 8},
+                                                         {"uint8", 1},
+                                                         {"uint16", 2},
+                                                         {"uint32", 4},
+                                                         {"uint64", 8},
+                                                         {"float16", 2},
+                                                         {"float32", 4},
+                                                         {"float64", 8},
+                                                         {"complex64", 8},
+                                                         {"complex128", 16},
+                                                         {"bool", 1},
+                                                         {"bytes", 0}});
+
+bool is_data_type(size_t value) { return value != 0 && value < kDataTypes.size(); }
+
+const DataTypeInfo& get_data_type_info(DataType data_type) {
+  const auto index = static_cast<size_t>(data_type);
+  return kDataTypes[is_data_type(index) ? index : 0];
+}
+
+Status validate_element_type(const ArraySpec& spec) {
+  if (!is_data_type(static_cast<size_t>(spec.data_type))) {
+    return make_error(ErrorCode::kInvalidArgument, "dtype {} is not a DataType",
+                      static_cast<int>(spec.data_type));
+  }
+  const bool is_valid_size = spec.data_type == DataType::kBytes
+                                 ? spec.element_bytes != 0 && spec.element_bytes <= kMaxElementBytes
+                                 : spec.element_bytes == get_element_bytes(spec.data_type);
+  if (!is_valid_size) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "element_bytes {} is invalid for dtype {} (bytes allows 1 to {})",
+                      spec.element_bytes, get_data_type_name(spec.data_type), kMaxElementBytes);
+  }
+  if (spec.fill_value.size() != spec.element_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "fill_value has {} bytes; an element has {}",
+                      spec.fill_value.size(), spec.element_bytes);
+  }
+  return {};
+}
+
+Status validate_chunk_shape(const ArraySpec& spec) {
+  if (spec.chunk_shape.size() != spec.shape.size() ||
+      std::ranges::count(spec.chunk_shape, 0) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "chunk_shape {} must have a positive length for each dimension of shape {}",
+                      spec.chunk_shape, spec.shape);
+  }
+  uint64_t chunk_bytes = spec.element_bytes;
+  for (const uint64_t length : spec.chunk_shape) {
+    if (length > kMaxChunkBytes / chunk_bytes) {
+      return make_error(ErrorCode::kLimitExceeded, "chunk_shape {} exceeds the limit of {} bytes",
+                        spec.chunk_shape, kMaxChunkBytes);
+    }
+    chunk_bytes *= length;
+  }
+  return {};
+}
+
+using ObjectSpec = std::optional<ArraySpec>;
+
+struct CatalogChange {
+  std::optional<ObjectSpec> spec;  // Empty for a deletion.
+  ObjectSpec base;
+  bool replaces_any_base = false;
+};
+
+Result<CatalogChange> decode_catalog_change(std::string_view name, const std::string& encoded) {
+  wire::CatalogValue value;
+  if (value.ParseFromString(encoded) && (value.has_spec() || value.has_base())) {
+    const auto spec = decode_object_spec(value.spec());
+    const auto base = decode_object_spec(value.has_base() ? value.base() : value.spec());
+    if (spec.is_ok() && base.is_ok()) {
+      CatalogChange change{.base = *base, .replaces_any_base = value.replaces_any_base()};
+      if (value.has_spec()) change.spec.emplace(*spec);
+      return change;
+    }
+  }
+  return make_error(ErrorCode::kConflict, "object {} has a malformed declaration",
+                    quote_text(name));
+}
+
+}  // namespace
+
+bool is_utf8(std::string_view text) {
+  return google::protobuf::internal::IsStructurallyValidUTF8(text.data(),
+                                                             static_cast<int>(text.size()));
+}
+
+Status validate_name(std::string_view parameter, std::string_view name) {
+  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "{} is empty", parameter);
+  if (name.size() > kMaxNameBytes) {
+    return make_error(ErrorCode::kLimitExceeded, "{} has {} bytes; the limit is {}", parameter,
+                      name.size(), kMaxNameBytes);
+  }
+  if (name.find('\0') != std::string_view::npos || !is_utf8(name)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} {} is not UTF-8 without NUL", parameter,
+                      quote_text(name));
+  }
+  return {};
+}
+
+std::string quote_text(std::string_view text) { return fmt::format("{:?}", text); }
+
+uint32_t get_element_bytes(DataType data_type) {
+  return get_data_type_info(data_type).element_bytes;
+}
+
+std::string_view get_data_type_name(DataType data_type) {
+  return get_data_type_info(data_type).name;
+}
+
+wire::ObjectSpec encode_object_spec(const std::optional<ArraySpec>& array) {
+  wire::ObjectSpec encoded;
+  if (!array) return encoded;
+  encoded.set_is_array(true);
+  encoded.set_data_type(static_cast<uint32_t>(array->data_type));
+  encoded.set_element_bytes(array->element_bytes);
+  encoded.mutable_shape()->Add(array->shape.begin(), array->shape.end());
+  encoded.mutable_chunk_shape()->Add(array->chunk_shape.begin(), array->chunk_shape.end());
+  encoded.set_fill_value(array->fill_value);
+  for (const std::string& name : array->dimension_names) encoded.add_dimension_names(name);
+  return encoded;
+}
+
+Result<std::optional<ArraySpec>> decode_object_spec(const wire::ObjectSpec& encoded) {
+  if (!encoded.is_array()) return ObjectSpec();
+  ArraySpec spec;
+  spec.data_type =
+      static_cast<DataType>(is_data_type(encoded.data_type()) ? encoded.data_type() : 0);
+  spec.element_bytes = encoded.element_bytes();
+  spec.shape.assign(encoded.shape().begin(), encoded.shape().end());
+  spec.chunk_shape.assign(encoded.chunk_shape().begin(), encoded.chunk_shape().end());
+  spec.fill_value = encoded.fill_value();
+  spec.dimension_names.assign(encoded.dimension_names().begin(), encoded.dimension_names().end());
+  RETURN_IF_ERROR(validate_array_spec(spec));
+  return ObjectSpec(std::move(spec));
+}
+
+Status validate_array_spec(const ArraySpec& spec) {
+  RETURN_IF_ERROR(validate_element_type(spec));
+  if (spec.shape.size() > kMaxDimensionCount) {
+    return make_error(ErrorCode::kLimitExceeded, "shape has {} dimensions; the limit is {}",
+                      spec.shape.size(), kMaxDimensionCount);
+  }
+  if (!spec.shape.empty() && std::ranges::max(spec.shape) > kMaxDimensionLength) {
+    return make_error(ErrorCode::kLimitExceeded, "shape {} exceeds the length limit of {}",
+                      spec.shape, kMaxDimensionLength);
+  }
+  if (!spec.dimension_names.empty() && spec.dimension_names.size() != spec.shape.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "dimension_names has {} names for shape {}",
+                      spec.dimension_names.size(), spec.shape);
+  }
+  for (const std::string& name : spec.dimension_names) {
+    RETURN_IF_ERROR(validate_name("dimension name", name));
+  }
+  return validate_chunk_shape(spec);
+}
+
+std::string describe_object_spec(const std::optional<ArraySpec>& array) {
+  if (!array) return "key-value object";
+  std::string text = fmt::format("array of dtype {}", get_data_type_name(array->data_type));
+  if (array->data_type == DataType::kBytes) text += fmt::format("[{}]", array->element_bytes);
+  text += fmt::format(", shape {}", array->shape);
+  if (!array->chunk_shape.empty()) text += fmt::format(", chunk_shape {}", array->chunk_shape);
+  if (array->fill_value.find_first_not_of('\0') != std::string::npos) {
+    const std::span fill_bytes(reinterpret_cast<const uint8_t*>(array->fill_value.data()),
+                               array->fill_value.size());
+    text += fmt::format(", fill_value bytes {:02x}", fmt::join(fill_bytes, ""));
+  }
+  if (!array->dimension_names.empty()) {
+    text += fmt::format(", dimension_names {}", array->dimension_names);
+  }
+  return text;
+}
+
+Status check_catalog_updates(std::string_view name, const std::optional<std::string>& previous,
+                             std::span<const CatalogUpdate> updates) {
+  std::optional<ObjectSpec> committed;
+  if (previous) {
+    const Result<CatalogChange> change = decode_catalog_change(name, *previous);
+    RETURN_IF_ERROR(change);
+    committed = change->spec;
+  }
+
+  // Thousands of ranks send the same few values, so each distinct value is decoded once.
+  std::map<std::string_view, CatalogChange> changes;
+  std::map<uint32_t, const CatalogUpdate*> last_updates;
+  for (const CatalogUpdate& update : updates) {
+    const CatalogUpdate*& last_update = last_updates[update.order.rank];
+    if (last_update == nullptr || last_update->order < update.order) last_update = &update;
+    if (changes.contains(update.value)) continue;
+
+    Result<CatalogChange> change = decode_catalog_change(name, update.value);
+    RETURN_IF_ERROR(change);
+    if (committed && !change->replaces_any_base && *committed != change->base) {
+      return make_error(ErrorCode::kConflict, "rank {} used object {} as {}, but it is {}",
+                        update.order.rank, quote_text(name), describe_object_spec(change->base),
+                        describe_object_spec(*committed));
+    }
+    changes.emplace(update.value, *std::move(change));
+  }
+
+  const ObjectSpec* first_spec = nullptr;
+  uint32_t first_rank = 0;
+  for (const auto& [rank, update] : last_updates) {
+    const std::optional<ObjectSpec>& spec = changes.at(update->value).spec;
+    if (!spec) continue;
+    if (first_spec == nullptr) {
+      first_spec = &*spec;
+      first_rank = rank;
+    } else if (*first_spec != *spec) {
+      return make_error(ErrorCode::kConflict, "rank {} declared object {} as {}, but rank {} as {}",
+                        first_rank, quote_text(name), describe_object_spec(*first_spec), rank,
+                        describe_object_spec(*spec));
+    }
+  }
+  return {};
+}
+
+}  // namespace epochstore

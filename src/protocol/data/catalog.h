@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "protocol/data/record.h"
+#include "protocol/schema/catalog.pb.h"
+
+namespace epochstore {
+
+bool is_utf8(std::string_view text);
+// Checks that `name` is non-empty UTF-8 without NUL, within kMaxNameBytes. `parameter` names it in
+// the error.
+Status validate_name(std::string_view parameter, std::string_view name);
+// Returns `text` in double quotes, with control characters escaped, for messages and listings.
+std::string quote_text(std::string_view text);
+
+// Returns 0 for kBytes and for values that are not a DataType.
+uint32_t get_element_bytes(DataType data_type);
+// NumPy's names, such as "float64"; "bytes" for kBytes.
+std::string_view get_data_type_name(DataType data_type);
+
+// An empty `array` is a key-value object.
+wire::ObjectSpec encode_object_spec(const std::optional<ArraySpec>& array);
+// Checks that an array's specification is complete, consistent and within the limits.
+Result<std::optional<ArraySpec>> decode_object_spec(const wire::ObjectSpec& encoded);
+Status validate_array_spec(const ArraySpec& spec);
+std::string describe_object_spec(const std::optional<ArraySpec>& array);
+
+struct CatalogUpdate {
+  OrderKey order;
+  std::string value;  // An encoded CatalogValue.
+};
+
+// Checks one epoch's catalog records for `name` against each other, and against the value at the
+// previous committed epoch. Fails with kConflict.
+Status check_catalog_updates(std::string_view name, const std::optional<std::string>& previous,
+                             std::span<const CatalogUpdate> updates);
+
+}  // namespace epochstore

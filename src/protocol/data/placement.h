@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/identifiers.h"
+#include "protocol/data/record.h"
+
+// Which group holds a record. These functions are part of the disk format.
+namespace epochstore {
+
+// The catalog is a key-value object from object names to CatalogValue.
+inline constexpr ObjectId kCatalogObject{0, 1};
+
+inline ObjectId get_object_id(std::string_view name) { return compute_hash128(name, 1); }
+
+// The key-value object that holds an object's attributes, all in the group of its catalog entry.
+// The empty name holds the container's attributes.
+inline ObjectId get_attribute_object_id(std::string_view name) { return compute_hash128(name, 2); }
+
+inline GroupId get_group(const ObjectId& object, std::string_view key, uint32_t group_count) {
+  return GroupId(static_cast<uint32_t>(compute_hash64(key, object.low) % group_count));
+}
+
+inline GroupId get_catalog_group(std::string_view name, uint32_t group_count) {
+  return get_group(kCatalogObject, name, group_count);
+}
+
+}  // namespace epochstore

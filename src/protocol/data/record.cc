@@ -1,0 +1,102 @@
+#include "protocol/data/record.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "common/coding.h"
+#include "epochstore/limits.h"
+
+namespace epochstore {
+namespace {
+
+struct Truncation {
+  uint32_t element_bytes = 0;
+  Shape kept_shape;
+  std::vector<uint32_t> chunk_shape;
+};
+
+std::optional<Truncation> decode_truncation(std::string_view encoded) {
+  ByteReader reader(encoded);
+  Truncation truncation;
+  truncation.element_bytes = reader.read_varint<uint32_t>();
+  uint64_t chunk_bytes = truncation.element_bytes;
+  while (chunk_bytes != 0 && chunk_bytes <= kMaxChunkBytes &&
+         truncation.kept_shape.size() <= kMaxDimensionCount) {
+    if (reader.is_at_end()) return truncation;
+    truncation.kept_shape.push_back(reader.read_varint());
+    truncation.chunk_shape.push_back(reader.read_varint<uint32_t>());
+    chunk_bytes *= truncation.chunk_shape.back();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_valid_record(const Record& record) {
+  if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
+  switch (record.kind) {
+    case RecordKind::kWrite:
+    case RecordKind::kPunch: {
+      const Result<RegionBounds> bounds = get_region_bounds(record.region);
+      return bounds.is_ok() &&
+             record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
+    }
+    case RecordKind::kPut:
+    case RecordKind::kEraseKey:
+      return record.region.empty();
+    case RecordKind::kDeleteKey:
+      return record.region.empty() && record.payload.empty();
+    case RecordKind::kEraseObject:
+      return record.key.empty() && record.region.empty() && record.payload.empty();
+    case RecordKind::kTruncate:
+      return record.key.empty() && record.payload.empty() && is_valid_truncation(record.region);
+  }
+  return false;
+}
+
+std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates) {
+  std::string key;
+  for (const uint64_t coordinate : chunk_coordinates) append_varint(key, coordinate);
+  return key;
+}
+
+std::string encode_truncation(const Shape& kept_shape, const Shape& chunk_shape,
+                              uint32_t element_bytes) {
+  std::string encoded;
+  append_varint(encoded, element_bytes);
+  for (size_t dimension = 0; dimension < kept_shape.size(); ++dimension) {
+    append_varint(encoded, kept_shape[dimension]);
+    append_varint(encoded, chunk_shape[dimension]);
+  }
+  return encoded;
+}
+
+bool is_valid_truncation(std::string_view truncation) {
+  return decode_truncation(truncation).has_value();
+}
+
+RunList get_kept_runs(std::string_view truncation, std::string_view chunk_key) {
+  const std::optional<Truncation> decoded = decode_truncation(truncation);
+  if (!decoded) return {};
+
+  ByteReader key_reader(chunk_key);
+  std::vector<Stride> strides(decoded->kept_shape.size());
+  for (size_t dimension = 0; dimension < strides.size(); ++dimension) {
+    const uint64_t coordinate = key_reader.read_varint();
+    const uint64_t length = decoded->kept_shape[dimension];
+    const uint64_t chunk_length = decoded->chunk_shape[dimension];
+    if (length == 0 || coordinate > (length - 1) / chunk_length) return {};
+    strides[dimension].count =
+        static_cast<uint32_t>(std::min(chunk_length, length - coordinate * chunk_length));
+  }
+  if (key_reader.has_failed() || !key_reader.is_at_end()) return {};
+
+  uint32_t step = decoded->element_bytes;
+  for (size_t dimension = strides.size(); dimension-- > 0;) {
+    strides[dimension].step = step;
+    step *= decoded->chunk_shape[dimension];
+  }
+  return *decode_region(encode_box_region({0, decoded->element_bytes}, strides));
+}
+
+}  // namespace epochstore

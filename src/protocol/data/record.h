@@ -1,0 +1,68 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/hash.h"
+#include "epochstore/types.h"
+#include "protocol/data/region.h"
+
+namespace epochstore {
+
+using ObjectId = Hash128;
+
+// Where updates overlap, the highest key wins. `sequence` counts a rank's records in one epoch.
+struct OrderKey {
+  EpochNumber epoch = 0;
+  uint32_t rank = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const OrderKey&) const = default;
+};
+
+// The values are part of the disk format.
+enum class RecordKind : uint8_t {
+  kWrite = 1,      // Chunk `key`; the payload is the data of `region`.
+  kPunch = 2,      // Chunk `key`; `region` reads as the fill value.
+  kPut = 3,        // The payload is the value of `key`.
+  kDeleteKey = 4,  // `key` is absent.
+  // The erasing kinds do not compete by order key. They are filters that apply first, to the
+  // records selected by is_erased_by().
+  kEraseKey = 5,     // Removes records of `key`. The payload is a CatalogValue.
+  kEraseObject = 6,  // Removes records of every key of the object. `key` is empty.
+  kTruncate = 7,     // Removes what lies outside a shape. `key` is empty; see encode_truncation().
+};
+
+// A view into an encoded batch or into the caller's memory.
+struct Record {
+  RecordKind kind = RecordKind::kWrite;
+  ObjectId object;
+  std::string_view key;
+  OrderKey order;
+  std::string_view region;  // An encoded region; for kTruncate, an encoded truncation.
+  std::string_view payload;
+};
+
+// Whether the fields fit the kind and the limits.
+bool is_valid_record(const Record& record);
+
+// An erasing record applies to earlier epochs and to its own rank's earlier records. Other ranks'
+// records of its epoch count as later, so that ranks need no barrier to re-create an object.
+inline bool is_erased_by(const OrderKey& record, const OrderKey& eraser) {
+  return record.epoch < eraser.epoch ||
+         (record.epoch == eraser.epoch && record.rank == eraser.rank &&
+          record.sequence < eraser.sequence);
+}
+
+std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates);
+
+std::string encode_truncation(const Shape& kept_shape, const Shape& chunk_shape,
+                              uint32_t element_bytes);
+bool is_valid_truncation(std::string_view truncation);
+// Returns the bytes of the chunk that a valid `truncation` keeps. A key that does not belong to
+// its chunk grid keeps nothing.
+RunList get_kept_runs(std::string_view truncation, std::string_view chunk_key);
+
+}  // namespace epochstore

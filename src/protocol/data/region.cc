@@ -1,0 +1,202 @@
+#include "protocol/data/region.h"
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+
+#include "common/coding.h"
+#include "common/error.h"
+#include "epochstore/limits.h"
+
+// An encoding is a tag byte followed by varints:
+//   kBoxTag:          offset, length, then (count, step) per stride, innermost first
+//   kListTag + shift: (gap, length) per run, in units of 2^shift bytes
+namespace epochstore {
+namespace {
+
+constexpr uint8_t kBoxTag = 0;
+constexpr uint8_t kListTag = 1;
+constexpr unsigned kMaxShift = 26;
+static_assert(kMaxChunkBytes == size_t{1} << kMaxShift);
+
+Status make_region_error(std::string_view encoded) {
+  return make_error(ErrorCode::kInvalidArgument, "malformed region of {} bytes", encoded.size());
+}
+
+// Calls `visit_run` for each run of a list, or for the first run of a box, followed by
+// `visit_stride` for each of its strides from the innermost. Both see only valid input.
+template <typename RunVisitor, typename StrideVisitor>
+Result<RegionBounds> parse_region(std::string_view encoded, RunVisitor visit_run,
+                                  StrideVisitor visit_stride) {
+  ByteReader reader(encoded);
+  const auto tag = reader.read_fixed<uint8_t>();
+  if (tag > kListTag + kMaxShift) return make_region_error(encoded);
+  const unsigned shift = tag == kBoxTag ? 0 : tag - kListTag;
+
+  RegionBounds bounds;
+  do {
+    const uint64_t offset = bounds.end + (uint64_t{reader.read_short_varint<uint32_t>()} << shift);
+    const uint64_t length = uint64_t{reader.read_varint<uint32_t>()} << shift;
+    if (length == 0 || offset + length > kMaxChunkBytes) return make_region_error(encoded);
+    const Run run{static_cast<uint32_t>(offset), static_cast<uint32_t>(length)};
+    if (bounds.byte_count == 0) bounds.begin = run.offset;
+    bounds.end = run.get_end();
+    bounds.byte_count += run.length;
+    visit_run(run);
+  } while (tag != kBoxTag && !reader.is_at_end());
+
+  while (!reader.is_at_end()) {
+    Stride stride;
+    stride.count = reader.read_varint<uint32_t>();
+    stride.step = reader.read_varint<uint32_t>();
+    if (stride.count < 2 || stride.step < bounds.end - bounds.begin) {
+      return make_region_error(encoded);
+    }
+    const uint64_t end = bounds.end + uint64_t{stride.count - 1} * stride.step;
+    if (end > kMaxChunkBytes) return make_region_error(encoded);
+    bounds.end = static_cast<uint32_t>(end);
+    bounds.byte_count *= stride.count;
+    visit_stride(stride);
+  }
+  return bounds;
+}
+
+// Returns the strides, outermost first, that repeat the first run to give `runs`.
+std::optional<std::vector<Stride>> find_box_strides(const RunList& runs) {
+  std::vector<Stride> strides;
+  for (size_t period = 1; period < runs.size();) {
+    const uint32_t step = runs[period].offset - runs[0].offset;
+    size_t index = period;
+    while (index < runs.size() && runs[index].length == runs[0].length &&
+           runs[index].offset == runs[index - period].offset + step) {
+      ++index;
+    }
+    const size_t count = index / period;
+    if (count < 2 || runs.size() % (count * period) != 0) return std::nullopt;
+    strides.insert(strides.begin(), Stride{static_cast<uint32_t>(count), step});
+    period *= count;
+  }
+  return strides;
+}
+
+}  // namespace
+
+uint64_t count_bytes(const RunList& runs) {
+  uint64_t byte_count = 0;
+  for (const Run& run : runs) byte_count += run.length;
+  return byte_count;
+}
+
+RunList intersect_runs(const RunList& left, const RunList& right) {
+  RunList result;
+  intersect_runs(left, right, result);
+  return result;
+}
+
+void intersect_runs(const RunList& left, const RunList& right, RunList& result) {
+  result.clear();
+  auto left_run = left.begin();
+  auto right_run = right.begin();
+  while (left_run != left.end() && right_run != right.end()) {
+    const uint32_t begin = std::max(left_run->offset, right_run->offset);
+    const uint32_t end = std::min(left_run->get_end(), right_run->get_end());
+    if (begin < end) result.push_back({begin, end - begin});
+    ++(left_run->get_end() == end ? left_run : right_run);
+  }
+}
+
+RunList subtract_runs(const RunList& left, const RunList& right) {
+  RunList result;
+  subtract_runs(left, right, result);
+  return result;
+}
+
+void subtract_runs(const RunList& left, const RunList& right, RunList& result) {
+  result.clear();
+  auto removed = right.begin();
+  for (const Run& run : left) {
+    uint32_t begin = run.offset;
+    for (; removed != right.end() && removed->offset < run.get_end(); ++removed) {
+      if (removed->offset > begin) result.push_back({begin, removed->offset - begin});
+      begin = std::max(begin, removed->get_end());
+      if (begin > run.get_end()) break;  // `removed` can reach into the next run.
+    }
+    if (begin < run.get_end()) result.push_back({begin, run.get_end() - begin});
+  }
+}
+
+std::string encode_box_region(Run first_run, std::span<const Stride> strides) {
+  auto stride = strides.rbegin();
+  for (; stride != strides.rend() && (stride->count == 1 || stride->step == first_run.length);
+       ++stride) {
+    first_run.length *= stride->count;
+  }
+  std::string encoded(1, kBoxTag);
+  append_varint(encoded, first_run.offset);
+  append_varint(encoded, first_run.length);
+  for (; stride != strides.rend(); ++stride) {
+    if (stride->count == 1) continue;
+    append_varint(encoded, stride->count);
+    append_varint(encoded, stride->step);
+  }
+  return encoded;
+}
+
+std::string encode_region(const RunList& runs) {
+  EPOCHSTORE_CHECK(!runs.empty());
+  if (const auto strides = find_box_strides(runs)) return encode_box_region(runs[0], *strides);
+
+  uint32_t used_bits = 0;
+  for (const Run& run : runs) used_bits |= run.offset | run.length;
+  const int shift = std::countr_zero(used_bits);
+  constexpr size_t kMaxRunBytes = 10;  // Two varints of 32 bits.
+  std::string encoded(1 + runs.size() * kMaxRunBytes, '\0');
+  char* output = write_fixed(encoded.data(), static_cast<uint8_t>(kListTag + shift));
+  uint32_t end = 0;
+  for (const Run& run : runs) {
+    output = write_varint(write_varint(output, (run.offset - end) >> shift), run.length >> shift);
+    end = run.get_end();
+  }
+  encoded.resize(static_cast<size_t>(output - encoded.data()));
+  return encoded;
+}
+
+bool is_box_region(std::string_view encoded) { return encoded.starts_with(char{kBoxTag}); }
+
+Result<RegionBounds> get_region_bounds(std::string_view encoded) {
+  return parse_region(encoded, [](Run) {}, [](Stride) {});
+}
+
+bool decode_region(std::string_view encoded, RunList& runs) {
+  runs.clear();
+  const auto add_run = [&](Run run) { append_run(runs, run.offset, run.length); };
+  const auto repeat_runs = [&](Stride stride) {
+    const size_t pattern_size = runs.size();
+    if (runs.back().get_end() - runs.front().offset != stride.step) {
+      // The repetitions do not touch, so no run merges.
+      runs.resize(pattern_size * stride.count);
+      for (size_t index = pattern_size; index < runs.size(); ++index) {
+        runs[index] = runs[index - pattern_size];
+        runs[index].offset += stride.step;
+      }
+    } else if (pattern_size == 1) {
+      runs[0].length *= stride.count;
+    } else {
+      const RunList pattern = runs;
+      for (uint32_t index = 1; index < stride.count; ++index) {
+        for (const Run& run : pattern) {
+          append_run(runs, run.offset + index * stride.step, run.length);
+        }
+      }
+    }
+  };
+  return parse_region(encoded, add_run, repeat_runs).is_ok();
+}
+
+Result<RunList> decode_region(std::string_view encoded) {
+  RunList runs;
+  if (!decode_region(encoded, runs)) return make_region_error(encoded);
+  return runs;
+}
+
+}  // namespace epochstore

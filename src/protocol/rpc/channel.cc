@@ -1,0 +1,216 @@
+#include "protocol/rpc/channel.h"
+
+#include <limits>
+#include <map>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+constexpr uint64_t kPingRequestId = std::numeric_limits<uint64_t>::max();
+
+}  // namespace
+
+wire::Error encode_error(const Status& status) {
+  wire::Error error;
+  error.set_code(static_cast<uint32_t>(status.code()));
+  error.set_message(status.message());
+  return error;
+}
+
+Status decode_error(const wire::Error& error) {
+  const bool is_known =
+      error.code() != 0 && error.code() <= static_cast<uint32_t>(ErrorCode::kNotLeader);
+  return {is_known ? static_cast<ErrorCode>(error.code()) : ErrorCode::kIoError, error.message()};
+}
+
+// Methods that run callbacks hold a reference, since a callback may destroy the Channel.
+struct Channel::State : std::enable_shared_from_this<State> {
+  Runtime& runtime;
+  std::unique_ptr<Connection> connection;  // Null once closed.
+  const Principal principal;
+  const Duration ping_interval;
+  Handlers handlers;
+  bool is_destroyed = false;
+  Status close_reason;
+
+  uint64_t next_request_id = 1;
+  std::map<uint64_t, Callback<Response>> calls;
+  std::unique_ptr<Timer> ping_timer;
+  std::unique_ptr<Timer> close_timer;
+  bool is_ping_outstanding = false;
+  uint64_t received_bytes = 0;
+  Duration silence{};
+  Duration ping_delay{};  // What remains of the delay that the peer asked for.
+
+  PingPacer* ping_pacer = nullptr;
+  Time caller_contact_time = runtime.get_time();  // In the future while the peer delays its pings.
+
+  State(Runtime& loop, std::unique_ptr<Connection> transport, Duration interval, Handlers callbacks)
+      : runtime(loop),
+        connection(std::move(transport)),
+        principal(connection->get_principal()),
+        ping_interval(interval),
+        handlers(std::move(callbacks)) {}
+
+  void send_message(const wire::Message& message, BufferList payload) const {
+    if (connection) connection->send_frame(message.SerializeAsString(), std::move(payload));
+  }
+
+  void receive_frame(std::string_view header, Buffer payload) {
+    const auto self = shared_from_this();
+    silence = {};
+    caller_contact_time = std::max(caller_contact_time, runtime.get_time());
+    Envelope envelope{.payload = std::move(payload)};
+    wire::Message& message = envelope.message;
+    if (!message.ParseFromArray(header.data(), static_cast<int>(header.size()))) {
+      close(make_error(ErrorCode::kUnavailable, "the peer sent a malformed message of {} bytes",
+                       header.size()));
+    } else if (message.is_response()) {
+      receive_response(std::move(envelope));
+    } else if (message.has_ping()) {
+      answer_ping(message);
+    } else if (handlers.on_message) {
+      handlers.on_message(std::move(envelope));
+    }
+  }
+
+  void answer_ping(wire::Message& message) {
+    if (ping_pacer != nullptr) {
+      const Time now = runtime.get_time();
+      caller_contact_time = ping_pacer->reserve_ping_time(now);
+      message.set_ping_delay_ms(
+          static_cast<uint32_t>((caller_contact_time - now) / std::chrono::milliseconds(1)));
+    }
+    message.set_is_response(true);
+    message.mutable_empty();
+    send_message(message, {});
+  }
+
+  void receive_response(Envelope envelope) {
+    if (envelope.message.request_id() == kPingRequestId) {
+      is_ping_outstanding = false;
+      ping_delay = std::min<Duration>(std::chrono::milliseconds(envelope.message.ping_delay_ms()),
+                                      PingPacer::kMaxDelay);
+    }
+    auto call = calls.extract(envelope.message.request_id());
+    if (call.empty()) return;
+    if (envelope.message.has_error()) {
+      call.mapped()(decode_error(envelope.message.error()));
+    } else {
+      call.mapped()(std::move(envelope));
+    }
+  }
+
+  // Silence is counted in timer expirations, so a stall of this process adds one interval at most.
+  void check_silence() {
+    ping_timer.reset();
+    if (calls.empty() || !connection) return;
+    const uint64_t previous_bytes = std::exchange(received_bytes, connection->get_received_bytes());
+    ping_delay -= std::min(ping_delay, ping_interval);
+    const bool is_silent = received_bytes == previous_bytes && ping_delay == Duration::zero();
+    silence = is_silent ? silence + ping_interval : Duration::zero();
+    if (silence > Duration::zero() && !std::exchange(is_ping_outstanding, true)) {
+      wire::Message ping;
+      ping.set_request_id(kPingRequestId);
+      ping.mutable_ping();
+      send_message(ping, {});
+    }
+    start_ping_timer();
+  }
+
+  void start_ping_timer() {
+    ping_timer = runtime.start_timer(ping_interval, [this] { check_silence(); });
+  }
+
+  void close(const Status& reason) {
+    if (connection) close_reason = reason;
+    connection.reset();
+    if (!close_timer) close_timer = runtime.start_timer({}, [this] { report_close(); });
+  }
+
+  void report_close() {
+    const auto self = shared_from_this();
+    close_timer.reset();
+    auto failed_calls = std::exchange(calls, {});
+    if (auto on_close = std::exchange(handlers.on_close, nullptr)) on_close(close_reason);
+    for (auto& [request_id, on_response] : failed_calls) {
+      if (!is_destroyed) on_response(close_reason);
+    }
+  }
+};
+
+Channel::Channel(Runtime& runtime, std::unique_ptr<Connection> connection, const Settings& settings,
+                 Handlers handlers, PingPacer* ping_pacer)
+    : state_(std::make_shared<State>(runtime, std::move(connection), settings.heartbeat_interval,
+                                     std::move(handlers))) {
+  State* const state = state_.get();
+  state->ping_pacer = ping_pacer;
+  state->connection->set_handlers({
+      .on_frame = [state](std::string_view header,
+                          Buffer payload) { state->receive_frame(header, std::move(payload)); },
+      .on_close = [state](const Status& reason) { state->close(reason); },
+  });
+}
+
+Channel::~Channel() {
+  state_->is_destroyed = true;
+  state_->connection.reset();
+  state_->ping_timer.reset();
+  state_->close_timer.reset();
+}
+
+void Channel::call(wire::Message request, BufferList payload, Callback<Response> on_response) {
+  State& state = *state_;
+  if (state.calls.empty()) state.silence = {};
+  request.set_request_id(state.next_request_id++);
+  state.calls.emplace(request.request_id(), std::move(on_response));
+  if (!state.connection) {
+    state.close(state.close_reason);
+    return;
+  }
+  state.send_message(request, std::move(payload));
+  if (!state.ping_timer) {
+    state.received_bytes = state.connection->get_received_bytes();
+    state.ping_delay = {};
+    state.start_ping_timer();
+  }
+}
+
+void Channel::send(const wire::Message& message, BufferList payload) {
+  state_->send_message(message, std::move(payload));
+}
+
+void Channel::respond(uint64_t request_id, wire::Message response, BufferList payload) {
+  if (request_id == 0) return;
+  response.set_request_id(request_id);
+  response.set_is_response(true);
+  state_->send_message(response, std::move(payload));
+}
+
+void Channel::respond_with_error(uint64_t request_id, const Status& error) {
+  wire::Message response;
+  *response.mutable_error() = encode_error(error);
+  respond(request_id, std::move(response));
+}
+
+void Channel::close(const Status& reason) { state_->close(reason); }
+
+bool Channel::is_closed() const { return !state_->connection; }
+
+Duration Channel::get_silence() const {
+  return state_->calls.empty() ? Duration::zero() : state_->silence;
+}
+
+Duration Channel::get_caller_silence() const {
+  return std::max(state_->runtime.get_time() - state_->caller_contact_time, Duration::zero());
+}
+
+size_t Channel::get_queued_bytes() const {
+  return state_->connection ? state_->connection->get_queued_bytes() : 0;
+}
+
+const Principal& Channel::get_principal() const { return state_->principal; }
+
+}  // namespace epochstore

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/file.h"
+#include "epochstore/status.h"
+#include "runtime/network/credentials.h"
+
+namespace epochstore {
+
+inline constexpr std::string_view kIdentityFileName = "IDENTITY";
+
+// Creates `directory` if needed, locks it for as long as the returned descriptor is open, and
+// checks or durably writes its identity. The files that it already holds are durable afterwards.
+Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,
+                                             const ClusterId& cluster_id,
+                                             const std::string& node_name);
+
+}  // namespace epochstore

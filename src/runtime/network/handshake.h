@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "epochstore/status.h"
+#include "runtime/network/credentials.h"
+
+namespace epochstore {
+
+inline constexpr uint32_t kWireVersion = 1;
+
+// Mutual proof of a secret in three fixed-size messages, without I/O:
+//   initiator: magic, version, cluster id, principal, nonce
+//   acceptor:  magic, version, cluster id, nonce, MAC("acceptor", all that precedes it)
+//   initiator: MAC("initiator", both messages)
+class Handshake {
+ public:
+  enum class Role : uint8_t { kInitiator, kAcceptor };
+
+  // `credentials` outlive the handshake.
+  Handshake(Role role, const Credentials& credentials);
+
+  // Consumes the handshake's part of `input`. After a failure, take_output() may still return a
+  // message that tells the peer the cause.
+  Status receive_bytes(std::string_view& input);
+  std::string take_output() { return std::exchange(output_, {}); }
+  bool is_complete() const { return expected_bytes_ == 0; }
+  // The initiator's; proved once is_complete().
+  const Principal& get_principal() const { return principal_; }
+
+ private:
+  Status receive_hello();
+  Status receive_challenge();
+  Status receive_proof();
+  Status check_preamble(std::string_view message) const;
+
+  const Credentials& credentials_;
+  Principal principal_;
+  Secret secret_{};
+  size_t expected_bytes_ = 0;
+  std::string message_;  // The part of the expected message that has arrived.
+  std::string transcript_;
+  std::string output_;
+};
+
+}  // namespace epochstore

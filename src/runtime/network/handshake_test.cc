@@ -1,0 +1,101 @@
+#include "runtime/network/handshake.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace epochstore {
+namespace {
+
+using ::testing::HasSubstr;
+using Role = Handshake::Role;
+
+struct Outcome {
+  Status initiator_status;
+  bool is_accepted = false;
+  Principal principal;
+  std::string initiator_bytes;
+  size_t total_bytes = 0;
+};
+
+// Delivers one byte at a time. `corrupt_offset` counts the bytes of both directions.
+Outcome run_handshake(const Credentials& client, const Credentials& server,
+                      size_t corrupt_offset = SIZE_MAX) {
+  Handshake initiator(Role::kInitiator, client);
+  Handshake acceptor(Role::kAcceptor, server);
+  Outcome outcome;
+  const auto deliver_output = [&](Handshake& source, Handshake& target) {
+    Status status;
+    for (char byte : source.take_output()) {
+      if (outcome.total_bytes++ == corrupt_offset) byte ^= 1;
+      if (&source == &initiator) outcome.initiator_bytes += byte;
+      std::string_view input(&byte, 1);
+      if (status.is_ok()) status = target.receive_bytes(input);
+    }
+    return status;
+  };
+  std::ignore = deliver_output(initiator, acceptor);
+  outcome.initiator_status = deliver_output(acceptor, initiator);
+  std::ignore = deliver_output(initiator, acceptor);
+  outcome.is_accepted = acceptor.is_complete();
+  outcome.principal = acceptor.get_principal();
+  return outcome;
+}
+
+class HandshakeTest : public ::testing::Test {
+ protected:
+  const Credentials cluster_ = generate_cluster_credentials();
+  const Credentials reader_ = derive_credentials(cluster_, {Access::kReadOnly, ContainerId(7), 9});
+};
+
+TEST_F(HandshakeTest, ProvesThePrincipalWithoutSendingTheSecret) {
+  const Outcome outcome = run_handshake(reader_, cluster_);
+  EXPECT_TRUE(outcome.initiator_status.is_ok());
+  EXPECT_TRUE(outcome.is_accepted);
+  EXPECT_EQ(outcome.principal.access, Access::kReadOnly);
+  EXPECT_EQ(outcome.principal.container, ContainerId(7));
+  EXPECT_EQ(outcome.principal.credential_id, 9);
+  EXPECT_THAT(outcome.initiator_bytes,
+              ::testing::Not(HasSubstr(std::string(reader_.secret.begin(), reader_.secret.end()))));
+}
+
+TEST_F(HandshakeTest, RefusesASecretOfAnotherPrincipal) {
+  for (const Principal& claimed : {Principal{}, Principal{Access::kReadWrite, ContainerId(7), 9},
+                                   Principal{Access::kReadOnly, ContainerId(8), 9},
+                                   Principal{Access::kReadOnly, ContainerId(7), 10}}) {
+    const Outcome outcome = run_handshake({reader_.cluster_id, claimed, reader_.secret}, cluster_);
+    EXPECT_FALSE(outcome.is_accepted);
+    EXPECT_THAT(outcome.initiator_status.to_string(), HasSubstr("permission_denied: wrong key"));
+  }
+}
+
+TEST_F(HandshakeTest, NamesAClusterIdMismatch) {
+  const Outcome outcome = run_handshake(generate_cluster_credentials(), cluster_);
+  EXPECT_FALSE(outcome.is_accepted);
+  EXPECT_THAT(outcome.initiator_status.message(), HasSubstr("cluster id"));
+}
+
+TEST_F(HandshakeTest, NamesAVersionMismatch) {
+  constexpr size_t kVersionOffset = 8;
+  const size_t hello_bytes = Handshake(Role::kInitiator, cluster_).take_output().size();
+  const Outcome outcome = run_handshake(cluster_, cluster_, hello_bytes + kVersionOffset);
+  EXPECT_EQ(outcome.initiator_status.code(), ErrorCode::kVersionMismatch);
+}
+
+TEST_F(HandshakeTest, FailsAfterTheCorruptionOfAnyByte) {
+  const size_t total_bytes = run_handshake(reader_, cluster_).total_bytes;
+  ASSERT_EQ(total_bytes, 77 + 92 + 32);
+  for (size_t offset = 0; offset < total_bytes; ++offset) {
+    EXPECT_FALSE(run_handshake(reader_, cluster_, offset).is_accepted) << "offset " << offset;
+  }
+}
+
+TEST_F(HandshakeTest, RefusesAReplay) {
+  const std::string recorded = run_handshake(cluster_, cluster_).initiator_bytes;
+  std::string_view input = recorded;
+  Handshake acceptor(Role::kAcceptor, cluster_);
+  EXPECT_EQ(acceptor.receive_bytes(input).code(), ErrorCode::kPermissionDenied);
+  EXPECT_FALSE(acceptor.is_complete());
+}
+
+}  // namespace
+}  // namespace epochstore

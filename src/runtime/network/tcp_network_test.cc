@@ -1,0 +1,276 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <list>
+
+#include "common/file.h"
+#include "runtime/network/frame_codec.h"
+#include "runtime/network/handshake.h"
+#include "runtime/test_support.h"
+
+namespace epochstore {
+namespace {
+
+using ::testing::HasSubstr;
+
+// One end of a connection, with all that it received.
+struct Endpoint {
+  std::unique_ptr<Connection> connection;
+  std::vector<Frame> frames;
+  std::optional<Status> close_reason;
+
+  Endpoint(std::unique_ptr<Connection> transport, bool should_echo)
+      : connection(std::move(transport)) {
+    connection->set_handlers({
+        .on_frame =
+            [this, should_echo](std::string_view header, Buffer payload) {
+              if (should_echo) connection->send_frame(std::string(header), {payload});
+              frames.push_back({std::string(header), std::move(payload)});
+            },
+        .on_close = [this](const Status& reason) { close_reason = reason; },
+    });
+  }
+};
+
+class TcpNetworkTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    // The bound socket reserves the port for the whole test, and shares it with the listener.
+    const int enabled = 1;
+    socklen_t size = sizeof socket_address_;
+    ASSERT_EQ(setsockopt(reservation_.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled),
+              0);
+    ASSERT_EQ(bind(reservation_.get(), get_sockaddr(), size), 0);
+    ASSERT_EQ(getsockname(reservation_.get(), get_sockaddr(), &size), 0);
+    start_echo_server();
+  }
+
+  sockaddr* get_sockaddr() { return reinterpret_cast<sockaddr*>(&socket_address_); }
+  std::string get_address(std::string_view host = "127.0.0.1") const {
+    return fmt::format("{}:{}", host, ntohs(socket_address_.sin_port));
+  }
+
+  void start_echo_server() {
+    listener_.reset();
+    server_ = *SystemRuntime::create({credentials_});
+    listener_ = *server_->get_network().listen(get_address(), [this](auto connection) {
+      accepted_.emplace_back(std::move(connection), /*should_echo=*/true);
+    });
+  }
+
+  Endpoint& connect_client(const std::string& address) {
+    return connected_.emplace_back(client_->get_network().connect(address), /*should_echo=*/false);
+  }
+
+  bool run_both_until(absl::FunctionRef<bool()> condition) {
+    return run_until({client_.get(), server_.get()}, condition);
+  }
+
+  Status wait_for_close(const Endpoint& endpoint) {
+    EXPECT_TRUE(run_both_until([&] { return endpoint.close_reason.has_value(); }));
+    return endpoint.close_reason.value_or(Status());
+  }
+
+  bool exchange_frame(Endpoint& endpoint) {
+    endpoint.frames.clear();
+    endpoint.connection->send_frame("header", {});
+    return run_both_until([&] { return !endpoint.frames.empty() || endpoint.close_reason; }) &&
+           !endpoint.close_reason;
+  }
+
+  ScopedDescriptor connect_raw_socket() {
+    ScopedDescriptor descriptor(socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(connect(descriptor.get(), get_sockaddr(), sizeof socket_address_), 0);
+    return descriptor;
+  }
+
+  static void send_bytes(const ScopedDescriptor& descriptor, std::string_view bytes) {
+    EXPECT_EQ(send(descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
+  }
+
+  // The server's end is the last of `accepted_`.
+  ScopedDescriptor connect_authenticated_socket() {
+    ScopedDescriptor descriptor = connect_raw_socket();
+    Handshake handshake(Handshake::Role::kInitiator, credentials_);
+    const size_t expected_count = accepted_.size() + 1;
+    EPOCHSTORE_CHECK(run_both_until([&] {
+      std::array<char, 256> buffer{};
+      const ssize_t size = recv(descriptor.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      std::string_view input(buffer.data(), std::max<ssize_t>(size, 0));
+      EXPECT_TRUE(handshake.receive_bytes(input).is_ok());
+      send_bytes(descriptor, handshake.take_output());
+      return accepted_.size() == expected_count;
+    }));
+    return descriptor;
+  }
+
+  // Sends `bytes` after a valid handshake, closes, and returns the server's end.
+  const Endpoint& send_raw_stream(std::string_view bytes) {
+    send_bytes(connect_authenticated_socket(), bytes);
+    return accepted_.back();
+  }
+
+  const Credentials credentials_ = generate_cluster_credentials();
+  const ScopedDescriptor reservation_{socket(AF_INET, SOCK_STREAM, 0)};
+  sockaddr_in socket_address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  std::unique_ptr<SystemRuntime> client_ = *SystemRuntime::create({credentials_});
+  std::unique_ptr<SystemRuntime> server_;
+  std::unique_ptr<Listener> listener_;
+  std::list<Endpoint> accepted_;
+  std::list<Endpoint> connected_;
+};
+
+TEST_F(TcpNetworkTest, DeliversFramesOfAllSizesInOrder) {
+  Endpoint& client = connect_client(get_address());
+  const std::vector<size_t> sizes = {0, 1, 32 << 10, 7, 20 << 20, 0, (32 << 10) - 17, 100'001};
+  std::vector<std::string> payloads;
+  for (const size_t size : sizes) {
+    const Buffer payload = Buffer::copy_from(payloads.emplace_back(generate_bytes(size, size)));
+    BufferList parts = {Buffer()};
+    for (size_t offset = 0; offset < size; offset += 500) {
+      parts.push_back(payload.slice(offset, std::min<size_t>(500, size - offset)));
+    }
+    client.connection->send_frame(generate_bytes(1 + size % 70'000, 1), parts);
+  }
+  ASSERT_TRUE(run_both_until([&] { return client.frames.size() == sizes.size(); }));
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_TRUE(client.frames[index].header == generate_bytes(1 + sizes[index] % 70'000, 1));
+    EXPECT_TRUE(client.frames[index].payload.view() == payloads[index]) << "frame " << index;
+  }
+  EXPECT_EQ(client.connection->get_queued_bytes(), 0);
+}
+
+TEST_F(TcpNetworkTest, CoalescesTheFramesOfOneIteration) {
+  Endpoint& client = connect_client(get_address());
+  ASSERT_TRUE(exchange_frame(client));
+  const double& call_count = client_->get_metrics().get_series("network_system_calls_total");
+  const double initial_count = call_count;
+  for (int index = 0; index < 100; ++index) client.connection->send_frame("header", {});
+  ASSERT_TRUE(run_until({client_.get()}, [&] { return !client.connection->get_queued_bytes(); }));
+  EXPECT_EQ(call_count - initial_count, 1);
+}
+
+TEST_F(TcpNetworkTest, ReceivesASlowPayloadBelowTheLowWaterMark) {
+  const ScopedDescriptor descriptor = connect_authenticated_socket();
+  const Connection& connection = *accepted_.back().connection;
+  const std::string head(encode_frame_head("header", 1 << 20).view());
+  for (const std::string& part : {head, std::string("first"), std::string("second")}) {
+    const uint64_t expected_bytes = connection.get_received_bytes() + part.size();
+    send_bytes(descriptor, part);
+    ASSERT_TRUE(run_both_until([&] { return connection.get_received_bytes() == expected_bytes; }));
+  }
+  std::array<char, kFramePrefixBytes> liveness_frame{};
+  EXPECT_TRUE(run_both_until([&] {
+    return recv(descriptor.get(), liveness_frame.data(), kFramePrefixBytes, MSG_DONTWAIT) > 0;
+  }));
+}
+
+TEST_F(TcpNetworkTest, ResolvesHostNames) {
+  const auto listener = server_->get_network().listen(get_address("localhost"), [&](auto accepted) {
+    accepted_.emplace_back(std::move(accepted), /*should_echo=*/true);
+  });  // Fails, harmlessly, where the name resolves to the address of the fixture's listener.
+  EXPECT_TRUE(exchange_frame(connect_client(get_address("localhost"))));
+}
+
+TEST_F(TcpNetworkTest, ReportsAWrongKey) {
+  client_ = *SystemRuntime::create({{.cluster_id = credentials_.cluster_id}});
+  EXPECT_THAT(wait_for_close(connect_client(get_address())).message(), HasSubstr("wrong key"));
+  EXPECT_EQ(connected_.back().close_reason->code(), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(accepted_.empty());
+}
+
+TEST_F(TcpNetworkTest, ReportsAWrongClusterId) {
+  client_ = *SystemRuntime::create({generate_cluster_credentials()});
+  EXPECT_THAT(wait_for_close(connect_client(get_address())).message(), HasSubstr("cluster id"));
+  EXPECT_TRUE(accepted_.empty());
+}
+
+TEST_F(TcpNetworkTest, ReportsAddressErrors) {
+  EXPECT_THAT(server_->get_network().listen(get_address(), {}).status().message(),
+              HasSubstr("in use"));
+  listener_.reset();
+  EXPECT_EQ(wait_for_close(connect_client(get_address())).code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(wait_for_close(connect_client("no-port")).message(), HasSubstr("host:port"));
+}
+
+TEST_F(TcpNetworkTest, ClosesAnUnauthenticatedConnectionAndKeepsServing) {
+  const ScopedDescriptor descriptor = connect_raw_socket();
+  send_bytes(descriptor, generate_bytes(1000, 1));
+  const double& failure_count =
+      server_->get_metrics().get_series("network_failed_handshakes_total");
+  ASSERT_TRUE(run_both_until([&] { return failure_count == 1; }));
+  EXPECT_TRUE(accepted_.empty());
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+}
+
+TEST_F(TcpNetworkTest, ClosesOnInvalidFramesAndKeepsServing) {
+  const std::string head(encode_frame_head("header", 100).view());
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {head + "truncated", "closed by the peer"},
+      {std::string(kFramePrefixBytes, '\xff'), "exceeds the limits"},
+      {head.substr(0, head.size() - 1) + "X", "checksum"}};
+  for (const auto& [bytes, expected_message] : cases) {
+    const Endpoint& endpoint = send_raw_stream(bytes);
+    const Status reason = wait_for_close(endpoint);
+    EXPECT_EQ(reason.code(), ErrorCode::kUnavailable);
+    EXPECT_THAT(reason.message(), HasSubstr(expected_message));
+    EXPECT_TRUE(endpoint.frames.empty());
+  }
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+}
+
+TEST_F(TcpNetworkTest, StopsCallbacksWhenOneDestroysTheConnection) {
+  Endpoint& client = connect_client(get_address());
+  int frame_count = 0;
+  client.connection->set_handlers({.on_frame = [&](std::string_view, Buffer) {
+    client.connection.reset();
+    ++frame_count;
+  }});
+  for (int index = 0; index < 3; ++index) client.connection->send_frame("header", {});
+  ASSERT_TRUE(run_both_until([&] { return !accepted_.empty() && accepted_.back().close_reason; }));
+  EXPECT_EQ(frame_count, 1);
+}
+
+TEST_F(TcpNetworkTest, ReportsASendToAClosedPeerWithoutSigpipe) {
+  Endpoint& client = connect_client(get_address());
+  ASSERT_TRUE(exchange_frame(client));
+  client.connection->send_frame("header", {Buffer::copy_from(std::string(8 << 20, 'x'))});
+  accepted_.clear();
+  EXPECT_EQ(wait_for_close(client).code(), ErrorCode::kUnavailable);
+}
+
+// The server runs in a child process, because a lowered hard limit cannot be raised again.
+TEST_F(TcpNetworkTest, EvictsIdleConnectionsAtTheDescriptorLimit) {
+  listener_.reset();
+  const pid_t server_pid = fork();
+  if (server_pid == 0) {
+    const rlimit limit{64, 64};
+    EPOCHSTORE_CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+    EPOCHSTORE_CHECK(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0);
+    start_echo_server();
+    raise(SIGSTOP);
+    _exit(server_->run().is_ok() ? 0 : 1);
+  }
+  ASSERT_EQ(waitpid(server_pid, nullptr, WUNTRACED), server_pid);
+  kill(server_pid, SIGCONT);
+
+  Endpoint& active_client = connect_client(get_address());
+  const Endpoint& idle_client = connect_client(get_address());
+  for (int index = 0; index < 200 && !HasFailure(); ++index) {
+    EXPECT_TRUE(exchange_frame(connect_client(get_address()))) << "connection " << index;
+    EXPECT_TRUE(exchange_frame(active_client));
+  }
+  EXPECT_EQ(wait_for_close(idle_client).code(), ErrorCode::kUnavailable);
+  // Half of so low a limit is reserved for the disk.
+  EXPECT_LE(client_->get_metrics().get_series("network_connections"), 32 + 1);
+  kill(server_pid, SIGKILL);
+  waitpid(server_pid, nullptr, 0);
+}
+
+}  // namespace
+}  // namespace epochstore

@@ -1,0 +1,294 @@
+#include "runtime/network/tcp_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <cerrno>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+constexpr auto kHandshakeTimeout = std::chrono::seconds(20);
+// A ping waits behind the peer's own large frames, so their receiver shows that it is alive.
+constexpr auto kLivenessInterval = std::chrono::milliseconds(50);
+constexpr size_t kMaxBytesPerIteration = size_t{4} << 20;  // Per socket, for fairness.
+// While at least kMinLowWaterBytes of a payload are missing, the socket is reported readable only
+// once they have arrived, or kMaxLowWaterBytes of them. That saves a wake-up per packet, and the
+// payload is still in the CPU cache when it is hashed.
+constexpr size_t kMinLowWaterBytes = size_t{16} << 10;
+constexpr size_t kMaxLowWaterBytes = size_t{1} << 20;
+constexpr size_t kMaxVectorCount = 1024;
+
+void set_socket_options(int descriptor) {
+  const auto set_option = [descriptor](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof value);
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 15);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 4);
+}
+
+Status make_socket_error(int error_number) {
+  return {ErrorCode::kUnavailable, std::generic_category().message(error_number)};
+}
+
+}  // namespace
+
+class TcpSocket::Handle final : public Connection {
+ public:
+  explicit Handle(std::shared_ptr<TcpSocket> socket) : socket_(std::move(socket)) {}
+  ~Handle() override {
+    // Lets a last response, such as the reason for closing, reach the peer if it fits.
+    socket_->flush_output();
+    socket_->close();
+  }
+
+  void set_handlers(ConnectionHandlers handlers) override {
+    socket_->handlers_ = std::move(handlers);
+  }
+  void send_frame(std::string header, BufferList payload) override {
+    socket_->send_frame(header, std::move(payload));
+  }
+  size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
+  uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
+  const Principal& get_principal() const override { return socket_->principal_; }
+
+ private:
+  std::shared_ptr<TcpSocket> socket_;
+};
+
+std::unique_ptr<Connection> TcpSocket::make_connection(std::shared_ptr<TcpSocket> socket) {
+  return std::make_unique<Handle>(std::move(socket));
+}
+
+TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string peer_name)
+    : context_(context),
+      role_(role),
+      peer_name_(std::move(peer_name)),
+      handshake_(std::make_unique<Handshake>(role, context.credentials)),
+      timer_(context.loop.start_timer(kHandshakeTimeout, [this] {
+        fail({ErrorCode::kUnavailable, "the handshake timed out"});
+      })) {}
+
+void TcpSocket::attach(ScopedDescriptor descriptor) {
+  if (is_closed_) return;
+  descriptor_ = std::move(descriptor);
+  ++context_.socket_count;
+  set_socket_options(descriptor_.get());
+  if (role_ == Handshake::Role::kAcceptor) {
+    activity_position_ = context_.accepted_sockets.insert(context_.accepted_sockets.end(), this);
+  }
+  // The initiator sends its first message once the socket is writable.
+  is_waiting_to_write_ = role_ == Handshake::Role::kInitiator;
+  context_.loop.set_handler(descriptor_.get(), is_waiting_to_write_ ? EPOLLIN | EPOLLOUT : EPOLLIN,
+                            *this);
+}
+
+void TcpSocket::close() {
+  is_closed_ = true;
+  timer_.reset();
+  flush_timer_.reset();
+  low_water_timer_.reset();
+  output_.clear();
+  output_index_ = queued_bytes_ = 0;
+  if (activity_position_) context_.accepted_sockets.erase(*std::exchange(activity_position_, {}));
+  if (!descriptor_.is_open()) return;
+  context_.loop.remove_handler(descriptor_.get());
+  descriptor_ = ScopedDescriptor();
+  --context_.socket_count;
+}
+
+void TcpSocket::fail(const Status& reason) {
+  if (is_closed_) return;
+  close();
+  const bool is_refusal =
+      reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kVersionMismatch;
+  Status error = make_error(is_refusal ? reason.code() : ErrorCode::kUnavailable,
+                            "connection with {}: {}", peer_name_, reason.message());
+  timer_ = context_.loop.start_timer({}, [this, error = std::move(error)] {
+    const auto self = shared_from_this();
+    if (on_handshake_) {
+      std::exchange(on_handshake_, nullptr)(false);
+    } else if (handlers_.on_close) {
+      handlers_.on_close(error);
+    }
+  });
+}
+
+void TcpSocket::handle_events(uint32_t epoll_events) {
+  const auto self = shared_from_this();
+  if ((epoll_events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) receive_available_bytes();
+  if ((epoll_events & EPOLLOUT) == 0 || is_closed_) return;
+  if (handshake_) {
+    std::string_view no_input;
+    set_write_interest(false);
+    advance_handshake(no_input);
+  } else {
+    flush_output();
+  }
+}
+
+void TcpSocket::receive_available_bytes() {
+  if (activity_position_) {
+    context_.accepted_sockets.splice(context_.accepted_sockets.end(), context_.accepted_sockets,
+                                     *activity_position_);
+  }
+  const Buffer& buffer = context_.receive_buffer;
+  for (size_t total_bytes = 0; total_bytes < kMaxBytesPerIteration && !is_closed_;) {
+    const std::span<char> payload = decoder_.get_missing_payload();
+    std::array<iovec, 2> vectors{
+        {{payload.data(), payload.size()}, {buffer.data(), buffer.size()}}};
+    ++context_.system_calls;
+    const ssize_t result = readv(descriptor_.get(), vectors.data(), vectors.size());
+    if (result <= 0) {
+      if (result == 0) fail({ErrorCode::kUnavailable, "closed by the peer"});
+      if (result < 0 && errno != EAGAIN && errno != EINTR) fail(make_socket_error(errno));
+      break;
+    }
+    const auto byte_count = static_cast<size_t>(result);
+    total_bytes += byte_count;
+    received_bytes_ += byte_count;
+    context_.received_bytes += static_cast<double>(byte_count);
+    const size_t payload_bytes = std::min(byte_count, payload.size());
+    decoder_.add_payload_bytes(payload_bytes);
+    decode_input(buffer.view().substr(0, byte_count - payload_bytes));
+    if (byte_count < payload.size() + buffer.size()) break;
+  }
+  if (is_closed_) return;
+  const size_t missing_bytes = decoder_.get_missing_payload().size();
+  set_low_water_mark(
+      missing_bytes < kMinLowWaterBytes ? 1 : std::min(missing_bytes, kMaxLowWaterBytes));
+  if (missing_bytes != 0 && queued_bytes_ == 0 &&
+      std::chrono::steady_clock::now() - last_send_time_ > kLivenessInterval) {
+    send_frame({}, {});
+  }
+}
+
+void TcpSocket::set_low_water_mark(size_t byte_count) {
+  const auto value = static_cast<int>(byte_count);
+  if (std::exchange(low_water_bytes_, value) == value) return;
+  ++context_.system_calls;
+  setsockopt(descriptor_.get(), SOL_SOCKET, SO_RCVLOWAT, &value, sizeof value);
+  if (value == 1) {
+    low_water_timer_.reset();
+  } else if (!low_water_timer_) {
+    // On a slow link, both ends must still see that the payload makes progress.
+    low_water_timer_ =
+        context_.loop.start_timer(kLivenessInterval, [this] { set_low_water_mark(1); });
+  }
+}
+
+void TcpSocket::decode_input(std::string_view input) {
+  if (handshake_) advance_handshake(input);
+  while (!handshake_ && !is_closed_) {
+    Result<std::optional<Frame>> frame = decoder_.decode_frame(input);
+    if (!frame.is_ok()) {
+      context_.metrics.increment("network_invalid_frames_total");
+      fail(frame.status());
+    }
+    if (!frame.is_ok() || !*frame) return;
+    if ((*frame)->header.empty()) continue;
+    ++context_.received_frames;
+    has_received_payload_ |= !(*frame)->payload.empty();
+    handlers_.on_frame((*frame)->header, std::move((*frame)->payload));
+  }
+}
+
+void TcpSocket::advance_handshake(std::string_view& input) {
+  Status status = handshake_->receive_bytes(input);
+  // A new socket's buffer always has room for the handshake's few bytes.
+  const std::string output = handshake_->take_output();
+  if (!output.empty() && send(descriptor_.get(), output.data(), output.size(), MSG_NOSIGNAL) !=
+                             static_cast<ssize_t>(output.size())) {
+    if (status.is_ok()) status = make_socket_error(errno);
+  }
+  if (!status.is_ok()) {
+    context_.metrics.increment("network_failed_handshakes_total");
+    fail(status);
+  }
+  if (is_closed_ || !handshake_->is_complete()) return;
+  principal_ = handshake_->get_principal();
+  handshake_.reset();
+  timer_.reset();
+  flush_output();
+  if (on_handshake_ && !is_closed_) std::exchange(on_handshake_, nullptr)(true);
+}
+
+void TcpSocket::send_frame(std::string_view header, BufferList payload) {
+  if (is_closed_) return;
+  const size_t payload_bytes = get_total_size(payload);
+  if (header.size() > kMaxFrameHeaderBytes || payload_bytes > kMaxFramePayloadBytes) {
+    fail(make_error(ErrorCode::kLimitExceeded, "cannot send {} header and {} payload bytes",
+                    header.size(), payload_bytes));
+    return;
+  }
+  output_.push_back(encode_frame_head(header, payload_bytes));
+  queued_bytes_ += output_.back().size() + payload_bytes;
+  for (Buffer& buffer : payload) {
+    if (!buffer.empty()) output_.push_back(std::move(buffer));
+  }
+  ++context_.sent_frames;
+  if (flush_timer_ || is_waiting_to_write_) return;
+  flush_timer_ = context_.loop.start_timer({}, [this] { flush_output(); });
+}
+
+void TcpSocket::flush_output() {
+  flush_timer_.reset();
+  if (handshake_ || is_closed_) return;
+  for (size_t total_bytes = 0; queued_bytes_ != 0 && total_bytes < kMaxBytesPerIteration;) {
+    std::array<iovec, kMaxVectorCount> vectors;
+    msghdr message{.msg_iov = vectors.data()};
+    size_t offered_bytes = 0;
+    for (size_t index = output_index_;
+         index < output_.size() && message.msg_iovlen < kMaxVectorCount &&
+         offered_bytes < kMaxBytesPerIteration;
+         ++index) {
+      vectors[message.msg_iovlen++] = {output_[index].data(), output_[index].size()};
+      offered_bytes += output_[index].size();
+    }
+    ++context_.system_calls;
+    const ssize_t result = sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0) {
+      if (errno == EAGAIN || errno == EINTR) break;
+      fail(make_socket_error(errno));
+      return;
+    }
+    drop_sent_bytes(static_cast<size_t>(result));
+    total_bytes += static_cast<size_t>(result);
+    if (static_cast<size_t>(result) < offered_bytes) break;
+  }
+  last_send_time_ = std::chrono::steady_clock::now();
+  set_write_interest(queued_bytes_ != 0);
+}
+
+void TcpSocket::drop_sent_bytes(size_t byte_count) {
+  context_.sent_bytes += static_cast<double>(byte_count);
+  queued_bytes_ -= byte_count;
+  while (byte_count != 0) {
+    Buffer& buffer = output_[output_index_];
+    if (byte_count < buffer.size()) {
+      buffer = buffer.slice(byte_count, buffer.size() - byte_count);
+      break;
+    }
+    byte_count -= std::exchange(buffer, {}).size();
+    ++output_index_;
+  }
+  if (2 * output_index_ >= output_.size()) {
+    const auto unsent = output_.begin() + static_cast<ptrdiff_t>(std::exchange(output_index_, 0));
+    output_ = BufferList(std::make_move_iterator(unsent), std::make_move_iterator(output_.end()));
+  }
+}
+
+void TcpSocket::set_write_interest(bool is_interested) {
+  if (std::exchange(is_waiting_to_write_, is_interested) == is_interested) return;
+  context_.loop.set_handler(descriptor_.get(), is_interested ? EPOLLIN | EPOLLOUT : EPOLLIN, *this);
+}
+
+}  // namespace epochstore

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <utility>
+
+#include "runtime/runtime.h"
+
+namespace epochstore {
+
+// A weighted FIFO semaphore for coroutines. Waiters resume from the event loop, so releasing a
+// permit never runs other code. It outlives its permits.
+class Semaphore {
+ public:
+  class Permit {
+   public:
+    Permit(Semaphore& owner, size_t amount) : owner_(&owner), amount_(amount) {
+      owner.available_ -= amount;
+    }
+    Permit(Permit&& other) noexcept
+        : owner_(std::exchange(other.owner_, nullptr)), amount_(other.amount_) {}
+    Permit& operator=(Permit&&) = delete;
+    ~Permit() {
+      if (owner_ != nullptr) owner_->release_amount(amount_);
+    }
+
+   private:
+    Semaphore* owner_;
+    size_t amount_;
+  };
+
+  Semaphore(Runtime& runtime, size_t capacity)
+      : runtime_(runtime), capacity_(capacity), available_(capacity) {}
+
+  // An `amount` above the capacity takes the whole capacity.
+  Completion<Permit> acquire_permit(size_t amount = 1);
+
+ private:
+  struct Waiter {
+    size_t amount = 0;
+    Callback<Permit> on_permit;
+  };
+
+  void release_amount(size_t amount);
+  void resume_waiters();
+
+  Runtime& runtime_;
+  size_t capacity_;
+  size_t available_;
+  std::list<Waiter> waiters_;
+  std::unique_ptr<Timer> resume_timer_;
+};
+
+}  // namespace epochstore

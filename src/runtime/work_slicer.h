@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/task.h"
+#include "runtime/runtime.h"
+
+namespace epochstore {
+
+// Cuts background work into slices, since a slice delays every message that arrives during it.
+// Costs are in bytes copied rather than in time, which does not advance in a simulation.
+class WorkSlicer {
+ public:
+  static constexpr uint64_t kEntryCost = 1024;  // Of handling one index entry.
+
+  explicit WorkSlicer(Runtime& runtime) : runtime_(runtime) {}
+
+  // Returns whether the slice has ended, in which case the caller awaits start_next_slice().
+  bool add_cost(uint64_t cost) {
+    remaining_cost_ -= std::min(cost, remaining_cost_);
+    return remaining_cost_ == 0;
+  }
+
+  // The slice grows with the other work that preceded it, so that writes cannot starve it.
+  Task<> start_next_slice(Duration delay = {}) {
+    const Time due_time = runtime_.get_time() + delay;
+    co_await runtime_.sleep_for(delay);
+    const int64_t factor = (runtime_.get_time() - due_time) / kOtherWorkPerSlice;
+    remaining_cost_ = kMinSliceCost * std::clamp<int64_t>(factor, 1, kMaxSliceFactor);
+  }
+
+ private:
+  static constexpr uint64_t kMinSliceCost = uint64_t{1} << 20;  // About 0.15 ms.
+  static constexpr auto kOtherWorkPerSlice = std::chrono::microseconds(300);
+  static constexpr int64_t kMaxSliceFactor = 16;
+
+  Runtime& runtime_;
+  uint64_t remaining_cost_ = kMinSliceCost;
+};
+
+}  // namespace epochstore

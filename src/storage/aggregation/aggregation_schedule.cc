@@ -1,0 +1,91 @@
+#include "storage/aggregation/aggregation_schedule.h"
+
+#include <algorithm>
+
+namespace epochstore::storage {
+namespace {
+
+constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
+// An analysis takes about 0.5 us per entry. Unless should_analyze_now() holds, analyses of a
+// changed container are this far apart for each entry that it has.
+constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
+constexpr auto kUrgentAnalysisDelayPerEntry = std::chrono::microseconds(2);
+constexpr auto kStartDelayPerEntry = std::chrono::microseconds(10);
+constexpr auto kMaxStartDelay = std::chrono::milliseconds(800);
+constexpr auto kMaxPendingAnalysisDelay = std::chrono::seconds(3);
+
+// An estimate, which only decides when to analyze: a new byte hides at most one older byte, except
+// where a deletion or a shorter value replaces a value.
+uint64_t estimate_hidden_bytes(const ContainerState& state, std::span<const SegmentUsage> usages) {
+  uint64_t byte_count = 0;
+  for (const SegmentUsage& usage : usages) {
+    const disk::SegmentInfo& info = usage.segment->info;
+    if (info.min_epoch() > state.highest_committed_epoch) continue;
+    if (usage.live == nullptr || info.min_epoch() > state.analyzed_epoch) {
+      byte_count += usage.segment->get_stored_bytes();
+    }
+  }
+  for (const auto& [epoch, held_bytes] : state.retained_bytes) {
+    if (epoch != state.analyzed_epoch &&
+        !std::ranges::binary_search(state.retained_epochs, epoch)) {
+      byte_count += held_bytes;
+    }
+  }
+  return byte_count;
+}
+
+// Whether space is short, or much may have died that estimate_hidden_bytes() does not cover.
+bool is_analysis_urgent(const StoreContext& context, const ContainerState& state,
+                        std::span<const SegmentUsage> usages) {
+  uint64_t new_entry_count = 0;
+  for (const SegmentUsage& usage : usages) {
+    const disk::SegmentInfo& info = usage.segment->info;
+    if (usage.live != nullptr && info.min_epoch() <= state.analyzed_epoch) continue;
+    if (info.has_object_erasers()) return true;
+    new_entry_count += info.entry_count();
+  }
+  return state.has_dropped_replica || is_nearly_full(context) ||
+         (!context.is_busy() && new_entry_count > count_entries(usages) / 8);
+}
+
+Time get_analysis_deadline(const StoreContext& context, const ContainerState& state,
+                           std::span<const SegmentUsage> usages) {
+  const Duration delay = is_analysis_urgent(context, state, usages) ? kUrgentAnalysisDelayPerEntry
+                                                                    : kAnalysisDelayPerEntry;
+  return state.analysis_time + static_cast<int64_t>(count_entries(usages)) * delay;
+}
+
+}  // namespace
+
+bool is_analysis_due(const StoreContext& context, const ContainerState& state,
+                     std::span<const SegmentUsage> usages) {
+  if (!state.needs_analysis) return false;
+  if (context.runtime.get_time() >= get_analysis_deadline(context, state, usages)) return true;
+  // Until an epoch leaves the retained ones, only overlaps within an epoch can be dead.
+  return (state.has_released_epoch || !context.is_busy()) &&
+         should_analyze_now(context, usages, estimate_hidden_bytes(state, usages),
+                            state.unproductive_analysis_count);
+}
+
+// All servers learn of a commit together. Long analyses that started then would delay its
+// announcement on shared cores, and slow all replicas of a group at the same time.
+Duration choose_analysis_delay(const StoreContext& context, std::span<const SegmentUsage> usages) {
+  if (!should_yield_to_writes(context)) return {};
+  const Duration delay = std::min<Duration>(
+      kMaxStartDelay, static_cast<int64_t>(count_entries(usages)) * kStartDelayPerEntry);
+  return delay - delay * static_cast<int64_t>(context.runtime.generate_random() % 64) / 100;
+}
+
+void schedule_next_step(const StoreContext& context, ContainerState& state,
+                        std::span<const SegmentUsage> usages) {
+  const Time now = context.runtime.get_time();
+  Time time = state.needs_analysis ? get_analysis_deadline(context, state, usages) : Time::max();
+  // The stricter limit on dead space applies once the writes have ended.
+  if (context.is_busy()) time = std::min(time, now + kBusyCheckInterval);
+  if (now < state.earliest_compaction_time) time = std::min(time, state.earliest_compaction_time);
+  state.next_step_time = time != Time::max() ? std::optional(time) : std::nullopt;
+  state.is_next_step_optional =
+      time > now + kMaxPendingAnalysisDelay && !is_analysis_urgent(context, state, usages);
+}
+
+}  // namespace epochstore::storage

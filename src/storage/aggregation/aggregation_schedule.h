@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "storage/aggregation/compaction_policy.h"
+
+// When a container is analyzed. An analysis costs in proportion to all its index entries.
+namespace epochstore::storage {
+
+// What aggregation knows of one container.
+struct ContainerState {
+  EpochNumber highest_committed_epoch = 0;
+  std::vector<EpochNumber> retained_epochs;
+  bool needs_analysis = false;
+  bool has_dropped_replica = false;  // Since the last analysis.
+  bool has_released_epoch = false;   // The same.
+  bool has_tombstones = false;
+  bool was_released = false;
+  std::optional<Time> next_step_time;
+  bool is_next_step_optional = false;
+  Time earliest_compaction_time;
+  std::optional<Time> analysis_start_time;  // Set once an analysis is due.
+  // From the last analysis.
+  Time analysis_time = Time::min();
+  EpochNumber analyzed_epoch = 0;
+  uint64_t unproductive_analysis_count = 0;  // Since the last one that freed a segment.
+  LiveSpaceMap live_spaces;
+  std::map<EpochNumber, uint64_t> retained_bytes;
+};
+
+bool is_analysis_due(const StoreContext& context, const ContainerState& state,
+                     std::span<const SegmentUsage> usages);
+// The delay between an analysis becoming due and its start.
+Duration choose_analysis_delay(const StoreContext& context, std::span<const SegmentUsage> usages);
+// Sets `next_step_time` and `is_next_step_optional` after a step that found no work.
+void schedule_next_step(const StoreContext& context, ContainerState& state,
+                        std::span<const SegmentUsage> usages);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,318 @@
+#include "storage/aggregation/aggregator.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::milliseconds(50);
+constexpr auto kRetryDelay = std::chrono::seconds(2);
+// A merge of small segments scans the others too only if that costs at most this much more.
+constexpr uint64_t kMaxScanRatio = 16;
+
+// A scan leaves the core to a stream of reads, such as a restart, unless dead space is growing or
+// the disk is nearly full.
+Duration get_scan_delay(const StoreContext& context) {
+  constexpr Duration kReadInterval = std::chrono::milliseconds(50);
+  constexpr Duration kDelay = std::chrono::milliseconds(1);
+  const bool is_reading = context.runtime.get_time() < context.last_read_time + kReadInterval;
+  return is_reading && !context.is_busy() && !is_nearly_full(context) ? kDelay : Duration::zero();
+}
+
+}  // namespace
+
+void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
+                                     std::vector<EpochNumber> retained_epochs) {
+  ContainerState& state = containers_[container];
+  state.was_released = false;
+  if (state.highest_committed_epoch == highest_committed_epoch &&
+      state.retained_epochs == retained_epochs) {
+    return;
+  }
+  state.has_released_epoch |= !std::ranges::includes(retained_epochs, state.retained_epochs);
+  state.highest_committed_epoch = highest_committed_epoch;
+  state.retained_epochs = std::move(retained_epochs);
+  schedule_container(container);
+}
+
+void Aggregator::schedule_container(ContainerId container) {
+  const auto position = containers_.find(container);
+  if (position == containers_.end()) return;
+  ContainerState& state = position->second;
+  state.needs_analysis = true;
+  state.next_step_time = Time::min();
+  state.is_next_step_optional = false;
+  if (!std::exchange(is_running_, true)) tasks_.spawn(run_steps());
+}
+
+void Aggregator::release_container(ContainerId container) {
+  const auto position = containers_.find(container);
+  if (position == containers_.end()) return;
+  position->second.was_released = list_replicas(container).empty();
+  position->second.has_dropped_replica = true;
+  schedule_container(container);
+}
+
+bool Aggregator::is_idle() const {
+  return std::ranges::all_of(containers_, [](const auto& container) {
+    return !container.second.next_step_time || container.second.is_next_step_optional;
+  });
+}
+
+std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId container) const {
+  const auto position = containers_.find(container);
+  return position != containers_.end() ? position->second.retained_bytes
+                                       : std::map<EpochNumber, uint64_t>();
+}
+
+std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
+                                                const Replica& replica) {
+  const EpochNumber last_view =
+      std::min(state.highest_committed_epoch, replica.state.installed_through);
+  std::vector<EpochNumber> views(state.retained_epochs.begin(),
+                                 std::ranges::lower_bound(state.retained_epochs, last_view));
+  views.push_back(last_view);
+  return views;
+}
+
+std::vector<ReplicaId> Aggregator::list_replicas(ContainerId container) const {
+  std::vector<ReplicaId> ids;
+  const auto& replicas = table_.get_replicas();
+  for (auto replica = replicas.lower_bound({container, GroupId(0)});
+       replica != replicas.end() && replica->first.container == container; ++replica) {
+    ids.push_back(replica->first);
+  }
+  return ids;
+}
+
+// Leaves out the segments of damaged replicas, which cannot be rewritten.
+std::vector<SegmentUsage> Aggregator::list_usages(ContainerId container,
+                                                  const ContainerState& state) const {
+  boost::unordered_flat_map<const Segment*, bool> is_damaged;
+  for (const ReplicaId id : list_replicas(container)) {
+    const Replica& replica = table_.get_replica(id);
+    for (const auto& segment : replica.segments) {
+      is_damaged[segment.get()] |= replica.state.is_damaged;
+    }
+  }
+  std::vector<SegmentUsage> usages;
+  for (const auto& [segment, should_skip] : is_damaged) {
+    if (should_skip) continue;
+    const auto live = state.live_spaces.find(segment->info.id());
+    usages.push_back({segment, live != state.live_spaces.end() ? &live->second : nullptr});
+  }
+  std::ranges::sort(usages, {}, [](const SegmentUsage& usage) { return usage.segment->info.id(); });
+  return usages;
+}
+
+Task<> Aggregator::run_steps() {
+  for (bool has_work = true, has_progress = false; has_work;) {
+    co_await context_.runtime.sleep_for(has_progress ? Duration::zero() : kPollInterval);
+    has_progress = false;
+    for (auto& [container, state] : containers_) {
+      if (state.next_step_time && *state.next_step_time <= context_.runtime.get_time()) {
+        has_progress |= co_await run_step(container, state);
+      }
+    }
+    std::erase_if(containers_, [this](const auto& container) {
+      return container.second.was_released && list_replicas(container.first).empty();
+    });
+    has_work = std::ranges::any_of(containers_, [](const auto& container) {
+      return container.second.next_step_time.has_value();
+    });
+  }
+  is_running_ = false;
+}
+
+Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
+  state.is_next_step_optional = false;
+  std::vector<SegmentUsage> usages = list_usages(container, state);
+  const Time now = context_.runtime.get_time();
+  if (!state.analysis_start_time && is_analysis_due(context_, state, usages)) {
+    state.analysis_start_time = now + choose_analysis_delay(context_, usages);
+  }
+  const bool should_analyze = state.analysis_start_time.has_value();
+  if (now < state.analysis_start_time) {
+    state.next_step_time = state.analysis_start_time;
+    co_return false;
+  }
+  if (should_analyze) {
+    co_await analyze_container(container, state);
+    usages = list_usages(container, state);
+  }
+  const bool has_compacted = co_await run_compaction(container, state, usages);
+  if (!should_analyze && !has_compacted) schedule_next_step(context_, state, usages);
+  co_return should_analyze || has_compacted;
+}
+
+Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& state,
+                                      std::span<const SegmentUsage> usages) {
+  const std::vector<SegmentUsage> punched = choose_segments_to_punch(context_, usages);
+  for (const SegmentUsage& usage : punched) table_.add_holes(*usage.segment, usage.live->hole_map);
+  if (!punched.empty()) {
+    state.needs_analysis |= state.has_tombstones;  // They may have lost what they hid.
+    co_return true;
+  }
+  if (context_.runtime.get_time() < state.earliest_compaction_time) co_return false;
+
+  std::set<uint64_t> input_ids =
+      choose_small_segments(context_, usages, list_replicas(container).size());
+  const bool should_scan_all =
+      input_ids.empty() ||
+      count_entries(usages) <= kMaxScanRatio * count_entries(usages, &input_ids);
+  if (input_ids.empty()) input_ids = choose_sparse_segments(context_, usages);
+  if (input_ids.empty()) co_return false;
+
+  const Status status = co_await compact_segments(container, state, input_ids, should_scan_all);
+  if (status.is_ok()) {
+    context_.count_event("storage_compactions_total");
+    state.needs_analysis |= state.has_tombstones;  // They may have lost what they hid.
+  } else {
+    context_.runtime.log(LogLevel::kWarning, "compaction failed: {}", status.to_string());
+    state.earliest_compaction_time = context_.runtime.get_time() + kRetryDelay;
+  }
+  co_return true;
+}
+
+Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
+                                      Compactor* compactor) {
+  const uint64_t generation = table_.get_replica(id).generation;
+  LiveKey key;
+  while (true) {
+    const uint64_t entry_count = scan.get_entry_count();
+    const Result<bool> has_key = co_await scan.read_next(key);
+    if (!has_key.is_ok()) table_.check_for_damage(id, generation, has_key.status());
+    CO_RETURN_IF_ERROR(has_key);
+    if (!*has_key) break;
+    uint64_t cost = (1 + scan.get_entry_count() - entry_count) * WorkSlicer::kEntryCost;
+    for (const LiveVersion& version : key.versions) cost += version.entry.payload_bytes;
+    if (counter != nullptr) counter->add_key(id.group, key);
+    if (compactor != nullptr) {
+      compactor->add_key(id.group, key);
+      if (compactor->should_copy()) CO_RETURN_IF_ERROR(co_await compactor->copy_queued_versions());
+    }
+    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice(get_scan_delay(context_));
+  }
+  context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
+                                           static_cast<double>(scan.get_entry_count()));
+  co_return Status();
+}
+
+bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements) {
+  if (table_.get_replica(removal.id).generation != removal.generation) return false;
+  Replica& replica = table_.change_replica(removal.id);
+  std::erase_if(replica.segments, [&](const auto& segment) {
+    return removal.segment_ids.contains(segment->info.id());
+  });
+  for (const auto& [segment_id, epoch] : removal.tombstone_epochs) {
+    if (!removal.segment_ids.contains(segment_id)) continue;
+    replica.tombstone_horizon = std::max(replica.tombstone_horizon, epoch);
+    context_.count_event("storage_tombstone_drops_total");
+  }
+  for (auto& segment : replacements) {
+    segment->was_installed = true;
+    replica.segments.push_back(std::move(segment));
+  }
+  return true;
+}
+
+Task<> Aggregator::analyze_container(ContainerId container, ContainerState& state) {
+  state.needs_analysis = state.has_dropped_replica = state.has_released_epoch = false;
+  state.analysis_start_time.reset();
+  state.analyzed_epoch = state.highest_committed_epoch;
+  LiveSpaceCounter counter;
+  bool has_tombstones = false;
+  std::map<EpochNumber, uint64_t> retained_bytes;
+  std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
+  std::vector<Removal> removals;
+  for (const ReplicaId id : list_replicas(container)) {
+    const Replica replica = table_.get_replica(id);
+    if (replica.state.is_damaged) continue;
+    const std::vector<EpochNumber> views = list_views(state, replica);
+    LivenessScan scan(reader_, replica.segments, id.group, views, &region_cache_);
+    if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
+
+    Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
+    for (const auto& segment : replica.segments) {
+      scanned_ids[id].insert(segment->info.id());
+      if (!counter.has_live_versions(*segment, id.group))
+        removal.segment_ids.insert(segment->info.id());
+    }
+    if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
+    has_tombstones |= scan.has_live_tombstones();
+    for (size_t index = 0; index < views.size(); ++index) {
+      const bool is_last = index + 1 == views.size();
+      retained_bytes[is_last ? state.analyzed_epoch : views[index]] += scan.get_held_bytes()[index];
+    }
+  }
+
+  const size_t segment_count = list_usages(container, state).size();
+  // All at once, so that one manifest write covers them.
+  for (const Removal& removal : removals) {
+    if (!apply_removal(removal, {})) continue;
+    context_.count_event("storage_dead_segment_removals_total");
+    state.needs_analysis |= has_tombstones;  // They may have lost what they hid.
+  }
+  // The counts miss the groups that were not scanned, and those that may still install the segment.
+  std::set<uint64_t> incomplete_ids;
+  for (const ReplicaId id : list_replicas(container)) {
+    const std::set<uint64_t>& ids = scanned_ids[id];
+    for (const auto& segment : table_.get_replica(id).segments) {
+      if (segment->pending_group_count != 0 || !ids.contains(segment->info.id())) {
+        incomplete_ids.insert(segment->info.id());
+      }
+    }
+  }
+  const std::vector<SegmentUsage> usages = list_usages(container, state);
+  state.live_spaces.clear();
+  for (const SegmentUsage& usage : usages) {
+    const uint64_t segment_id = usage.segment->info.id();
+    if (incomplete_ids.contains(segment_id)) continue;
+    state.live_spaces[segment_id] = counter.get_live_space(*usage.segment);
+  }
+  const bool has_freed_segment = usages.size() < segment_count;
+  state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
+  state.has_tombstones = has_tombstones;
+  state.analysis_time = context_.runtime.get_time();
+  if (std::exchange(state.retained_bytes, retained_bytes) != retained_bytes) {
+    table_.report_change(container);
+  }
+}
+
+Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState& state,
+                                          std::set<uint64_t> input_ids, bool should_scan_all) {
+  Compactor compactor(context_, table_, reader_, container, input_ids,
+                      estimate_output_bytes(list_usages(container, state), input_ids));
+  const auto is_other = [&](const auto& segment) {
+    return !input_ids.contains(segment->info.id());
+  };
+  std::vector<Removal> removals;
+  for (const ReplicaId id : list_replicas(container)) {
+    Replica replica = table_.get_replica(id);
+    if (std::ranges::all_of(replica.segments, is_other)) continue;
+    std::vector<EpochNumber> views;
+    if (should_scan_all) {
+      views = list_views(state, replica);
+    } else {
+      // An eraser in another segment may reveal what looks hidden here, so every version is kept.
+      std::erase_if(replica.segments, is_other);
+    }
+    LivenessScan scan(reader_, replica.segments, id.group, std::move(views));
+    compactor.add_replica(id.group, replica);
+    CO_RETURN_IF_ERROR(co_await scan_replica(id, scan, nullptr, &compactor));
+    removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});
+  }
+  CO_RETURN_IF_ERROR(co_await compactor.copy_queued_versions());
+  CO_RETURN_IF_ERROR(co_await compactor.get_sink().finish());
+  transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
+                      should_scan_all);
+  for (const Removal& removal : removals) {
+    apply_removal(removal, std::move(compactor.get_sink().get_segments()[removal.id.group]));
+  }
+  co_return Status();
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "storage/aggregation/aggregation_schedule.h"
+#include "storage/aggregation/compaction.h"
+#include "storage/manifest/replica_table.h"
+
+namespace epochstore::storage {
+
+// Removes the versions that no retained epoch shows, one container at a time. An analysis scans
+// the indexes and detaches the segments that are dead for a replica, which copies nothing. Holes
+// free dead records in the others, and compaction rewrites those that are sparse or small.
+class Aggregator {
+ public:
+  Aggregator(StoreContext& context, ReplicaTable& table, SegmentReader& reader)
+      : context_(context), table_(table), reader_(reader) {}
+
+  void set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
+                           std::vector<EpochNumber> retained_epochs);
+  // Call after the container's replicas changed.
+  void schedule_container(ContainerId container);
+  // Call after a drop. Forgets the container if that was its last replica.
+  void release_container(ContainerId container);
+  std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
+  // An analysis that is neither urgent nor due within a few seconds does not count as work.
+  bool is_idle() const;
+
+ private:
+  // What a scan decided for one replica.
+  struct Removal {
+    ReplicaId id;
+    uint64_t generation = 0;
+    std::set<uint64_t> segment_ids;
+    std::map<uint64_t, EpochNumber> tombstone_epochs;
+  };
+
+  Task<> run_steps();
+  // Both return whether they did any work.
+  Task<bool> run_step(ContainerId container, ContainerState& state);
+  Task<bool> run_compaction(ContainerId container, ContainerState& state,
+                            std::span<const SegmentUsage> usages);
+  Task<> analyze_container(ContainerId container, ContainerState& state);
+  Task<Status> compact_segments(ContainerId container, ContainerState& state,
+                                std::set<uint64_t> input_ids, bool should_scan_all);
+  Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
+                            Compactor* compactor);
+  // Returns whether the replica was still the one that was scanned.
+  bool apply_removal(const Removal& removal, SegmentList replacements);
+
+  static std::vector<EpochNumber> list_views(const ContainerState& state, const Replica& replica);
+  std::vector<ReplicaId> list_replicas(ContainerId container) const;
+  std::vector<SegmentUsage> list_usages(ContainerId container, const ContainerState& state) const;
+
+  StoreContext& context_;
+  ReplicaTable& table_;
+  SegmentReader& reader_;
+  DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
+  std::map<ContainerId, ContainerState> containers_;
+  bool is_running_ = false;
+  WorkSlicer slicer_{context_.runtime};
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage

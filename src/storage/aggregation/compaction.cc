@@ -1,0 +1,173 @@
+#include "storage/aggregation/compaction.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "storage/aggregation/compaction_policy.h"
+#include "storage/read/chunk_assembler.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr auto kBusyDelay = std::chrono::milliseconds(20);
+// A live run's memory: in its version, in the output's region, and as a copy in the assembler.
+constexpr size_t kRunCost = 32;
+
+}  // namespace
+
+void Compactor::add_replica(GroupId group, const Replica& replica) {
+  generations_[group] = replica.generation;
+  for (const auto& segment : replica.segments) {
+    if (input_ids_.contains(segment->info.id())) inputs_.try_emplace(segment->info.id(), segment);
+  }
+}
+
+size_t Compactor::estimate_memory_bytes(const LiveVersion& version, bool is_merged) {
+  size_t run_count = version.runs.size();
+  if (run_count == 0 && is_merged && decode_region(version.entry.region, decoded_runs_)) {
+    run_count = decoded_runs_.size();
+  }
+  const size_t hidden_bytes = version.entry.payload_bytes - version.payload_bytes;
+  return get_read_cost(version.entry) - hidden_bytes + run_count * kRunCost;
+}
+
+std::string_view Compactor::copy_to_arena(std::string_view bytes) {
+  if (bytes.empty()) return {};
+  char* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
+  write_bytes(copy, bytes);
+  return {copy, bytes.size()};
+}
+
+void Compactor::queue_output(GroupId group, const std::string& sort_key) {
+  if (queued_count_ == outputs_.size()) outputs_.emplace_back();
+  Output& output = outputs_[queued_count_++];
+  output.group = group;
+  output.sort_key = sort_key;
+  output.memory_bytes = 0;
+}
+
+void Compactor::add_key(GroupId group, const LiveKey& key) {
+  std::map<int, size_t> merge_indexes;  // By view.
+  for (const LiveVersion& version : key.versions) {
+    if (!input_ids_.contains(version.entry.segment->info.id())) continue;
+    size_t index = queued_count_;
+    if (is_mergeable(key, version)) {
+      index = merge_indexes.emplace(version.view_index, index).first->second;
+    }
+    if (index == queued_count_) queue_output(group, key.sort_key);
+    const size_t memory_bytes = estimate_memory_bytes(version, is_mergeable(key, version));
+    outputs_[index].memory_bytes += memory_bytes;
+    queued_bytes_ += memory_bytes;
+    Entry& entry = outputs_[index].versions.emplace_back(version).entry;
+    for (std::string_view* bytes : {&entry.region, &entry.checksums, &entry.inline_payload}) {
+      *bytes = copy_to_arena(*bytes);
+    }
+  }
+}
+
+// The live parts are disjoint from every other live part of their view, so they can all take the
+// highest order key among them.
+Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, AccessPattern pattern) {
+  ChunkAssembler assembler;
+  std::vector<std::pair<Record*, size_t>> payload_sizes;
+  for (Output& output : outputs) {
+    if (output.is_verbatim()) continue;
+    std::vector<VisiblePart> parts;
+    Record& record = output.record = {.kind = output.versions.front().entry.kind};
+    uint64_t cost = 0;
+    for (const LiveVersion& version : output.versions) {
+      VisiblePart& part = parts.emplace_back(&version.entry, get_runs(version.entry), version.runs);
+      if (part.runs.empty()) part.runs = part.entry_runs;
+      record.order = std::max(record.order, version.entry.order);
+      cost += WorkSlicer::kEntryCost + version.entry.payload_bytes;
+    }
+    const bool is_write = record.kind == RecordKind::kWrite;
+    const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
+    record.region = copy_to_arena(encode_region(runs));
+    if (is_write) {
+      assembler.begin_region(runs);
+      for (const VisiblePart& part : parts) assembler.add_part(part);
+      payload_sizes.emplace_back(&record, count_bytes(runs));
+    }
+    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
+  }
+  const Buffer payloads = Buffer::allocate(assembler.get_output_bytes());
+  CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern));
+  for (size_t offset = 0; const auto& [record, size] : payload_sizes) {
+    record->payload = payloads.view().substr(std::exchange(offset, offset + size), size);
+  }
+  co_return payloads;
+}
+
+Task<Result<BufferList>> Compactor::read_records(std::span<Output> outputs) {
+  const AccessPattern pattern =
+      should_yield_to_writes(context_) ? AccessPattern::kBackgroundScan : AccessPattern::kScan;
+  const Result<Buffer> assembled_payloads = co_await assemble_records(outputs, pattern);
+  CO_RETURN_IF_ERROR(assembled_payloads);
+  std::vector<Entry> entries;
+  entries.reserve(outputs.size());
+  for (const Output& output : outputs) {
+    if (output.is_verbatim()) entries.push_back(output.versions.front().entry);
+  }
+  Result<BufferList> payloads = co_await read_whole_payloads(reader_, entries, pattern);
+  CO_RETURN_IF_ERROR(payloads);
+  for (size_t index = 0; Output & output : outputs) {
+    if (!output.is_verbatim()) continue;
+    const Entry& entry = entries[index];
+    output.record = {.kind = entry.kind,
+                     .order = entry.order,
+                     .region = entry.region,
+                     .payload = (*payloads)[index++].view()};
+  }
+  payloads->push_back(*assembled_payloads);
+  co_return payloads;
+}
+
+// A read does not tell whose record failed, so each replica's records are read again separately.
+Task<> Compactor::flag_damaged_replicas(std::span<Output> outputs) {
+  for (const auto& [group, generation] : generations_) {
+    const Result<BufferList> payloads =
+        co_await read_records(std::ranges::equal_range(outputs, group, {}, &Output::group));
+    table_.check_for_damage({container_, group}, generation, payloads.status());
+  }
+}
+
+Task<Status> Compactor::copy_outputs(std::span<Output> outputs) {
+  if (context_.is_busy()) co_await context_.runtime.sleep_for(kBusyDelay);
+  const Result<BufferList> payloads = co_await read_records(outputs);
+  if (!payloads.is_ok()) {
+    co_await flag_damaged_replicas(outputs);
+    co_return payloads.status();
+  }
+  for (Output& output : outputs) {
+    sink_.add_record(output.group, output.sort_key, output.record);
+    if (!output.is_verbatim()) {
+      context_.count_event(output.versions.size() > 1 ? "storage_merged_chunks_total"
+                                                      : "storage_trimmed_records_total");
+    }
+    if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
+    if (slicer_.add_cost(WorkSlicer::kEntryCost + output.record.payload.size())) {
+      co_await slicer_.start_next_slice();
+    }
+    output.versions.clear();
+    if (output.versions.capacity() > 1) output.versions.shrink_to_fit();
+  }
+  co_return Status();
+}
+
+// One key can queue a whole chunk for each retained epoch, which may not fit into memory at once.
+Task<Status> Compactor::copy_queued_versions() {
+  for (auto queue = std::span(outputs_).first(queued_count_); !queue.empty();) {
+    size_t output_count = 0;
+    for (size_t byte_count = 0; output_count < queue.size() && byte_count < kScanReadBytes;) {
+      byte_count += queue[output_count++].memory_bytes;
+    }
+    CO_RETURN_IF_ERROR(co_await copy_outputs(queue.first(output_count)));
+    queue = queue.subspan(output_count);
+  }
+  queued_count_ = queued_bytes_ = 0;
+  arena_.release();
+  co_return Status();
+}
+
+}  // namespace epochstore::storage

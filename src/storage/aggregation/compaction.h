@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory_resource>
+#include <set>
+
+#include "runtime/work_slicer.h"
+#include "storage/aggregation/liveness.h"
+#include "storage/manifest/replica_table.h"
+#include "storage/segment/segment_writer.h"
+
+namespace epochstore::storage {
+
+// Copies the live versions out of some segments, trimming partly hidden records and merging the
+// small records of a chunk. A step spans replicas, whose records are interleaved in a segment.
+class Compactor {
+ public:
+  Compactor(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
+            ContainerId container, std::set<uint64_t> input_ids, uint64_t expected_bytes)
+      : context_(context),
+        table_(table),
+        reader_(reader),
+        container_(container),
+        input_ids_(std::move(input_ids)),
+        sink_(context, container, {.expected_bytes = expected_bytes}) {}
+
+  // Precedes the replica's keys. The groups ascend.
+  void add_replica(GroupId group, const Replica& replica);
+  // Takes the versions of `key` that are in the input segments.
+  void add_key(GroupId group, const LiveKey& key);
+  bool should_copy() const { return queued_bytes_ >= kScanReadBytes; }
+  // Copies what add_key() took. A failed read flags the replicas that it belongs to.
+  Task<Status> copy_queued_versions();
+  RecordSink& get_sink() { return sink_; }
+
+ private:
+  struct Output {
+    GroupId group;
+    std::string sort_key;
+    std::vector<LiveVersion> versions;  // More than one are merged.
+    size_t memory_bytes = 0;            // While it is copied.
+    Record record;                      // Set by read_records().
+
+    bool is_verbatim() const { return versions.size() == 1 && versions.front().runs.empty(); }
+  };
+
+  size_t estimate_memory_bytes(const LiveVersion& version, bool is_merged);
+  std::string_view copy_to_arena(std::string_view bytes);
+  void queue_output(GroupId group, const std::string& sort_key);
+  Task<Status> copy_outputs(std::span<Output> outputs);
+  // Returns the buffers that the payloads point into.
+  Task<Result<BufferList>> read_records(std::span<Output> outputs);
+  Task<Result<Buffer>> assemble_records(std::span<Output> outputs, AccessPattern pattern);
+  Task<> flag_damaged_replicas(std::span<Output> outputs);
+
+  StoreContext& context_;
+  ReplicaTable& table_;
+  SegmentReader& reader_;
+  const ContainerId container_;
+  const std::set<uint64_t> input_ids_;
+  // By id. They must outlive the queued entries, also if a replica is dropped.
+  std::map<uint64_t, std::shared_ptr<Segment>> inputs_;
+  std::map<GroupId, uint64_t> generations_;
+  RecordSink sink_;
+  WorkSlicer slicer_{context_.runtime};
+  std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
+  size_t queued_count_ = 0;
+  size_t queued_bytes_ = 0;
+  RunList decoded_runs_;  // Reused, so that a version costs no allocation.
+  // What the queued entries point to. Their index blocks would take far more memory.
+  std::pmr::monotonic_buffer_resource arena_;
+};
+
+}  // namespace epochstore::storage

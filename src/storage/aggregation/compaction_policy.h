@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "storage/aggregation/live_space.h"
+
+// How much dead space a container may have, and which segments give it up.
+// journal/aggregation.md has the measurements.
+namespace epochstore::storage {
+
+struct SegmentUsage {
+  const Segment* segment = nullptr;
+  const LiveSpace* live = nullptr;  // Null until an analysis has covered the segment.
+};
+
+// Counts the index entries of all `usages`, or of the segments with `ids`.
+uint64_t count_entries(std::span<const SegmentUsage> usages,
+                       const std::set<uint64_t>* ids = nullptr);
+// The size of the segments that a compaction of those with `ids` writes.
+uint64_t estimate_output_bytes(std::span<const SegmentUsage> usages, const std::set<uint64_t>& ids);
+
+bool is_nearly_full(const StoreContext& context);
+// Whether aggregation tolerates more dead space, to leave the disk and the core to clients.
+bool should_yield_to_writes(const StoreContext& context);
+
+// Whether an analysis is worth its cost, which is proportional to all entries of the container.
+// Up to `hidden_bytes` of the versions that the last one found live may have died since.
+// The last `unproductive_analysis_count` analyses freed no segment.
+bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
+                        uint64_t hidden_bytes, uint64_t unproductive_analysis_count);
+
+// Chooses the segments in which holes free much, while the container has too much dead space.
+std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
+                                                   std::span<const SegmentUsage> usages);
+
+// Both return the ids of segments to rewrite together, or none.
+
+// Chooses the segments with the most dead space, while the container has too much of it.
+std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
+                                          std::span<const SegmentUsage> usages);
+// Chooses small segments of similar size, which bounds their count by a logarithm of the data, or
+// segments that are mostly index and that many of the container's replicas share.
+std::set<uint64_t> choose_small_segments(const StoreContext& context,
+                                         std::span<const SegmentUsage> usages,
+                                         size_t replica_count);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,85 @@
+#include "storage/aggregation/live_space.h"
+
+#include "storage/format/hole_map.h"
+
+namespace epochstore::storage {
+namespace {
+
+uint64_t scale_bytes(uint64_t byte_count, uint64_t numerator, uint64_t denominator) {
+  return static_cast<uint64_t>(static_cast<double>(byte_count) * static_cast<double>(numerator) /
+                               static_cast<double>(std::max<uint64_t>(denominator, 1)));
+}
+
+}  // namespace
+
+LiveSpaceCounter::Counts& LiveSpaceCounter::keep_payload(const Entry& entry) {
+  const disk::SegmentInfo& info = entry.segment->info;
+  const auto [position, is_new] = counts_.try_emplace(info.id());
+  if (is_new) position->second.hole_map = make_full_hole_map(info);
+  exclude_payload(position->second.hole_map, info, entry);
+  return position->second;
+}
+
+void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
+  ++key_count_;
+  for (const LiveVersion& version : key.versions) {
+    const Entry& entry = version.entry;
+    Counts& counts = keep_payload(entry);
+    counts.last_live_group = group;
+    const std::pair merge(key_count_, version.view_index);
+    const bool is_merged =
+        is_mergeable(key, version) && std::exchange(counts.last_merge, merge) == merge;
+    if (!is_merged) ++counts.entry_count;
+    counts.user_bytes += version.payload_bytes;
+    if (entry.kind == RecordKind::kPut)
+      counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
+    if (is_merged || entry.inline_payload.empty())
+      counts.external_payload_bytes += version.payload_bytes;
+  }
+  // A hole must not remove a tombstone, since it does not raise the tombstone horizon.
+  for (const Entry& tombstone : key.dead_tombstones) keep_payload(tombstone);
+}
+
+bool LiveSpaceCounter::has_live_versions(const Segment& segment, GroupId group) const {
+  const auto position = counts_.find(segment.info.id());
+  return position != counts_.end() && position->second.last_live_group == group;
+}
+
+LiveSpace LiveSpaceCounter::get_live_space(const Segment& segment) const {
+  const disk::SegmentInfo& info = segment.info;
+  const auto position = counts_.find(info.id());
+  if (position == counts_.end()) return {};
+  const Counts& counts = position->second;
+  const uint64_t index_bytes =
+      info.directory_offset() + info.directory_size() - info.index_offset();
+  return {counts.user_bytes,
+          counts.external_payload_bytes +
+              scale_bytes(index_bytes, counts.entry_count, info.entry_count()),
+          counts.hole_map};
+}
+
+void transfer_live_space(LiveSpaceMap& spaces, const std::set<uint64_t>& input_ids,
+                         const std::map<GroupId, SegmentList>& outputs, bool is_all_live) {
+  LiveSpace total;
+  for (const uint64_t id : input_ids) {
+    const auto input = spaces.find(id);
+    if (input == spaces.end()) return;
+    total.user_bytes += input->second.user_bytes;
+    total.rewritten_bytes += input->second.rewritten_bytes;
+  }
+  std::map<uint64_t, uint64_t> output_bytes;  // By segment id.
+  uint64_t total_bytes = 0;
+  for (const auto& [group, segments] : outputs) {
+    for (const auto& segment : segments) {
+      const uint64_t byte_count = segment->get_stored_bytes();
+      if (output_bytes.emplace(segment->info.id(), byte_count).second) total_bytes += byte_count;
+    }
+  }
+  for (const auto& [id, byte_count] : output_bytes) {
+    spaces[id] = {
+        scale_bytes(total.user_bytes, byte_count, total_bytes),
+        is_all_live ? byte_count : scale_bytes(total.rewritten_bytes, byte_count, total_bytes)};
+  }
+}
+
+}  // namespace epochstore::storage

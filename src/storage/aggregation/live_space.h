@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+
+#include "storage/aggregation/liveness.h"
+
+namespace epochstore::storage {
+
+// What a segment must keep.
+struct LiveSpace {
+  uint64_t user_bytes = 0;       // The live keys, values and array elements.
+  uint64_t rewritten_bytes = 0;  // The estimated size of the segment after a compaction.
+  std::string hole_map;          // The extents that may be punched; empty if they are unknown.
+};
+
+using LiveSpaceMap = std::map<uint64_t, LiveSpace>;  // By segment id.
+
+// Sums the results of the scans of a container's replicas, one replica after another.
+class LiveSpaceCounter {
+ public:
+  void add_key(GroupId group, const LiveKey& key);
+  // `group` is the one that was scanned last.
+  bool has_live_versions(const Segment& segment, GroupId group) const;
+  LiveSpace get_live_space(const Segment& segment) const;
+
+ private:
+  struct Counts {
+    std::optional<GroupId> last_live_group;
+    uint64_t entry_count = 0;             // After a compaction.
+    std::pair<uint64_t, int> last_merge;  // Its key's ordinal and its view index.
+    uint64_t user_bytes = 0;
+    uint64_t external_payload_bytes = 0;  // Not inline.
+    std::string hole_map;
+  };
+
+  Counts& keep_payload(const Entry& entry);
+
+  uint64_t key_count_ = 0;
+  boost::unordered_flat_map<uint64_t, Counts> counts_;  // By segment id; never iterated.
+};
+
+// Spares an analysis after a compaction, whose `outputs` hold what was live in its inputs.
+// `is_all_live` tells whether it dropped the dead versions.
+void transfer_live_space(LiveSpaceMap& spaces, const std::set<uint64_t>& input_ids,
+                         const std::map<GroupId, SegmentList>& outputs, bool is_all_live);
+
+}  // namespace epochstore::storage

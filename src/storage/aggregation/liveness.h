@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+
+#include "storage/read/visibility.h"
+
+namespace epochstore::storage {
+
+// A version, or the part of it, that must be kept.
+struct LiveVersion {
+  Entry entry;
+  RunList runs;  // The live part of a chunk update; empty if all of it is live.
+  uint64_t payload_bytes = 0;
+  // Versions with equal indexes first appear in the same preserved view; -1 above the last view.
+  int view_index = 0;
+};
+
+struct LiveKey {
+  std::string sort_key;
+  std::vector<LiveVersion> versions;
+  std::vector<Entry> dead_tombstones;  // Those that hide nothing.
+  BufferList blocks;
+  // The live chunk updates may be merged: no erasing record could treat them differently.
+  bool can_merge = false;
+};
+
+// Whether a compaction merges `version` with the other such versions of its key and view. Larger
+// records gain little from a merge, in index size or in disk reads.
+inline bool is_mergeable(const LiveKey& key, const LiveVersion& version) {
+  constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
+  return key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
+         version.payload_bytes <= kMaxMergedRecordBytes;
+}
+
+// Remembers, by hash, lists of regions that do not overlap. Each checkpoint repeats a chunk's list,
+// so an analysis rarely has to expand it.
+class DisjointRegionCache {
+ public:
+  explicit DisjointRegionCache(size_t slot_count) : slot_count_(std::max<size_t>(slot_count, 1)) {}
+
+  // Whether the first `write_count` of `versions`, which are the writes of one epoch, are disjoint.
+  bool are_disjoint(const KeyVersions& versions, size_t write_count);
+
+ private:
+  const size_t slot_count_;
+  std::vector<uint64_t> hashes_;  // Direct-mapped; allocated at the first use.
+};
+
+// Scans one replica and decides which versions the preserved views need.
+//
+// A version that is hidden in the first view at or after its epoch is hidden in every later one. A
+// tombstone is dropped only when nothing that it hides physically exists, so the result stays
+// right if only some of the dead versions are removed.
+class LivenessScan {
+ public:
+  // `views` ascend; versions above the last are left alone. Unless `views` is empty,
+  // `segments` are all of the replica's. A hash collision in `region_cache` keeps hidden bytes,
+  // so a scan that merges records must not pass one.
+  LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
+               std::vector<EpochNumber> views, DisjointRegionCache* region_cache = nullptr);
+
+  // Replaces `key` with the next result, which may have no versions. An object's erasing records
+  // follow its other keys. Returns false at the end.
+  Task<Result<bool>> read_next(LiveKey& key);
+
+  bool has_live_tombstones() const { return has_live_tombstones_; }
+  uint64_t get_entry_count() const { return entry_count_; }
+  // Per segment id, the highest epoch of a tombstone that is dead because it hides nothing.
+  const std::map<uint64_t, EpochNumber>& get_tombstone_epochs() const { return tombstone_epochs_; }
+  // Per view, the payload bytes visible in it and in no later one.
+  const std::vector<uint64_t>& get_held_bytes() const { return held_bytes_; }
+
+ private:
+  int get_view_index(EpochNumber epoch) const;
+  std::vector<int> list_changing_views() const;
+  void evaluate_key(LiveKey& key);
+  size_t count_entries_per_replacement() const;
+  void evaluate_replacements(size_t entry_count, LiveKey& key);
+  void evaluate_writes(const RunList& enclosing_runs, LiveKey& key);
+  void add_visible_version(LiveVersion version, const Entry& entry, const RunList& runs,
+                           LiveKey& key);
+  void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);
+  bool hides_older_version(const Entry& tombstone, const RunList& runs) const;
+  void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
+  void finish_object(LiveKey& key);
+
+  VersionCursor cursor_;
+  const std::vector<EpochNumber> views_;
+  DisjointRegionCache* const region_cache_;
+  KeyVersions versions_;
+  bool has_unevaluated_key_ = false;
+  KeyVersions object_versions_;
+  std::vector<bool> is_eraser_needed_;  // Parallel to object_versions_.entries.
+  // Parallel to versions_.entries, for the view being evaluated and the one before it.
+  std::vector<uint64_t> visible_bytes_;
+  std::vector<uint64_t> previous_visible_bytes_;
+  bool has_live_tombstones_ = false;
+  uint64_t entry_count_ = 0;
+  std::map<uint64_t, EpochNumber> tombstone_epochs_;
+  std::vector<uint64_t> held_bytes_;
+};
+
+}  // namespace epochstore::storage

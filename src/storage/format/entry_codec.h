@@ -1,0 +1,69 @@
+#pragma once
+
+#include "storage/format/index_format.h"
+
+// The encoding of an index entry after its key. Both directions run once per record and replica,
+// so they are inline.
+//
+// entry: kind and flags (1 byte), varints epoch, rank and sequence, the region with a varint
+//        length, varints payload offset and size, piece checksums
+namespace epochstore::storage {
+
+inline constexpr size_t kMaxEntryOverheadBytes = 1 + 6 * kMaxVarintBytes;
+
+inline constexpr uint8_t kKindMask = 0x07;
+// The payload, with a varint length, replaces its offset, size and checksums.
+inline constexpr uint8_t kInlineFlag = 0x80;
+// The other flags omit fields that follow from the EntryContext. Format version 3 has none.
+inline constexpr uint8_t kSameEpochFlag = 0x40;
+inline constexpr uint8_t kSameRankFlag = 0x20;
+inline constexpr uint8_t kSameExtentFlag = 0x10;  // The region, and the size unless it is inline.
+inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`.
+
+// Omits what `previous` allows, if it is given.
+[[gnu::always_inline]] inline char* write_entry(char* output, const Entry& entry,
+                                                const EntryContext* previous) {
+  const bool is_inline = is_inline_size(entry.payload_bytes);
+  unsigned tag = static_cast<uint8_t>(entry.kind) | (is_inline ? kInlineFlag : 0);
+  if (previous != nullptr) {
+    const bool has_payloads = !is_inline && previous->payload_bytes != 0;
+    if (entry.order.epoch == previous->epoch) tag |= kSameEpochFlag;
+    if (entry.order.rank == previous->rank) tag |= kSameRankFlag;
+    if ((is_inline || entry.payload_bytes == previous->payload_bytes) &&
+        entry.region == previous->region) {
+      tag |= kSameExtentFlag;
+    }
+    if (has_payloads && entry.payload_offset == previous->payload_end) tag |= kAdjacentFlag;
+  }
+  output = write_fixed(output, static_cast<uint8_t>(tag));
+  if ((tag & kSameEpochFlag) == 0) output = write_varint(output, entry.order.epoch);
+  if ((tag & kSameRankFlag) == 0) output = write_varint(output, entry.order.rank);
+  output = write_varint(output, entry.order.sequence);
+  if ((tag & kSameExtentFlag) == 0) output = write_length_prefixed(output, entry.region);
+  if (is_inline) return write_length_prefixed(output, entry.inline_payload);
+  if ((tag & kAdjacentFlag) == 0) output = write_varint(output, entry.payload_offset);
+  if ((tag & kSameExtentFlag) == 0) output = write_varint(output, entry.payload_bytes);
+  return write_bytes(output, entry.checksums);
+}
+
+[[gnu::always_inline]] inline void read_entry(ByteReader& reader, const EntryContext& previous,
+                                              Entry& entry) {
+  const auto tag = reader.read_fixed<uint8_t>();
+  const bool has_same_extent = (tag & kSameExtentFlag) != 0;
+  entry = {.kind = static_cast<RecordKind>(tag & kKindMask)};
+  entry.order.epoch = (tag & kSameEpochFlag) != 0 ? previous.epoch : reader.read_varint();
+  entry.order.rank = (tag & kSameRankFlag) != 0 ? previous.rank : reader.read_varint<uint32_t>();
+  entry.order.sequence = reader.read_varint();
+  entry.region = has_same_extent ? previous.region : reader.read_length_prefixed();
+  if ((tag & kInlineFlag) != 0) {
+    entry.inline_payload = reader.read_length_prefixed();
+    entry.payload_bytes = static_cast<uint32_t>(entry.inline_payload.size());
+    return;
+  }
+  entry.payload_offset =
+      (tag & kAdjacentFlag) != 0 ? previous.payload_end : reader.read_short_varint();
+  entry.payload_bytes = has_same_extent ? previous.payload_bytes : reader.read_varint<uint32_t>();
+  entry.checksums = reader.read_bytes(get_checksum_bytes(entry.payload_bytes));
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,125 @@
+#include "storage/format/index_format.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/hash.h"
+#include "storage/format/entry_codec.h"
+
+// block: entries, the offset of each restart entry (4 bytes each), their count (4)
+// entry: varint bytes shared with the previous key, the rest of the key; then see entry_codec.h
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kFilterBitsPerKey = 12;
+constexpr unsigned kFilterProbeCount = 6;
+constexpr unsigned kFirstProbeCount = 3;  // These reject 94% of absent keys.
+
+size_t get_filter_bit(uint64_t key_hash, unsigned probe, size_t filter_bytes) {
+  const auto mixed = static_cast<uint32_t>(key_hash + probe * (key_hash >> 32));
+  return (uint64_t{mixed} * filter_bytes * 8) >> 32;
+}
+
+}  // namespace
+
+std::string make_filter(std::span<const uint64_t> key_hashes) {
+  std::string filter(key_hashes.size() * kFilterBitsPerKey / 8 + 8, '\0');
+  for (const uint64_t key_hash : key_hashes) {
+    for (unsigned probe = 0; probe < kFilterProbeCount; ++probe) {
+      const size_t bit = get_filter_bit(key_hash, probe, filter.size());
+      filter[bit / 8] = static_cast<char>(filter[bit / 8] | 1 << bit % 8);
+    }
+  }
+  return filter;
+}
+
+std::string make_group_prefix(GroupId group) {
+  std::string prefix;
+  append_fixed(prefix, __builtin_bswap32(group.value));
+  return prefix;
+}
+
+void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& object,
+                     std::string_view key) {
+  sort_key.resize(kObjectPrefixBytes + key.size());
+  char* output = write_fixed(sort_key.data(), __builtin_bswap32(group.value));
+  output = write_fixed(output, __builtin_bswap64(object.high));
+  write_bytes(write_fixed(output, __builtin_bswap64(object.low)), key);
+}
+
+std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key) {
+  std::string sort_key;
+  assign_sort_key(sort_key, group, object, key);
+  return sort_key;
+}
+
+ObjectId get_sort_key_object(std::string_view sort_key) {
+  ByteReader reader(sort_key.substr(kGroupPrefixBytes));
+  const uint64_t high = __builtin_bswap64(reader.read_fixed<uint64_t>());
+  return {high, __builtin_bswap64(reader.read_fixed<uint64_t>())};
+}
+
+uint32_t compute_piece_checksum(std::string_view piece) {
+  return static_cast<uint32_t>(compute_hash64(piece));
+}
+
+void prefetch_filter(std::string_view filter, uint64_t key_hash) {
+  for (unsigned probe = 0; probe < kFirstProbeCount; ++probe) {
+    __builtin_prefetch(filter.data() + get_filter_bit(key_hash, probe, filter.size()) / 8);
+  }
+}
+
+bool may_contain_key(std::string_view filter, uint64_t key_hash) {
+  if (filter.empty()) return true;
+  // Without a branch per probe, their cache misses overlap.
+  const auto has_bits = [&](unsigned first_probe, unsigned end_probe) {
+    unsigned bits = 1;
+    for (unsigned probe = first_probe; probe < end_probe; ++probe) {
+      const size_t bit = get_filter_bit(key_hash, probe, filter.size());
+      bits &= static_cast<uint8_t>(filter[bit / 8]) >> bit % 8;
+    }
+    return bits != 0;
+  };
+  return has_bits(0, kFirstProbeCount) && has_bits(kFirstProbeCount, kFilterProbeCount);
+}
+
+BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key) {
+  constexpr size_t kFieldBytes = sizeof(uint32_t);
+  const auto get_field = [&](size_t offset) {
+    return ByteReader(block.substr(offset)).read_fixed<uint32_t>();
+  };
+  const size_t count = block.size() < kFieldBytes ? 0 : get_field(block.size() - kFieldBytes);
+  if (count == 0 || count >= block.size() / kFieldBytes) {
+    reader_.set_failed();
+    return;
+  }
+  const std::string_view entries = block.substr(0, block.size() - (count + 1) * kFieldBytes);
+  const auto get_restart = [&](size_t index) {
+    const size_t offset = get_field(entries.size() + index * kFieldBytes);
+    return ByteReader(entries.substr(std::min(offset, entries.size())));
+  };
+  const auto is_below_start = [&](size_t index) {
+    ByteReader reader = get_restart(index);
+    reader.read_varint();
+    return reader.read_length_prefixed() < start_key;
+  };
+  const auto indexes = std::views::iota(size_t{1}, count);
+  reader_ = get_restart(std::ranges::partition_point(indexes, is_below_start) - indexes.begin());
+}
+
+bool BlockDecoder::read_next() {
+  if (reader_.is_at_end()) return false;
+  const uint64_t shared_bytes = reader_.read_varint();
+  if (shared_bytes > key_.size()) reader_.set_failed();
+  key_.resize(std::min<uint64_t>(shared_bytes, key_.size()));
+  key_.append(reader_.read_length_prefixed());
+  // A local copy stays in registers.
+  ByteReader reader = reader_;
+  read_entry(reader, context_, entry_);
+  reader_ = reader;
+  context_.add_entry(entry_);
+  if (key_.size() < kObjectPrefixBytes || entry_.payload_offset > INT64_MAX) reader_.set_failed();
+  return !reader_.has_failed();
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/coding.h"
+#include "common/identifiers.h"
+#include "protocol/data/record.h"
+#include "storage/format/storage.pb.h"
+
+namespace epochstore::storage {
+
+class Segment;
+
+// A payload is checksummed in pieces of this size, so that a small read verifies a small range.
+inline constexpr size_t kPieceBytes = size_t{16} << 10;
+
+// A payload this small is stored in its index entry, so that neither a lookup nor a compaction
+// spends a disk request on it.
+inline bool is_inline_size(uint64_t payload_bytes) { return payload_bytes <= 32; }
+
+// A sort key is the big-endian group, the big-endian object id, and the record's key.
+inline constexpr size_t kGroupPrefixBytes = 4;
+inline constexpr size_t kObjectPrefixBytes = kGroupPrefixBytes + 16;
+std::string make_group_prefix(GroupId group);
+void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& object,
+                     std::string_view key);
+std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key = {});
+ObjectId get_sort_key_object(std::string_view sort_key);
+
+// Eight bytes of `key`, from `offset`, as a big-endian number that is padded with zeros.
+inline uint64_t get_key_word(std::string_view key, size_t offset) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  if (offset >= key.size()) return 0;
+  uint64_t word = 0;
+  if (key.size() < kWordBytes) {
+    for (const char byte : key.substr(offset)) word = word << 8 | static_cast<uint8_t>(byte);
+    return word << 8 * (kWordBytes - (key.size() - offset));
+  }
+  // A copy of constant size is one instruction, so the last word overlaps the one before it.
+  const size_t start = std::min(offset, key.size() - kWordBytes);
+  std::memcpy(&word, key.data() + start, kWordBytes);
+  return __builtin_bswap64(word) << 8 * (offset - start);
+}
+
+inline size_t count_common_bytes(std::string_view left, std::string_view right) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  const size_t size = std::min(left.size(), right.size());
+  size_t offset = 0;
+  while (offset + kWordBytes <= size &&
+         std::memcmp(left.data() + offset, right.data() + offset, kWordBytes) == 0) {
+    offset += kWordBytes;
+  }
+  const uint64_t difference = get_key_word(left, offset) ^ get_key_word(right, offset);
+  return std::min(size, offset + std::countl_zero(difference) / 8);
+}
+
+// One version of a key. The views point into an index block.
+struct Entry {
+  RecordKind kind = RecordKind::kWrite;
+  OrderKey order;
+  std::string_view region;
+  uint64_t payload_offset = 0;
+  uint32_t payload_bytes = 0;
+  std::string_view checksums;       // Four bytes per piece.
+  std::string_view inline_payload;  // If not empty, it replaces the offset and the checksums.
+  const Segment* segment = nullptr;
+};
+
+// What an entry's encoding may take from the entries before it, back to the last restart entry.
+struct EntryContext {
+  EpochNumber epoch = 0;
+  uint32_t rank = 0;
+  std::string_view region;
+  // Of the last payload that is not inline; 0 if there is none.
+  uint32_t payload_bytes = 0;
+  uint64_t payload_end = 0;
+
+  void add_entry(const Entry& entry) {
+    epoch = entry.order.epoch;
+    rank = entry.order.rank;
+    region = entry.region;
+    if (is_inline_size(entry.payload_bytes)) return;
+    payload_bytes = entry.payload_bytes;
+    payload_end = entry.payload_offset + entry.payload_bytes;
+  }
+};
+
+inline bool erases_object(RecordKind kind) {
+  return kind == RecordKind::kEraseObject || kind == RecordKind::kTruncate;
+}
+
+// The space that a version is taken to occupy, for deciding what to compact.
+inline uint64_t get_entry_cost(size_t key_bytes, uint64_t payload_bytes) {
+  return key_bytes + 16 + payload_bytes;
+}
+inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes) {
+  return get_entry_cost(sort_key.size() - kObjectPrefixBytes, payload_bytes);
+}
+
+inline uint64_t get_checksum_bytes(uint64_t payload_bytes) {
+  return (payload_bytes + kPieceBytes - 1) / kPieceBytes * sizeof(uint32_t);
+}
+uint32_t compute_piece_checksum(std::string_view piece);
+std::string make_filter(std::span<const uint64_t> key_hashes);
+void prefetch_filter(std::string_view filter, uint64_t key_hash);
+bool may_contain_key(std::string_view filter, uint64_t key_hash);
+
+class BlockDecoder {
+ public:
+  BlockDecoder() = default;
+  // Starts at or shortly before the first entry whose key is not below `start_key`.
+  BlockDecoder(std::string_view block, std::string_view start_key);
+
+  // Returns false at the end of the block, or if it is malformed.
+  bool read_next();
+  bool has_failed() const { return reader_.has_failed(); }
+  const std::string& get_key() const { return key_; }
+  const Entry& get_entry() const { return entry_; }
+
+ private:
+  ByteReader reader_{{}};
+  std::string key_;
+  Entry entry_;
+  EntryContext context_;
+};
+
+}  // namespace epochstore::storage

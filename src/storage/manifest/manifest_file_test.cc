@@ -1,0 +1,42 @@
+#include "storage/manifest/manifest_file.h"
+
+#include <gtest/gtest.h>
+
+#include "simulated_runtime/simulation.h"
+
+namespace epochstore::storage {
+namespace {
+
+// Each entry takes 3 bytes.
+disk::Manifest make_manifest(int entry_count) {
+  disk::Manifest manifest;
+  for (int index = 0; index < entry_count; ++index) manifest.add_released_segments(1 << 20);
+  return manifest;
+}
+
+TEST(ManifestFileTest, PreallocationKeepsManifestThatExtendedItsFileOnFullDisk) {
+  simulation::Simulation simulation(1);
+  simulation::SimulatedNode& node = simulation.add_node("server");
+  simulation::SimulatedDisk& disk = node.get_disk();
+  StoreContext context{node, disk};
+  ManifestFile file(context);
+  ASSERT_TRUE(simulation.run_task(file.load_manifest({})).is_ok());
+  ASSERT_TRUE(simulation.run_task(file.write_manifest(make_manifest(1))).is_ok());
+
+  // The manifest of 30,000 bytes fits, but the preallocation of twice that size fails.
+  disk.get_options().capacity_bytes = 48 << 10;
+  ASSERT_TRUE(simulation.run_task(file.write_manifest(make_manifest(10'000))).is_ok());
+  EXPECT_EQ(context.used_bytes, disk.get_used_bytes());
+  // The next one is smaller, but exceeds the last successful preallocation.
+  disk.get_options() = {.write_failure_probability = 1};
+  ASSERT_FALSE(simulation.run_task(file.write_manifest(make_manifest(2'000))).is_ok());
+
+  const auto files = simulation.run_task(disk.list_files());
+  ManifestFile reopened_file(context);
+  const auto loaded = simulation.run_task(reopened_file.load_manifest(*files));
+  ASSERT_TRUE(loaded.is_ok());
+  EXPECT_EQ(loaded->released_segments_size(), 10'000);
+}
+
+}  // namespace
+}  // namespace epochstore::storage

@@ -1,0 +1,231 @@
+#include "storage/manifest/replica_table.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "storage/format/hole_map.h"
+
+namespace epochstore::storage {
+namespace {
+
+// A restart scans the files that a power loss brings back, which matters only for large ones.
+constexpr uint64_t kMinSyncedDeletionBytes = uint64_t{1} << 20;
+constexpr auto kRetryDelay = std::chrono::milliseconds(200);
+
+}  // namespace
+
+const Replica& ReplicaTable::get_replica(ReplicaId id) const {
+  static const Replica kEmptyReplica;
+  const auto position = replicas_.find(id);
+  return position != replicas_.end() ? position->second : kEmptyReplica;
+}
+
+Replica& ReplicaTable::change_replica(ReplicaId id) {
+  Replica& replica = replicas_[id];
+  if (replica.generation == 0) renew_generation(replica);
+  is_dirty_ = true;
+  start_persisting();
+  return replica;
+}
+
+void ReplicaTable::drop_replica(ReplicaId id) {
+  if (!replicas_.contains(id)) return;
+  change_replica(id);
+  replicas_.erase(id);
+}
+
+void ReplicaTable::check_for_damage(ReplicaId id, uint64_t generation, const Status& status) {
+  const auto position = replicas_.find(id);
+  if (status.code() != ErrorCode::kCorruption || position == replicas_.end() ||
+      position->second.generation != generation ||
+      std::exchange(position->second.state.is_damaged, true)) {
+    return;
+  }
+  context_.count_event("storage_damaged_replicas_total");
+  context_.runtime.log(LogLevel::kError, "group {} of container {} is damaged: {}", id.group,
+                       id.container, status.message());
+  change_replica(id);
+  report_change(id.container);
+}
+
+void ReplicaTable::clear_damage(ReplicaId id, uint64_t generation) {
+  const Replica& replica = get_replica(id);
+  if (!replica.state.is_damaged || replica.generation != generation) return;
+  context_.count_event("storage_cleared_damage_total");
+  change_replica(id).state.is_damaged = false;
+  report_change(id.container);
+}
+
+void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment) {
+  pending_segments_.push_back(segment);
+  is_dirty_ = true;
+  start_persisting();
+}
+
+void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
+  std::shared_ptr<Segment> predecessor;
+  std::shared_ptr<Segment> successor;
+  for (auto& [id, replica] : replicas_) {
+    const auto position =
+        std::ranges::find(replica.segments, &segment, &std::shared_ptr<Segment>::get);
+    if (position == replica.segments.end()) continue;
+    if (!successor) successor = (*position)->make_successor(std::exchange(hole_map, {}));
+    predecessor = std::exchange(*position, successor);
+    change_replica(id);
+  }
+}
+
+void ReplicaTable::release_file(ReleasedFile file) {
+  released_files_.push_back(std::move(file));
+  start_persisting();
+}
+
+void ReplicaTable::report_change(ContainerId container) {
+  changed_containers_.insert(container);
+  if (change_timer_) return;
+  change_timer_ = context_.runtime.start_timer({}, [this] {
+    change_timer_.reset();
+    for (const ContainerId changed : std::exchange(changed_containers_, {})) {
+      if (context_.options.on_change) context_.options.on_change(changed);
+    }
+  });
+}
+
+Task<Status> ReplicaTable::persist_changes() {
+  Completion<Status> completion;
+  waiters_.emplace_back(completion.make_callback());
+  start_persisting();
+  co_return co_await completion;
+}
+
+void ReplicaTable::start() { tasks_.spawn(run_persistence()); }
+
+void ReplicaTable::start_persisting() {
+  if (!std::exchange(is_persisting_, true)) tasks_.spawn(run_persistence());
+}
+
+Task<> ReplicaTable::run_persistence() {
+  co_await context_.runtime.sleep_for({});
+  while (is_dirty_ || !released_files_.empty() || !waiters_.empty()) {
+    std::vector<ReleasedFile> files = std::exchange(released_files_, {});
+    std::vector<Callback<Status>> waiters = std::exchange(waiters_, {});
+    Status status;
+    if (std::exchange(is_dirty_, false)) status = co_await write_manifest(files);
+    if (!status.is_ok()) {
+      context_.count_event("storage_failed_manifest_writes_total");
+      context_.runtime.log(LogLevel::kWarning, "{}", status.to_string());
+      is_dirty_ = true;
+      // A full disk needs the space of the files that no restart can use.
+      const auto kept =
+          std::ranges::partition(files, std::logical_not(), &ReleasedFile::may_be_needed);
+      released_files_.insert(released_files_.end(), kept.begin(), kept.end());
+      files.erase(kept.begin(), kept.end());
+    }
+    for (Callback<Status>& waiter : waiters) waiter(status);
+    start_deleting(files);
+    if (!status.is_ok()) co_await context_.runtime.sleep_for(kRetryDelay);
+  }
+  is_persisting_ = false;
+}
+
+disk::Manifest ReplicaTable::make_manifest() const {
+  disk::Manifest manifest;
+  manifest.set_next_segment_id(context_.next_segment_id);
+  std::map<uint64_t, const Segment*> segments;
+  for (const std::weak_ptr<Segment>& pending : pending_segments_) {
+    if (const auto segment = pending.lock()) segments.emplace(segment->info.id(), segment.get());
+  }
+  for (const auto& [id, replica] : replicas_) {
+    disk::Manifest::Replica& stored = *manifest.add_replicas();
+    stored.set_container(id.container.value);
+    stored.set_group(id.group.value);
+    stored.set_installed_through(replica.state.installed_through);
+    stored.set_tombstone_horizon(replica.tombstone_horizon);
+    stored.set_is_damaged(replica.state.is_damaged);
+    for (const auto& segment : replica.segments) {
+      stored.add_segments(segment->info.id());
+      segments.try_emplace(segment->info.id(), segment.get());
+    }
+  }
+  for (const auto& [id, segment] : segments) {
+    disk::Manifest::Segment& stored = *manifest.add_segments();
+    *stored.mutable_info() = segment->info;
+    stored.set_has_pending_batches(segment->pending_group_count != 0);
+  }
+  return manifest;
+}
+
+Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& released_files) {
+  std::erase_if(pending_segments_, [](const std::weak_ptr<Segment>& pending) {
+    const std::shared_ptr<Segment> segment = pending.lock();
+    return !segment || segment->pending_group_count == 0;
+  });
+  const uint64_t generation_limit = next_generation_;
+  disk::Manifest manifest = make_manifest();
+  for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
+  for (const ReleasedFile& file : deletable_files_) manifest.add_released_segments(file.segment_id);
+  CO_RETURN_IF_ERROR(co_await manifest_file_.write_manifest(manifest));
+
+  for (const disk::Manifest::Replica& stored : manifest.replicas()) {
+    const auto position =
+        replicas_.find({ContainerId(stored.container()), GroupId(stored.group())});
+    if (position == replicas_.end() || position->second.generation >= generation_limit) continue;
+    if (std::exchange(position->second.state.durable_through, stored.installed_through()) !=
+        stored.installed_through()) {
+      report_change(position->first.container);
+    }
+  }
+  co_return Status();
+}
+
+// Deleting a checkpoint's files can take seconds, for which the manifest must not wait.
+void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
+  const bool is_running = !deletable_files_.empty();
+  deletable_files_.insert(deletable_files_.end(), files.begin(), files.end());
+  if (!is_running && !files.empty()) tasks_.spawn(run_deletions());
+}
+
+Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
+  Status status;
+  if (!co_await context_.spare_pool.add_file(file))
+    status = co_await context_.disk.remove_file(file.name);
+  if (status.code() == ErrorCode::kNotFound) {
+    // An abandoned writer's creation of the file may still be in flight.
+    co_await context_.runtime.sleep_for(kRetryDelay);
+    status = co_await context_.disk.remove_file(file.name);
+  }
+  context_.used_bytes -= file.size;
+  if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+}
+
+Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
+  const disk::SegmentInfo& info = file.punched_segment->info;
+  const Status status =
+      co_await context_.disk.punch_holes(file.name, list_holes(info.holes(), info));
+  if (status.is_ok()) {
+    context_.used_bytes -= file.size;
+    context_.count_event("storage_punched_segments_total");
+    co_return;
+  }
+  file.punched_segment->restore_hole_bytes(file.size);
+  context_.on_failed_punch(ContainerId(info.container()));
+  if (!std::exchange(context_.can_punch_holes, false)) co_return;
+  context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes until the next start",
+                       status.to_string());
+}
+
+Task<> ReplicaTable::run_deletions() {
+  uint64_t deleted_bytes = 0;
+  for (; !deletable_files_.empty(); deletable_files_.pop_front()) {
+    const ReleasedFile& file = deletable_files_.front();
+    co_await (file.punched_segment ? punch_holes(file) : delete_file(file));
+    deleted_bytes += file.size;
+    if (deletable_files_.size() > 1) continue;
+    if (std::exchange(deleted_bytes, 0) >= kMinSyncedDeletionBytes) {
+      std::ignore = co_await context_.disk.sync_directory();
+    }
+    co_await context_.measure_space();
+  }
+}
+
+}  // namespace epochstore::storage

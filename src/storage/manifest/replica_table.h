@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "storage/manifest/manifest_file.h"
+
+namespace epochstore::storage {
+
+struct Replica {
+  ReplicaState state;
+  EpochNumber tombstone_horizon = 0;
+  SegmentList segments;  // Those whose records of this group are installed.
+  // Changes when the replica is dropped or replaced, which voids work in progress on it.
+  uint64_t generation = 0;
+};
+
+// The installed state of all replicas, and the manifest file that makes it durable. It deletes a
+// released segment only after a manifest without it is durable.
+class ReplicaTable {
+ public:
+  explicit ReplicaTable(StoreContext& context) : context_(context) {}
+
+  Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files) {
+    return manifest_file_.load_manifest(files);
+  }
+
+  // Nothing is written or deleted before this call.
+  void start();
+
+  const std::map<ReplicaId, Replica>& get_replicas() const { return replicas_; }
+  // Returns an empty replica if there is none.
+  const Replica& get_replica(ReplicaId id) const;
+  // Creates the replica if needed, and schedules a manifest write.
+  Replica& change_replica(ReplicaId id);
+  void renew_generation(Replica& replica) { replica.generation = next_generation_++; }
+  void drop_replica(ReplicaId id);
+  // Flags the replica if `status` is kCorruption and `generation` is still current.
+  void check_for_damage(ReplicaId id, uint64_t generation, const Status& status);
+
+  // After the whole replica passed verification, if `generation` is still current.
+  void clear_damage(ReplicaId id, uint64_t generation);
+  // Records in the manifest that a segment is durable, for as long as it has pending batches.
+  void list_pending_segment(const std::shared_ptr<Segment>& segment);
+
+  // Replaces `segment` in all replicas by one with the holes of `hole_map`.
+  void add_holes(const Segment& segment, std::string hole_map);
+  void release_file(ReleasedFile file);
+  // Schedules StoreOptions::on_change.
+  void report_change(ContainerId container);
+  bool is_idle() const { return !is_persisting_ && deletable_files_.empty(); }
+  // Waits for the next attempt to make the changes so far durable.
+  Task<Status> persist_changes();
+
+ private:
+  void start_persisting();
+  Task<> run_persistence();
+  Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
+  disk::Manifest make_manifest() const;
+  void start_deleting(const std::vector<ReleasedFile>& files);
+  Task<> run_deletions();
+  Task<> delete_file(const ReleasedFile& file);
+  Task<> punch_holes(const ReleasedFile& file);
+
+  StoreContext& context_;
+  ManifestFile manifest_file_{context_};
+  std::map<ReplicaId, Replica> replicas_;
+  std::vector<std::weak_ptr<Segment>> pending_segments_;
+  uint64_t next_generation_ = 1;
+  bool is_dirty_ = false;
+  bool is_persisting_ = true;                 // Until start().
+  std::vector<ReleasedFile> released_files_;  // Wait for the next manifest.
+  std::deque<ReleasedFile> deletable_files_;
+  std::vector<Callback<Status>> waiters_;
+  std::set<ContainerId> changed_containers_;
+  std::unique_ptr<Timer> change_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage

@@ -1,0 +1,165 @@
+#include "storage/read/key_lookup.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <climits>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+// Beyond this many entries, a binary search of the restart entries is faster than decoding on.
+constexpr int kMaxSkippedEntryCount = 16;
+
+struct SegmentIndex {
+  const Segment* segment = nullptr;
+  std::shared_ptr<const IndexDirectory> directory;
+};
+
+// An index block whose filter matches the keys of `Lookup::probes_` up to `probe_end`.
+struct BlockVisit {
+  const Segment* segment = nullptr;
+  const IndexDirectory::Block* block = nullptr;
+  size_t probe_end = 0;
+  Buffer bytes;
+};
+
+Task<Status> load_directory(SegmentReader& reader, SegmentIndex& index) {
+  auto directory = co_await reader.load_directory(*index.segment);
+  CO_RETURN_IF_ERROR(directory);
+  index.directory = *std::move(directory);
+  co_return Status();
+}
+
+Task<Status> load_block(SegmentReader& reader, BlockVisit& visit) {
+  Result<Buffer> bytes = co_await reader.load_block(*visit.segment, *visit.block);
+  CO_RETURN_IF_ERROR(bytes);
+  visit.bytes = *std::move(bytes);
+  co_return Status();
+}
+
+class Lookup {
+ public:
+  Lookup(EpochRange epochs, std::span<KeyVersions* const> keys) : epochs_(epochs), keys_(keys) {
+    for (const KeyVersions* key : keys) key_hashes_.push_back(compute_hash64(key->sort_key));
+  }
+
+  std::span<BlockVisit> get_visits() { return {visits_.data(), visits_.size()}; }
+
+  void select_blocks(std::span<const SegmentIndex> indexes) {
+    // All filters are prefetched before the first is tested, so that their cache misses overlap.
+    absl::InlinedVector<Candidate, 128> candidates;
+    for (const SegmentIndex& index : indexes) add_candidates(index, candidates);
+    for (const auto& [segment, block, key] : candidates) {
+      if (!may_contain_key(block->filter, key_hashes_[key])) continue;
+      if (visits_.empty() || visits_.back().block != block) visits_.push_back({segment, block});
+      probes_.push_back(keys_[key]);
+      visits_.back().probe_end = probes_.size();
+    }
+  }
+
+  Status decode_blocks() const {
+    size_t probe_begin = 0;
+    for (const BlockVisit& visit : visits_) {
+      const std::span probes(probes_.data() + probe_begin, probes_.data() + visit.probe_end);
+      if (!decode_block(visit, probes)) {
+        return make_error(ErrorCode::kCorruption, "{} has a malformed index block",
+                          visit.segment->get_name());
+      }
+      probe_begin = visit.probe_end;
+    }
+    return {};
+  }
+
+ private:
+  // An index block whose range includes a key.
+  struct Candidate {
+    const Segment* segment = nullptr;
+    const IndexDirectory::Block* block = nullptr;
+    size_t key_index = 0;
+  };
+
+  void add_candidates(const SegmentIndex& index, auto& candidates) const {
+    const IndexDirectory& directory = *index.directory;
+    int block_index = -1;
+    for (size_t first_key = 0; first_key < keys_.size();) {
+      block_index = directory.find_block(keys_[first_key]->sort_key, block_index + 1);
+      if (block_index == directory.get_block_count()) return;
+      const IndexDirectory::Block& block = directory.get_block(block_index);
+      for (size_t key = first_key; key < keys_.size(); ++key) {
+        const int comparison = keys_[key]->sort_key.compare(block.last_key);
+        if (comparison > 0) break;
+        // The versions of a block's last key can continue in the next block.
+        if (comparison < 0) first_key = key + 1;
+        prefetch_filter(block.filter, key_hashes_[key]);
+        candidates.push_back({index.segment, &block, key});
+      }
+    }
+  }
+
+  bool decode_block(const BlockVisit& visit, std::span<KeyVersions* const> probes) const {
+    BlockDecoder decoder;
+    bool has_entry = false;
+    const auto skip_entries = [&](const std::string& key, int max_count) {
+      for (; has_entry && decoder.get_key() < key; has_entry = decoder.read_next()) {
+        if (max_count-- == 0) return false;
+      }
+      return has_entry;
+    };
+    for (KeyVersions* const key : probes) {
+      if (!skip_entries(key->sort_key, kMaxSkippedEntryCount)) {
+        if (decoder.has_failed()) return false;
+        decoder = BlockDecoder(visit.bytes.view(), key->sort_key);
+        has_entry = decoder.read_next();
+        skip_entries(key->sort_key, INT_MAX);
+      }
+      for (; has_entry && decoder.get_key() == key->sort_key; has_entry = decoder.read_next()) {
+        if (!is_selected(decoder.get_entry(), *visit.segment, epochs_)) continue;
+        key->entries.emplace_back(decoder.get_entry()).segment = visit.segment;
+      }
+    }
+    return !decoder.has_failed();
+  }
+
+  const EpochRange epochs_;
+  const std::span<KeyVersions* const> keys_;
+  absl::InlinedVector<uint64_t, 8> key_hashes_;
+  absl::InlinedVector<KeyVersions*, 8> probes_;
+  absl::InlinedVector<BlockVisit, 4> visits_;
+};
+
+}  // namespace
+
+Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
+                           std::span<KeyVersions* const> keys, BufferList& blocks) {
+  // Newest first, which mostly spares the sort.
+  absl::InlinedVector<SegmentIndex, 4> indexes;
+  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
+    if (!epochs.overlaps(**segment)) continue;
+    indexes.push_back({segment->get(), reader.find_cached_directory(**segment)});
+  }
+  std::vector<Task<Status>> loads;
+  for (SegmentIndex& index : indexes) {
+    if (!index.directory) loads.push_back(load_directory(reader, index));
+  }
+  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
+
+  Lookup lookup(epochs, keys);
+  lookup.select_blocks({indexes.data(), indexes.size()});
+  for (BlockVisit& visit : lookup.get_visits()) {
+    if (const Buffer* const bytes = reader.find_cached_block(*visit.segment, *visit.block)) {
+      visit.bytes = *bytes;
+    } else {
+      loads.push_back(load_block(reader, visit));
+    }
+  }
+  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(loads)));
+
+  CO_RETURN_IF_ERROR(lookup.decode_blocks());
+  for (BlockVisit& visit : lookup.get_visits()) blocks.push_back(std::move(visit.bytes));
+  for (KeyVersions* const key : keys) sort_versions(key->entries);
+  co_return Status();
+}
+
+}  // namespace epochstore::storage

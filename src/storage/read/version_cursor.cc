@@ -1,0 +1,172 @@
+#include "storage/read/version_cursor.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
+constexpr size_t kMaxReadAheadBytes = size_t{512} << 10;
+
+// Appends `block` to the first `block_count` of `blocks`, unless it is their last. Successive keys
+// mostly have the same blocks, whose reference counts then stay unchanged.
+void add_block(const Buffer& block, BufferList& blocks, size_t& block_count) {
+  if (block_count != 0 && blocks[block_count - 1].data() == block.data()) return;
+  if (block_count == blocks.size()) blocks.emplace_back();
+  Buffer& slot = blocks[block_count++];
+  if (slot.data() != block.data()) slot = block;
+}
+
+}  // namespace
+
+// A batch that was stored twice gives equal order keys; the copy in the newer segment wins.
+void sort_versions(std::span<Entry> entries) {
+  const auto get_precedence = [](const Entry& entry) {
+    return std::tuple(entry.order, entry.segment->info.id(), entry.payload_offset);
+  };
+  if (!std::ranges::is_sorted(entries, std::greater(), get_precedence)) {
+    std::ranges::sort(entries, std::greater(), get_precedence);
+  }
+}
+
+VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
+                             EpochRange epochs)
+    : reader_(reader), range_(std::move(range)), epochs_(epochs) {
+  for (const auto& segment : segments) {
+    if (!epochs.overlaps(*segment)) continue;
+    Source source{segment.get(), reader.find_cached_directory(*segment)};
+    if (!source.directory || select_first_block(source)) sources_.push_back(std::move(source));
+  }
+}
+
+bool VersionCursor::select_first_block(Source& source) const {
+  source.next_block_index = source.directory->find_block(range_.start_key);
+  return source.next_block_index != source.directory->get_block_count();
+}
+
+// A range within one block is left to the cache, since the scans of other groups share that block.
+Task<Status> VersionCursor::read_ahead(Source& source) {
+  const IndexDirectory& directory = *source.directory;
+  const size_t max_bytes = std::min(kMaxReadAheadBytes, kTotalReadAheadBytes / sources_.size());
+  size_t byte_count = get_total_size(source.prefetched_blocks);
+  if (byte_count > max_bytes / 2) co_return Status();
+  const int first_index =
+      source.next_block_index + static_cast<int>(source.prefetched_blocks.size());
+  int last_index = first_index;
+  while (byte_count < max_bytes && last_index + 1 < directory.get_block_count() &&
+         is_in_range(directory.get_block(last_index).last_key)) {
+    byte_count += directory.get_block(last_index++).size;
+  }
+  if (last_index == first_index) co_return Status();
+  const Result<BufferList> blocks =
+      co_await reader_.read_blocks(*source.segment, directory, first_index, last_index + 1);
+  CO_RETURN_IF_ERROR(blocks);
+  source.prefetched_blocks.insert(source.prefetched_blocks.begin(), blocks->rbegin(),
+                                  blocks->rend());
+  co_return Status();
+}
+
+// A read waits tens of milliseconds behind a checkpoint's writes. With one source at a time, an
+// analysis would slow down as the segments that it must free accumulate.
+Task<Status> VersionCursor::read_all_ahead() {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(merged_sources_.size());
+  for (Source* source : merged_sources_) tasks.push_back(read_ahead(*source));
+  return wait_for_success(std::move(tasks));
+}
+
+Task<Status> VersionCursor::load_next_block(Source& source) {
+  if (range_.pattern == AccessPattern::kScan && source.prefetched_blocks.empty()) {
+    // The sources are opened concurrently, each by a task of its own.
+    CO_RETURN_IF_ERROR(co_await (merger_.is_empty() ? read_ahead(source) : read_all_ahead()));
+  }
+  const IndexDirectory& directory = *source.directory;
+  const int block_index = source.next_block_index++;
+  if (source.prefetched_blocks.empty()) {
+    Result<Buffer> block =
+        co_await reader_.load_block(*source.segment, directory.get_block(block_index));
+    CO_RETURN_IF_ERROR(block);
+    source.block = *std::move(block);
+  } else {
+    source.block = std::move(source.prefetched_blocks.back());
+    source.prefetched_blocks.pop_back();
+  }
+  source.decoder = BlockDecoder(source.block.view(), range_.start_key);
+  co_return Status();
+}
+
+Task<Result<bool>> VersionCursor::advance_source(Source& source) {
+  while (true) {
+    while (source.decoder.read_next()) {
+      const std::string& key = source.decoder.get_key();
+      if (key >= range_.start_key) co_return is_in_range(key);
+    }
+    if (source.decoder.has_failed()) {
+      co_return make_error(ErrorCode::kCorruption, "{} has a malformed index block",
+                           source.segment->get_name());
+    }
+    if (source.next_block_index == source.directory->get_block_count()) co_return false;
+    CO_RETURN_IF_ERROR(co_await load_next_block(source));
+  }
+}
+
+Task<Status> VersionCursor::open_source(Source& source) {
+  if (!source.directory) {
+    auto directory = co_await reader_.load_directory(*source.segment);
+    CO_RETURN_IF_ERROR(directory);
+    source.directory = *std::move(directory);
+    if (!select_first_block(source)) co_return Status();
+  }
+  const Result<bool> has_entry = co_await advance_source(source);
+  CO_RETURN_IF_ERROR(has_entry);
+  if (*has_entry) merged_sources_.push_back(&source);
+  co_return Status();
+}
+
+Task<Status> VersionCursor::open_sources() {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(sources_.size());
+  for (Source& source : sources_) tasks.push_back(open_source(source));
+  CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(tasks)));
+  std::vector<const BlockDecoder*> decoders;
+  decoders.reserve(merged_sources_.size());
+  for (const Source* source : merged_sources_) decoders.push_back(&source->decoder);
+  merger_ = EntryMerger(std::move(decoders));
+  co_return Status();
+}
+
+Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
+  if (!std::exchange(is_open_, true)) CO_RETURN_IF_ERROR(co_await open_sources());
+  versions.entries.clear();
+  size_t block_count = 0;
+  while (!merger_.is_empty() && (versions.entries.empty() || merger_.has_repeated_key())) {
+    Source& source = *merged_sources_[merger_.get_decoder_index()];
+    if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
+    if (is_selected(source.decoder.get_entry(), *source.segment, epochs_)) {
+      versions.entries.push_back(source.decoder.get_entry());
+      versions.entries.back().segment = source.segment;
+      add_block(source.block, versions.blocks, block_count);
+    }
+    if (!source.decoder.read_next()) {
+      const Result<bool> has_entry = co_await advance_source(source);
+      CO_RETURN_IF_ERROR(has_entry);
+      if (!*has_entry) {
+        merger_.remove_decoder();
+        continue;
+      }
+    }
+    const size_t common_bytes = count_common_bytes(versions.sort_key, source.decoder.get_key());
+    if (common_bytes >= range_.prefix.size()) {
+      merger_.replace_entry(common_bytes);
+    } else {
+      merger_.remove_decoder();
+    }
+  }
+  versions.blocks.resize(block_count);
+  sort_versions(versions.entries);
+  co_return !versions.entries.empty();
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "storage/format/hole_map.h"
+#include "storage/read/entry_merger.h"
+#include "storage/segment/segment_reader.h"
+
+namespace epochstore::storage {
+
+// The versions of one sort key, highest order key first.
+struct KeyVersions {
+  std::string sort_key;
+  std::vector<Entry> entries;
+  BufferList blocks;  // What `entries` point into.
+
+  std::string_view get_key() const { return std::string_view(sort_key).substr(kObjectPrefixBytes); }
+  std::string_view get_object_prefix() const {
+    return std::string_view(sort_key).substr(0, kObjectPrefixBytes);
+  }
+};
+
+struct KeyRange {
+  std::string prefix;
+  std::string start_key;  // Inclusive; not below `prefix`.
+  AccessPattern pattern = AccessPattern::kLookup;
+};
+
+// Inclusive.
+struct EpochRange {
+  EpochNumber first = 0;
+  EpochNumber last = ~EpochNumber{0};
+
+  bool contains(EpochNumber epoch) const { return epoch >= first && epoch <= last; }
+  bool overlaps(const Segment& segment) const {
+    return segment.info.min_epoch() <= last && segment.get_max_epoch() >= first;
+  }
+};
+
+// Every reader of installed entries applies this filter.
+inline bool is_selected(const Entry& entry, const Segment& segment, EpochRange epochs) {
+  return epochs.contains(entry.order.epoch) &&
+         (segment.info.holes().empty() || !is_payload_in_hole(segment.info, entry));
+}
+
+inline KeyRange make_group_scan(GroupId group) {
+  return {make_group_prefix(group), make_group_prefix(group), AccessPattern::kScan};
+}
+
+// Merges the indexes of several segments in sort key order, holding few blocks of each.
+class VersionCursor {
+ public:
+  // Skips versions outside `epochs`. The caller keeps `segments` alive.
+  VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
+                EpochRange epochs = {});
+
+  // Replaces `versions` with the next key's. Returns false after the last key.
+  Task<Result<bool>> read_next(KeyVersions& versions);
+
+ private:
+  struct Source {
+    const Segment* segment = nullptr;
+    std::shared_ptr<const IndexDirectory> directory;
+    int next_block_index = 0;
+    Buffer block;
+    BufferList prefetched_blocks;  // In reverse order.
+    BlockDecoder decoder;
+  };
+
+  // Returns whether the segment can have a key in the range.
+  bool select_first_block(Source& source) const;
+  Task<Status> read_ahead(Source& source);
+  Task<Status> read_all_ahead();
+  Task<Status> load_next_block(Source& source);
+  Task<Status> open_source(Source& source);
+  Task<Status> open_sources();
+  // Moves to the next entry in the range. Returns false if there is none.
+  Task<Result<bool>> advance_source(Source& source);
+  bool is_in_range(std::string_view key) const { return key.starts_with(range_.prefix); }
+
+  SegmentReader& reader_;
+  const KeyRange range_;
+  const EpochRange epochs_;
+  std::vector<Source> sources_;
+  bool is_open_ = false;
+  std::vector<Source*> merged_sources_;  // Those with entries in the range, by decoder index.
+  EntryMerger merger_;
+};
+
+// Orders the versions of one key as KeyVersions requires.
+void sort_versions(std::span<Entry> entries);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,371 @@
+#include "storage/read/view.h"
+
+#include <algorithm>
+#include <array>
+
+#include "storage/read/chunk_assembler.h"
+#include "storage/read/key_lookup.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kKeysPerYield = 4096;
+
+// A chunk gets an image if its newest epoch has several records, on average one per
+// kMaxImageBytesPerRecord, and if a read covers at least 1/kMaxImageAmplification of it.
+constexpr size_t kMinImageRecordCount = 8;
+constexpr uint64_t kMaxImageBytesPerRecord = 4096;
+constexpr uint64_t kMaxImageAmplification = 16;
+constexpr uint64_t kMaxImageBytes = uint64_t{4} << 20;
+
+class ReplicaView final : public View, public std::enable_shared_from_this<ReplicaView> {
+ public:
+  ReplicaView(Runtime& runtime, ReplicaReader source, EpochNumber epoch)
+      : runtime_(runtime), source_(std::move(source)), epoch_(epoch) {
+    EpochNumber newest_epoch = 0;
+    for (const auto& segment : source_.replica.segments) {
+      if (segment->info.min_epoch() > epoch) continue;
+      newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), epoch));
+      append_fixed(segment_ids_, segment->info.id());
+      last_segment_id_ = std::max(last_segment_id_, segment->info.id());
+      has_object_erasers_ |= segment->info.has_object_erasers();
+    }
+    epoch_ranges_[0] = {std::max<EpochNumber>(newest_epoch, 1), epoch};
+    epoch_ranges_[1] = {0, epoch_ranges_[0].first - 1};
+  }
+
+  Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
+                                  std::string fill_value, bool may_omit_unwritten) override {
+    return source_.watch_for_damage(read_runs(object, std::move(key), std::move(runs),
+                                              std::move(fill_value), may_omit_unwritten));
+  }
+  Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
+                                                    std::span<const std::string_view> keys,
+                                                    size_t max_bytes) override {
+    return source_.watch_for_damage(read_values(object, keys, max_bytes));
+  }
+  Task<Result<size_t>> get_value_size(ObjectId object, std::string key) override {
+    return source_.watch_for_damage(read_value_size(object, std::move(key)));
+  }
+  Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) override {
+    return source_.watch_for_damage(read_page(std::move(query)));
+  }
+  Task<Result<ViewSummary>> compute_summary() override {
+    return source_.watch_for_damage(read_everything());
+  }
+
+ private:
+  KeyVersions make_versions(const ObjectId& object, std::string_view key) const {
+    return {make_sort_key(source_.id.group, object, key)};
+  }
+
+  Task<Status> add_versions(EpochRange epochs, KeyVersions& versions) {
+    KeyVersions* const key = &versions;
+    co_return co_await find_versions(source_.reader, source_.replica.segments, epochs, {&key, 1},
+                                     versions.blocks);
+  }
+
+  // Most objects have no erasing record in any segment, which spares a lookup.
+  Task<Result<KeyVersions>> find_object_erasers(const ObjectId& object) {
+    if (!has_object_erasers_) co_return KeyVersions();
+    KeyVersions versions = make_versions(object, {});
+    CO_RETURN_IF_ERROR(co_await add_versions({0, epoch_}, versions));
+    co_return versions;
+  }
+
+  // `newest_versions` are those of `epoch_ranges_[0]`. Returns false, and leaves `output`
+  // unchanged, if no byte is written.
+  Task<Result<bool>> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
+                                   const RunList& runs, std::string_view fill_value,
+                                   const Buffer& output, AccessPattern pattern) {
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
+    CO_RETURN_IF_ERROR(object_versions);
+    ChunkOverlay overlay(*object_versions, epoch_, runs);
+    ChunkAssembler assembler;
+    assembler.begin_region(runs);
+    const auto add_part = [&](const VisiblePart& part) { assembler.add_part(part); };
+    overlay.add_versions(newest_versions, add_part);
+    KeyVersions older_versions;
+    if (!overlay.is_complete()) {
+      older_versions.sort_key = newest_versions.sort_key;
+      CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[1], older_versions));
+      overlay.add_versions(older_versions, add_part);
+    }
+    if (assembler.is_empty()) co_return false;
+    if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
+    CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
+    co_return true;
+  }
+
+  // What a segment holds for a retained epoch never changes, so these inputs determine the image.
+  std::string make_image_identity(std::string_view sort_key, std::string_view fill_value) const {
+    std::string identity;
+    append_fixed(identity, epoch_);
+    append_length_prefixed(identity, sort_key);
+    append_length_prefixed(identity, fill_value);
+    return identity += segment_ids_;
+  }
+
+  // Returns 0 if the read does not justify an image.
+  uint32_t choose_image_bytes(const KeyVersions& newest_versions, const RunList& runs) const {
+    const size_t record_count = newest_versions.entries.size();
+    if (record_count < kMinImageRecordCount) return 0;
+    const uint64_t max_size = std::min({kMaxImageBytes, kMaxImageBytesPerRecord * record_count,
+                                        kMaxImageAmplification * count_bytes(runs)});
+    uint32_t size = runs.back().get_end();
+    if (size > max_size) return 0;
+    for (const Run& run : get_enclosing_runs(newest_versions.entries))
+      size = std::max(size, run.get_end());
+    return size <= max_size && source_.reader.can_load(size) ? size : 0;
+  }
+
+  static Task<Result<CacheValue>> build_image(std::shared_ptr<ReplicaView> view, ObjectId object,
+                                              KeyVersions newest_versions, std::string fill_value,
+                                              uint32_t size) {
+    const RunList runs{{0, size}};
+    const Buffer data = view->runtime_.get_buffer_pool().allocate(size);
+    const Result<bool> is_written = co_await view->source_.watch_for_damage(
+        view->assemble_runs(object, newest_versions, runs, fill_value, data, AccessPattern::kScan));
+    CO_RETURN_IF_ERROR(is_written);
+    if (!*is_written) fill_with_pattern(data, fill_value);
+    view->runtime_.get_metrics().increment("storage_chunk_images_total");
+    co_return CacheValue{
+        .image = std::make_shared<ChunkImage>(
+            view->make_image_identity(newest_versions.sort_key, fill_value), data)};
+  }
+
+  Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
+                                 std::string fill_value, bool may_omit_unwritten) {
+    if (runs.empty()) co_return Buffer();
+    const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
+    KeyVersions versions = make_versions(object, key);
+    const std::string identity = make_image_identity(versions.sort_key, fill_value);
+    const CacheKey image_key{last_segment_id_, CacheKind::kChunkImage, compute_hash64(identity)};
+    // After a failure the read goes on without the image, since it may not need the damaged part.
+    const auto copy_from_image = [&](const Result<CacheValue>& value) {
+      return value.is_ok() && value->image->get_identity() == identity &&
+             value->image->copy_runs(runs, output.data());
+    };
+    SegmentReader& reader = source_.reader;
+    if (reader.has_value(image_key) &&
+        copy_from_image(co_await reader.load_value(image_key, 0, std::nullopt))) {
+      co_return output;
+    }
+    CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[0], versions));
+    if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
+      auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
+      if (copy_from_image(
+              co_await reader.load_value(image_key, size + identity.size(), std::move(builder)))) {
+        co_return output;
+      }
+    }
+    const Result<bool> is_written = co_await assemble_runs(object, versions, runs, fill_value,
+                                                           output, AccessPattern::kSharedRead);
+    CO_RETURN_IF_ERROR(is_written);
+    if (!*is_written && may_omit_unwritten) co_return Buffer();
+    if (!*is_written) fill_with_pattern(output, fill_value);
+    co_return output;
+  }
+
+  const Entry* find_put(const KeyVersions& versions, const KeyVersions& object_versions) const {
+    const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
+    return entry != nullptr && entry->kind == RecordKind::kPut ? entry : nullptr;
+  }
+
+  // Returns each key's visible put, which points into `blocks`, or nothing.
+  Task<Result<std::vector<std::optional<Entry>>>> find_puts(const ObjectId& object,
+                                                            std::span<const std::string_view> keys,
+                                                            BufferList& blocks) {
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
+    CO_RETURN_IF_ERROR(object_versions);
+    std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
+    std::ranges::sort(distinct_keys);
+    distinct_keys.erase(std::ranges::unique(distinct_keys).begin(), distinct_keys.end());
+    std::vector<KeyVersions> versions;
+    std::vector<KeyVersions*> unresolved_keys;
+    versions.reserve(distinct_keys.size());
+    unresolved_keys.reserve(distinct_keys.size());
+    for (const std::string_view key : distinct_keys) {
+      unresolved_keys.push_back(&versions.emplace_back(make_versions(object, key)));
+    }
+    for (const EpochRange& epochs : epoch_ranges_) {
+      if (unresolved_keys.empty()) break;
+      CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, source_.replica.segments, epochs,
+                                                unresolved_keys, blocks));
+      std::erase_if(unresolved_keys, [&](const KeyVersions* key) {
+        return find_visible_update(*key, *object_versions, epoch_) != nullptr;
+      });
+    }
+    std::vector<std::optional<Entry>> puts(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const auto key = std::ranges::lower_bound(versions, keys[index], {}, &KeyVersions::get_key);
+      if (const Entry* const put = find_put(*key, *object_versions)) puts[index] = *put;
+    }
+    co_return puts;
+  }
+
+  Task<Result<size_t>> read_value_size(ObjectId object, std::string key) {
+    const std::string_view key_view = key;
+    BufferList blocks;
+    const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
+    CO_RETURN_IF_ERROR(puts);
+    co_return size_t{puts->front().value_or(Entry()).payload_bytes};
+  }
+
+  Task<Result<std::vector<ValueResult>>> read_values(ObjectId object,
+                                                     std::span<const std::string_view> keys,
+                                                     size_t max_bytes) {
+    BufferList blocks;
+    const auto puts = co_await find_puts(object, keys, blocks);
+    CO_RETURN_IF_ERROR(puts);
+    std::vector<Entry> entries;
+    entries.reserve(keys.size());
+    for (const std::optional<Entry>& put : *puts) {
+      if (put && put->payload_bytes <= max_bytes) entries.push_back(*put);
+    }
+    Result<BufferList> payloads =
+        co_await read_whole_payloads(source_.reader, entries, AccessPattern::kLookup);
+    CO_RETURN_IF_ERROR(payloads);
+    std::vector<ValueResult> values;
+    values.reserve(keys.size());
+    auto payload = payloads->begin();
+    for (const std::optional<Entry>& put : *puts) {
+      if (!put) {
+        values.emplace_back(std::optional<Buffer>());
+      } else if (put->payload_bytes <= max_bytes) {
+        values.emplace_back(std::optional(std::move(*payload++)));
+      } else {
+        values.emplace_back(make_error(ErrorCode::kLimitExceeded,
+                                       "the value has {} bytes; max_bytes is {}",
+                                       put->payload_bytes, max_bytes));
+      }
+    }
+    co_return values;
+  }
+
+  Task<Result<Page<KeyValuePair>>> read_page(ListQuery query) {
+    const Result<KeyVersions> object_versions = co_await find_object_erasers(query.object);
+    CO_RETURN_IF_ERROR(object_versions);
+    const GroupId group = source_.id.group;
+    VersionCursor cursor(
+        source_.reader, source_.replica.segments,
+        {make_sort_key(group, query.object, query.prefix),
+         make_sort_key(group, query.object, std::max(query.prefix, query.start_key))},
+        {0, epoch_});
+    Page<KeyValuePair> page;
+    std::vector<Entry> puts;
+    BufferList blocks;
+    size_t page_bytes = 0;
+    KeyVersions versions;
+    for (size_t key_count = 1;; ++key_count) {
+      const Result<bool> has_key = co_await cursor.read_next(versions);
+      CO_RETURN_IF_ERROR(has_key);
+      if (!*has_key) break;
+      if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+      const Entry* const entry = find_put(versions, *object_versions);
+      if (entry == nullptr) continue;
+      page_bytes += versions.get_key().size() + (query.include_values ? entry->payload_bytes : 0);
+      if (!page.entries.empty() &&
+          (page.entries.size() >= query.limit || page_bytes > query.max_bytes)) {
+        page.next_start_key = versions.get_key();
+        break;
+      }
+      page.entries.push_back({std::string(versions.get_key())});
+      if (!query.include_values) continue;
+      puts.push_back(*entry);
+      blocks.insert(blocks.end(), versions.blocks.begin(), versions.blocks.end());
+    }
+
+    const Result<BufferList> values =
+        co_await read_whole_payloads(source_.reader, puts, AccessPattern::kLookup);
+    CO_RETURN_IF_ERROR(values);
+    for (size_t index = 0; index < values->size(); ++index) {
+      page.entries[index].value = (*values)[index].view();
+    }
+    co_return page;
+  }
+
+  Task<Status> add_chunk(const KeyVersions& versions, const KeyVersions& object_versions,
+                         ViewSummary& summary) {
+    const std::vector<VisiblePart> parts =
+        find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions.entries));
+    const RunList runs = unite_written_runs(parts);
+    if (runs.empty()) co_return Status();
+    const Buffer data = Buffer::allocate(count_bytes(runs));
+    CO_RETURN_IF_ERROR(
+        co_await read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
+    add_to_summary(versions.sort_key + encode_region(runs), data, summary);
+    co_return Status();
+  }
+
+  // Values are read many at a time, since one disk round trip per key would be slow.
+  Task<Status> add_values(std::vector<KeyVersions>& values, ViewSummary& summary) {
+    std::vector<Entry> puts;
+    puts.reserve(values.size());
+    for (const KeyVersions& value : values) puts.push_back(value.entries.front());
+    const Result<BufferList> payloads =
+        co_await read_whole_payloads(source_.reader, puts, AccessPattern::kScan);
+    CO_RETURN_IF_ERROR(payloads);
+    for (size_t index = 0; index < values.size(); ++index) {
+      add_to_summary(values[index].sort_key, (*payloads)[index], summary);
+    }
+    values.clear();
+    co_return Status();
+  }
+
+  static void add_to_summary(std::string_view identity, const Buffer& data, ViewSummary& summary) {
+    summary.digest.add_hash(compute_hash128(data.view(), compute_hash64(identity)));
+    summary.byte_count += data.size();
+  }
+
+  Task<Result<ViewSummary>> read_everything() {
+    VersionCursor cursor(source_.reader, source_.replica.segments,
+                         make_group_scan(source_.id.group), {0, epoch_});
+    ViewSummary summary;
+    KeyVersions versions;
+    KeyVersions object_versions;
+    std::vector<KeyVersions> values;
+    size_t value_bytes = 0;
+    for (size_t key_count = 1;; ++key_count) {
+      const Result<bool> has_key = co_await cursor.read_next(versions);
+      CO_RETURN_IF_ERROR(has_key);
+      if (!*has_key) break;
+      if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+      track_object(versions, object_versions);
+      CO_RETURN_IF_ERROR(co_await add_chunk(versions, object_versions, summary));
+      if (const Entry* const entry = find_put(versions, object_versions)) {
+        values.push_back({versions.sort_key, {*entry}, versions.blocks});
+        value_bytes += get_read_cost(*entry);
+      }
+      if (value_bytes < kScanReadBytes) continue;
+      CO_RETURN_IF_ERROR(co_await add_values(values, summary));
+      value_bytes = 0;
+    }
+    CO_RETURN_IF_ERROR(co_await add_values(values, summary));
+    co_return summary;
+  }
+
+  Runtime& runtime_;
+  ReplicaReader source_;
+  const EpochNumber epoch_;
+  // The newest epoch, and then the older ones, which a lookup in a full checkpoint never needs.
+  std::array<EpochRange, 2> epoch_ranges_;
+  bool has_object_erasers_ = false;
+  std::string segment_ids_;  // Of the segments that can contribute to the view.
+  uint64_t last_segment_id_ = 0;
+};
+
+}  // namespace
+
+Task<View::ValueResult> View::get_value(ObjectId object, std::string key, size_t max_bytes) {
+  const std::string_view key_view = key;
+  Result<std::vector<ValueResult>> values = co_await get_values(object, {&key_view, 1}, max_bytes);
+  CO_RETURN_IF_ERROR(values);
+  co_return std::move(values->front());
+}
+
+std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, EpochNumber epoch) {
+  return std::make_shared<ReplicaView>(runtime, std::move(source), epoch);
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <span>
+
+#include "storage/read/unclaimed_bytes.h"
+#include "storage/read/version_cursor.h"
+
+// Which versions a view shows. Reads and aggregation share these rules.
+namespace epochstore::storage {
+
+inline bool is_chunk_update(const Entry& entry) {
+  return entry.kind == RecordKind::kWrite || entry.kind == RecordKind::kPunch;
+}
+inline bool is_key_update(const Entry& entry) {
+  return entry.kind == RecordKind::kPut || entry.kind == RecordKind::kDeleteKey;
+}
+inline bool is_object_eraser(const Entry& entry) { return erases_object(entry.kind); }
+
+// Regions were validated when they were written, and are checksummed since.
+RunList get_runs(const Entry& entry);
+
+// Whether `eraser` removes any part of `entry`, a version of `key`.
+bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key);
+
+// In the functions below, `object_versions` are the versions of the object's empty key, which
+// include its erasing records.
+
+// Returns the kPut or kDeleteKey that is visible at `epoch`, or null.
+const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions& object_versions,
+                                 EpochNumber epoch);
+
+struct VisiblePart {
+  const Entry* entry = nullptr;  // A kWrite or a kPunch.
+  RunList entry_runs;            // Its whole region.
+  RunList runs;                  // The part that is visible.
+
+  bool is_whole() const { return runs == entry_runs; }
+};
+
+// Finds the disjoint parts of `runs` that each version of a chunk supplies at `epoch`.
+class ChunkOverlay {
+ public:
+  // The part is valid during the call only.
+  using PartVisitor = absl::FunctionRef<void(const VisiblePart&)>;
+
+  // `runs` is not empty.
+  ChunkOverlay(const KeyVersions& object_versions, EpochNumber epoch, const RunList& runs)
+      : object_versions_(object_versions), epoch_(epoch), unclaimed_(runs) {}
+
+  // `versions` are older than those added before, and outlive the overlay.
+  void add_versions(std::string_view key, std::span<const Entry> versions, PartVisitor visit);
+  void add_versions(const KeyVersions& versions, PartVisitor visit) {
+    add_versions(versions.get_key(), versions.entries, visit);
+  }
+  // Whether no older version can be visible.
+  bool is_complete() const { return unclaimed_.is_empty(); }
+
+ private:
+  // Returns what is left of `part_.entry_runs`, or nothing if no truncation applies.
+  std::optional<RunList> apply_truncations(std::string_view key) const;
+
+  const KeyVersions& object_versions_;
+  const EpochNumber epoch_;
+  UnclaimedBytes unclaimed_;
+  // A checkpoint repeats the regions of the one before, which then need no expansion.
+  boost::unordered_flat_set<std::string_view, std::hash<std::string_view>> claimed_regions_;
+  VisiblePart part_;  // Reused, so that a version costs no allocation.
+};
+
+// Returns the parts of a ChunkOverlay, newest first.
+std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
+                                            const KeyVersions& object_versions, EpochNumber epoch,
+                                            const RunList& runs);
+// A run that contains every version of the chunk.
+RunList get_enclosing_runs(std::span<const Entry> versions);
+
+// The runs that the kWrite `parts` supply.
+RunList unite_written_runs(std::span<const VisiblePart> parts);
+// Keeps `object_versions` current while a scan passes `versions` in sort key order.
+void track_object(const KeyVersions& versions, KeyVersions& object_versions);
+
+// Reads the visible bytes of the kWrite `parts` into `output`, which holds the data of
+// `output_runs`.
+Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
+                        const RunList& output_runs, char* output, AccessPattern pattern);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,33 @@
+#include "storage/segment/chunk_image.h"
+
+#include <algorithm>
+
+#include "storage/format/index_format.h"
+
+namespace epochstore::storage {
+
+ChunkImage::ChunkImage(std::string identity, Buffer data)
+    : identity_(std::move(identity)), data_(std::move(data)) {
+  while (checksums_.size() * kPieceBytes < data_.size()) {
+    checksums_.push_back(compute_checksum(checksums_.size()));
+  }
+}
+
+uint32_t ChunkImage::compute_checksum(size_t piece_index) const {
+  return compute_piece_checksum(data_.view().substr(piece_index * kPieceBytes, kPieceBytes));
+}
+
+bool ChunkImage::copy_runs(const RunList& runs, char* output) const {
+  size_t piece_index = 0;
+  for (const Run& run : runs) {
+    if (run.get_end() > data_.size()) return false;
+    for (piece_index = std::max(piece_index, run.offset / kPieceBytes);
+         piece_index * kPieceBytes < run.get_end(); ++piece_index) {
+      if (compute_checksum(piece_index) != checksums_[piece_index]) return false;
+    }
+    output = std::copy_n(data_.data() + run.offset, run.length, output);
+  }
+  return true;
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "storage/format/index_format.h"
+#include "storage/segment/segment.h"
+#include "storage/segment/segment_cache.h"
+
+// Which disk reads supply a set of payload ranges.
+namespace epochstore::storage {
+
+// Bytes [begin, end) of an entry's payload.
+struct PayloadRange {
+  const Entry* entry = nullptr;
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  uint32_t skipped_bytes = 0;  // Between `begin` and `end`, but not needed.
+
+  uint32_t get_used_bytes() const { return end - begin - skipped_bytes; }
+};
+
+enum class AccessPattern : uint8_t {
+  kLookup,          // Index blocks and small payloads go through the cache.
+  kSharedRead,      // So do larger payloads that are used in part, since neighbours need the rest.
+  kScan,            // Reads ahead and leaves the cache to the lookups.
+  kBackgroundScan,  // The same, with few bytes in flight.
+};
+
+// Bytes [begin, end) of a segment's file, which hold whole checksummed pieces of one range.
+struct Extent {
+  const Segment* segment = nullptr;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint32_t range_index = 0;
+  bool is_shared = false;
+};
+
+struct DiskRead {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  std::optional<CacheKind> cache_kind;  // Empty if the read bypasses the cache.
+  std::span<const Extent> extents;
+};
+
+inline constexpr uint64_t kMaxSmallExtentBytes = kDiskBlockBytes;
+
+// In file order. Empty and inline ranges have no extent.
+std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern);
+// Nearby extents share a read.
+std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern);
+
+}  // namespace epochstore::storage

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <memory>
+
+#include "common/buffer.h"
+#include "storage/format/index_directory.h"
+#include "storage/segment/chunk_image.h"
+
+namespace epochstore::storage {
+
+enum class CacheKind : uint8_t {
+  kDirectory,
+  kIndexBlock,
+  kPayloadPage,
+  kPayloadExtent,
+  kChunkImage
+};
+
+inline bool is_payload(CacheKind kind) {
+  return kind == CacheKind::kPayloadPage || kind == CacheKind::kPayloadExtent;
+}
+
+// A range of a segment's file. For an image, `offset` is the hash of its identity and `size` is 0.
+struct CacheKey {
+  uint64_t segment_id = 0;
+  CacheKind kind = CacheKind::kDirectory;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+
+  auto operator<=>(const CacheKey&) const = default;
+};
+
+struct CacheValue {
+  std::shared_ptr<const IndexDirectory> directory;
+  std::shared_ptr<const ChunkImage> image;
+  Buffer bytes;  // Of the other kinds.
+};
+
+// Evicts the least recently used values. Every lookup consults every segment's directory, so
+// directories may keep seven eighths of the capacity. Extents and images take at most a third,
+// because they pin memory of the buffer pool. Otherwise the kind with the most bytes gives way.
+class SegmentCache {
+ public:
+  SegmentCache(uint64_t capacity_bytes, double& memory_gauge)
+      : capacity_bytes_(capacity_bytes), memory_gauge_(memory_gauge) {}
+
+  // The pointer is null for a miss, and valid until the next change.
+  const CacheValue* find_value(const CacheKey& key);
+  void insert_value(const CacheKey& key, CacheValue value, size_t memory_bytes);
+  // Erases the value when the counts add up to exactly `key.size`. Readers that partition an array
+  // use each byte once, whereas repeated reads pass that sum and keep the value.
+  void count_used_bytes(const CacheKey& key, uint64_t byte_count);
+  void erase_segment(uint64_t segment_id);
+
+ private:
+  struct Item {
+    CacheKey key;
+    CacheValue value;
+    size_t memory_bytes = 0;
+    uint64_t used_bytes = 0;
+  };
+  struct Queue {
+    std::list<Item> items;  // Least recently used first.
+    uint64_t memory_bytes = 0;
+  };
+  struct KeyHash {
+    size_t operator()(const CacheKey& key) const noexcept {
+      return (key.segment_id << 40) + key.offset;
+    }
+  };
+
+  Queue& get_queue(CacheKind kind);
+  Queue& choose_eviction_queue();
+  uint64_t get_memory_bytes() const;
+  void erase_item(std::list<Item>::iterator item);
+
+  const uint64_t capacity_bytes_;
+  double& memory_gauge_;
+  Queue directories_;
+  Queue index_blocks_;
+  Queue pages_;
+  Queue extents_;  // And images.
+  boost::unordered_flat_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
+};
+
+}  // namespace epochstore::storage

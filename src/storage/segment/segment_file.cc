@@ -1,0 +1,220 @@
+#include "storage/segment/segment_file.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kMinStagingBytes = size_t{16} << 10;
+constexpr size_t kMaxWriteBytes = size_t{1} << 20;
+constexpr size_t kMaxWorkerCount = 4;
+constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
+constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
+// Staged bytes are written after this long, so that little is left for the flush at seal.
+constexpr auto kStagingDelay = std::chrono::milliseconds(100);
+// Equal epochs differ by less than 1/kSizeMarginDivisor in their padding and framing.
+constexpr uint64_t kSizeMarginDivisor = 32;
+// A tail of more than 1/kLongTailDivisor of its segment is freed, late enough to follow the commit.
+constexpr uint64_t kLongTailDivisor = 4;
+constexpr auto kLongTailRetention = std::chrono::milliseconds(500);
+
+std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
+                                      EpochNumber batch_epoch) {
+  disk::SegmentInfo info;
+  info.set_id(context.next_segment_id++);
+  info.set_container(container.value);
+  info.set_batch_epoch(batch_epoch);
+  return std::make_shared<Segment>(context, std::move(info));
+}
+
+}  // namespace
+
+SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
+                         AllocationPolicy policy)
+    : context_(context),
+      segment_(make_segment(context, container, batch_epoch)),
+      max_expected_bytes_(round_up(
+          policy.expected_bytes + policy.expected_bytes / kSizeMarginDivisor, kDiskBlockBytes)),
+      write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
+  tasks_.spawn(create_file(policy));
+}
+
+SegmentFile::~SegmentFile() {
+  context_.buffered_bytes -= buffered_bytes_;
+  if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
+}
+
+void SegmentFile::append_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (staging_.empty()) {
+      // The buffer grows with the file, so that a small epoch stays cheap.
+      staging_ = context_.runtime.get_buffer_pool().allocate_aligned(std::clamp(
+          round_up(size_ + bytes.size(), kDiskBlockBytes), kMinStagingBytes, kMaxWriteBytes));
+    }
+    const size_t count = std::min(bytes.size(), staging_.size() - staged_bytes_);
+    std::copy_n(bytes.data(), count, staging_.data() + staged_bytes_);
+    bytes.remove_prefix(count);
+    staged_bytes_ += count;
+    size_ += count;
+    if (staged_bytes_ == staging_.size()) submit_whole_blocks();
+  }
+  segment_->set_size(round_up(size_, kDiskBlockBytes));
+  if (next_write_.size + staged_bytes_ >= kDiskBlockBytes && !staging_timer_) {
+    staging_timer_ = context_.runtime.start_timer(kStagingDelay, [this] { submit_whole_blocks(); });
+  }
+}
+
+void SegmentFile::append_without_copy(const Buffer& bytes) {
+  EPOCHSTORE_CHECK(bytes.get_block_offset() == size_ % kDiskBlockBytes);
+  const size_t head_bytes = std::min(bytes.size(), round_up(size_, kDiskBlockBytes) - size_);
+  const size_t block_bytes = round_down(bytes.size() - head_bytes, kDiskBlockBytes);
+  append_bytes(bytes.view().substr(0, head_bytes));
+  add_staged_blocks();
+  size_ += block_bytes;  // First, because add_blocks() starts writes, which allocate from it.
+  add_blocks(bytes.slice(head_bytes, block_bytes));
+  append_bytes(bytes.view().substr(head_bytes + block_bytes));
+  context_.runtime.get_metrics().increment("storage_zero_copy_bytes_total",
+                                           static_cast<double>(block_bytes));
+}
+
+void SegmentFile::add_blocks(Buffer blocks) {
+  while (!blocks.empty()) {
+    const size_t count = std::min(blocks.size(), kMaxWriteBytes - next_write_.size);
+    next_write_.data.push_back(blocks.slice(0, count));
+    next_write_.size += count;
+    blocks = blocks.slice(count, blocks.size() - count);
+    if (next_write_.size == kMaxWriteBytes) submit_write();
+  }
+}
+
+void SegmentFile::add_staged_blocks() {
+  const size_t count = round_down(staged_bytes_, kDiskBlockBytes);
+  const Buffer blocks = staging_.slice(0, count);
+  staging_ = count == staging_.size() ? Buffer() : staging_.slice(count, staging_.size() - count);
+  staged_bytes_ -= count;
+  add_blocks(blocks);
+}
+
+void SegmentFile::submit_write() {
+  staging_timer_.reset();
+  const size_t size = next_write_.size;
+  if (size == 0) return;
+  waiting_writes_.push_back(std::exchange(next_write_, {.offset = next_write_.offset + size}));
+  buffered_bytes_ += size;
+  context_.buffered_bytes += size;
+  if (is_created_ && worker_count_ < kMaxWorkerCount) tasks_.spawn(run_writes());
+}
+
+void SegmentFile::submit_whole_blocks() {
+  add_staged_blocks();
+  submit_write();
+}
+
+// Waiters resume from a timer, since they may destroy this file and with it the calling task.
+void SegmentFile::record_result(const Status& status) {
+  if (status_.is_ok()) status_ = status;
+  if (progress_timer_) return;
+  progress_timer_ = context_.runtime.start_timer({}, [this] {
+    progress_timer_.reset();
+    progress_.notify_all();
+  });
+}
+
+Task<> SegmentFile::create_file(AllocationPolicy policy) {
+  const std::optional<SparePool::File> spare =
+      policy.may_recycle ? context_.spare_pool.take_file(segment_->info, policy.expected_bytes)
+                         : std::nullopt;
+  if (spare) {
+    write_limit_ = spare->size;
+    has_tail_ = true;
+    record_result(co_await context_.disk.rename_file(spare->name, segment_->get_name()));
+  } else {
+    record_result(co_await context_.disk.create_file(segment_->get_name()));
+  }
+  is_created_ = true;
+  while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
+  record_result(co_await context_.disk.sync_directory());
+  is_name_durable_ = true;
+}
+
+uint64_t SegmentFile::choose_allocation_limit() const {
+  const bool is_expected_size = size_ <= max_expected_bytes_;
+  // A full segment only adds its index.
+  if (!is_expected_size && size_ >= context_.options.segment_bytes) {
+    return round_up(size_, kDiskBlockBytes);
+  }
+  const uint64_t step_bytes = std::min(
+      {7 * (is_expected_size ? size_ : size_ - max_expected_bytes_), kMaxPreallocationBytes,
+       context_.options.segment_bytes, context_.get_available_bytes() / 16});
+  // Powers of two give aligned extents.
+  const uint64_t limit =
+      round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
+  return is_expected_size ? std::min(limit, max_expected_bytes_) : limit;
+}
+
+// ext4 serializes direct writes that extend a file, so all but small files are allocated ahead of
+// their writes (journal/storage-layout.md).
+Task<> SegmentFile::allocate_through(uint64_t end_offset) {
+  while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
+  if (end_offset <= write_limit_) co_return;
+  const uint64_t limit = choose_allocation_limit();
+  is_allocating_ = has_tail_ = true;
+  // After a failure, the writes extend the file or report the error.
+  const Status status = co_await context_.disk.allocate_file(segment_->get_name(), limit);
+  is_tail_size_known_ = status.is_ok();
+  is_allocating_ = false;
+  write_limit_ = limit;
+  record_result({});
+}
+
+Task<> SegmentFile::run_writes() {
+  ++worker_count_;
+  while (!waiting_writes_.empty()) {
+    const Write write = std::move(waiting_writes_.front());
+    waiting_writes_.pop_front();
+    Status status;
+    if (!has_failed()) {
+      co_await allocate_through(write.offset + write.size);
+      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, write.data);
+      context_.written_bytes += static_cast<double>(write.size);
+    }
+    buffered_bytes_ -= write.size;
+    context_.buffered_bytes -= write.size;
+    context_.on_drain();
+    record_result(status);
+  }
+  --worker_count_;
+}
+
+Task<Status> SegmentFile::wait_for_capacity() {
+  while (buffered_bytes_ > kMaxBackgroundBufferedBytes) co_await progress_.wait();
+  co_return status_;
+}
+
+Task<Status> SegmentFile::finish() {
+  submit_whole_blocks();
+  staging_ = {};
+  while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
+  const bool should_keep_tail =
+      has_tail_ && is_tail_size_known_ && context_.spare_pool.has_capacity();
+  if (has_tail_ && !should_keep_tail && !has_failed()) {
+    record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
+  }
+  if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
+  while (!is_name_durable_) co_await progress_.wait();
+  segment_->is_durable = !has_failed();
+  if (has_failed()) context_.count_event("storage_failed_segments_total");
+  if (should_keep_tail && segment_->is_durable) {
+    const uint64_t tail_bytes = write_limit_ - size_;
+    const bool is_long = tail_bytes > size_ / kLongTailDivisor;
+    context_.spare_pool.add_tail(
+        *segment_, tail_bytes,
+        is_long ? context_.runtime.get_time() + kLongTailRetention : Time::max());
+  }
+  co_return status_;
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/segment/segment.h"
+
+namespace epochstore::storage {
+
+// How a new segment gets its disk blocks.
+struct AllocationPolicy {
+  bool may_recycle = true;      // Whether it may overwrite a spare file.
+  uint64_t expected_bytes = 0;  // 0 if unknown. A wrong value only costs time.
+};
+
+// Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
+// that was never reported as durable.
+class SegmentFile {
+ public:
+  SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
+              AllocationPolicy policy);
+  ~SegmentFile();
+
+  void append_bytes(std::string_view bytes);
+  // Writes the whole blocks of `bytes` from its own memory. The block offset of `bytes` must equal
+  // that of the end of the file.
+  void append_without_copy(const Buffer& bytes);
+  uint64_t get_size() const { return size_; }
+  bool has_failed() const { return !status_.is_ok(); }
+  const std::shared_ptr<Segment>& get_segment() const { return segment_; }
+
+  // Waits until few enough bytes are in flight to append more.
+  Task<Status> wait_for_capacity();
+  // Makes the file durable. Its size must be a multiple of kDiskBlockBytes.
+  Task<Status> finish();
+
+ private:
+  struct Write {
+    uint64_t offset = 0;
+    size_t size = 0;
+    BufferList data;
+  };
+
+  void add_blocks(Buffer blocks);
+  void add_staged_blocks();
+  void submit_write();
+  void submit_whole_blocks();
+  Task<> create_file(AllocationPolicy policy);
+  uint64_t choose_allocation_limit() const;
+  Task<> allocate_through(uint64_t end_offset);
+  Task<> run_writes();
+  void record_result(const Status& status);
+
+  StoreContext& context_;
+  std::shared_ptr<Segment> segment_;
+  const uint64_t max_expected_bytes_;
+  uint64_t size_ = 0;
+  Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
+  size_t staged_bytes_ = 0;
+  Write next_write_;  // The blocks before `staging_` that are not yet submitted.
+  std::unique_ptr<Timer> staging_timer_;
+
+  std::deque<Write> waiting_writes_;
+  size_t buffered_bytes_ = 0;
+  size_t worker_count_ = 0;
+  // A write that ends beyond this waits for a preallocation.
+  uint64_t write_limit_ = 0;
+  bool is_allocating_ = false;
+  bool has_tail_ = false;  // The file may end after the data, at `write_limit_`.
+  bool is_tail_size_known_ = true;
+  bool is_created_ = false;
+  bool is_name_durable_ = false;
+  Status status_;
+  Notifier progress_;
+  std::unique_ptr<Timer> progress_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage

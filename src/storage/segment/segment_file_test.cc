@@ -1,0 +1,47 @@
+#include "storage/segment/segment_file.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/test_store.h"
+
+namespace epochstore::storage {
+namespace {
+
+// Appends of several MiB span several writes, which run concurrently with the preallocation.
+TEST(SegmentFileTest, FileEqualsTheAppendedBytes) {
+  for (uint64_t seed = 1; seed <= 64; ++seed) {
+    simulation::Simulation simulation(seed);
+    simulation::SimulatedNode& node = simulation.add_node("server");
+    simulation::SimulatedDisk& disk = node.get_disk();
+    simulation::Random random(seed);
+    StoreContext context{node, disk, {.segment_bytes = uint64_t{1} << (seed % 2 == 0 ? 20 : 28)}};
+    context.on_drain = [] {};
+    simulation.run_task(context.measure_space());
+    SegmentFile file(context, ContainerId(1), 1,
+                     {.expected_bytes = seed % 3 == 0 ? 0 : random.generate_below(8 << 20)});
+
+    std::string expected;
+    for (int step = 0; step < 4; ++step) {
+      simulation.run_for(std::chrono::microseconds(random.generate_below(3000)));
+      const size_t block_count = 1 + random.generate_below(step % 2 == 0 ? 16 : 800);
+      const Buffer bytes = Buffer::allocate_aligned(block_count * kDiskBlockBytes);
+      for (size_t offset = 0; offset < bytes.size(); offset += kDiskBlockBytes) {
+        std::fill_n(bytes.data() + offset, kDiskBlockBytes,
+                    static_cast<char>(1 + random.generate_below(255)));
+      }
+      expected += bytes.view();
+      if (random.generate_bool(0.75)) {
+        file.append_without_copy(bytes);
+      } else {
+        file.append_bytes(bytes.view());
+      }
+    }
+    ASSERT_TRUE(simulation.run_task(file.finish()).is_ok());
+    const auto stored =
+        simulation.run_task(disk.read_file(file.get_segment()->get_name(), 0, expected.size() + 1));
+    EXPECT_TRUE(stored->view() == expected) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace epochstore::storage

@@ -1,0 +1,298 @@
+#include "storage/segment/segment_reader.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 32;
+constexpr int kMaxReadAttemptCount = 3;
+constexpr uint64_t kMaxPrefetchedIndexBytes = uint64_t{512} << 10;
+
+CacheKey get_directory_key(const Segment& segment) {
+  const disk::SegmentInfo& info = segment.info;
+  return {info.id(), CacheKind::kDirectory, info.directory_offset(), info.directory_size()};
+}
+
+CacheKey get_block_key(const Segment& segment, const IndexDirectory::Block& block) {
+  return {segment.info.id(), CacheKind::kIndexBlock, segment.info.index_offset() + block.offset,
+          block.size};
+}
+
+// Verifies the pieces that `range` touches. `data` starts at byte `data_offset` of the file.
+bool has_valid_checksums(const PayloadRange& range, std::string_view data, uint64_t data_offset) {
+  const Entry& entry = *range.entry;
+  ByteReader checksums(entry.checksums.substr(range.begin / kPieceBytes * 4));
+  for (size_t begin = range.begin / kPieceBytes * kPieceBytes; begin < range.end;
+       begin += kPieceBytes) {
+    const std::string_view piece = data.substr(entry.payload_offset + begin - data_offset,
+                                               std::min(kPieceBytes, entry.payload_bytes - begin));
+    if (checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)) return false;
+  }
+  return true;
+}
+
+// An extent keeps the whole blocks of its disk read. Copies are rounded, because malloc searches a
+// list with one node per distinct size of large free blocks.
+size_t get_memory_bytes(const CacheKey& key) {
+  constexpr size_t kSizeStepBytes = 512;
+  return key.kind == CacheKind::kPayloadExtent ? key.size + 2 * kDiskBlockBytes
+                                               : round_up(key.size, kSizeStepBytes);
+}
+
+CacheKey get_read_key(const DiskRead& read) {
+  return {read.extents[0].segment->info.id(), read.cache_kind.value_or(CacheKind::kPayloadExtent),
+          read.begin, read.end - read.begin};
+}
+
+// A deep queue of reads would delay the flush of each epoch. `reads` is not empty.
+size_t choose_background_concurrency(std::span<const DiskRead> reads) {
+  constexpr uint64_t kMaxBytesInFlight = uint64_t{512} << 10;
+  uint64_t byte_count = 0;
+  for (const DiskRead& read : reads) byte_count += read.end - read.begin;
+  return std::clamp<size_t>(kMaxBytesInFlight * reads.size() / byte_count, 1,
+                            kMaxConcurrentReadCount);
+}
+
+}  // namespace
+
+SegmentReader::SegmentReader(StoreContext& context)
+    : context_(context),
+      cache_(context.options.memory_bytes / 4 * 3,
+             context.runtime.get_metrics().get_series("storage_index_memory_bytes")),
+      shared_read_count_(context.runtime.get_metrics().get_series("storage_shared_reads_total")) {}
+
+Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
+                                        std::string_view cause) const {
+  context_.count_event("storage_checksum_errors_total");
+  return make_error(ErrorCode::kCorruption, "{} at offset {}: {}", segment.get_name(), offset,
+                    cause);
+}
+
+Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_t offset,
+                                                 size_t size) {
+  if (size > segment.get_size() || offset > segment.get_size() - size) {
+    co_return report_corruption(segment, offset, "the file is missing or truncated");
+  }
+  Result<Buffer> data = co_await context_.disk.read_file(segment.get_name(), offset, size);
+  for (int attempt_count = 1;
+       data.status().code() == ErrorCode::kIoError && attempt_count < kMaxReadAttemptCount;
+       ++attempt_count) {
+    context_.count_event("storage_read_retries_total");
+    data = co_await context_.disk.read_file(segment.get_name(), offset, size);
+  }
+  if (!data.is_ok()) co_return report_corruption(segment, offset, data.status().message());
+  if (data->size() != size) co_return report_corruption(segment, offset, "the file is truncated");
+  co_return data;
+}
+
+Task<Result<CacheValue>> SegmentReader::read_value(std::shared_ptr<const Segment> segment,
+                                                   CacheRequest request) {
+  const CacheKey& key = request.key;
+  const Result<Buffer> data = co_await read_exactly(*segment, key.offset, key.size);
+  CO_RETURN_IF_ERROR(data);
+  if (!is_payload(key.kind) && compute_hash64(data->view()) != request.checksum) {
+    co_return report_corruption(*segment, key.offset, "index checksum mismatch");
+  }
+  // Long-lived aligned buffers would fragment the heap. Most extents are soon used up.
+  if (key.kind == CacheKind::kPayloadExtent) co_return CacheValue{.bytes = *data};
+  if (key.kind != CacheKind::kDirectory) {
+    const Buffer copy = Buffer::allocate(get_memory_bytes(key)).slice(0, key.size);
+    write_bytes(copy.data(), data->view());
+    co_return CacheValue{.bytes = copy};
+  }
+  auto directory = IndexDirectory::decode(data->view());
+  if (!directory) co_return report_corruption(*segment, key.offset, "malformed directory");
+  co_return CacheValue{.directory = std::move(directory)};
+}
+
+Task<> SegmentReader::fill_cache(CacheKey key, size_t memory_bytes,
+                                 Task<Result<CacheValue>> loader) {
+  loading_bytes_ += memory_bytes;
+  const Result<CacheValue> value = co_await loader;
+  loading_bytes_ -= memory_bytes;
+  if (value.is_ok()) {
+    cache_.insert_value(key, *value,
+                        value->directory ? value->directory->get_memory_bytes() : memory_bytes);
+  }
+  auto waiters = waiters_.extract(key);
+  for (Callback<Result<CacheValue>>& waiter : waiters.mapped()) waiter(value);
+}
+
+Task<Result<CacheValue>> SegmentReader::load_value(CacheKey key, size_t memory_bytes,
+                                                   std::optional<Task<Result<CacheValue>>> loader) {
+  if (const CacheValue* const value = cache_.find_value(key)) co_return *value;
+  Completion<Result<CacheValue>> completion;
+  const auto [waiters, is_first] = waiters_.try_emplace(key);
+  waiters->second.emplace_back(completion.make_callback());
+  if (is_first) tasks_.spawn(fill_cache(key, memory_bytes, std::move(loader).value()));
+  co_return co_await completion;
+}
+
+Task<Result<CacheValue>> SegmentReader::load_range(const Segment& segment, CacheRequest request) {
+  return load_value(request.key, get_memory_bytes(request.key),
+                    read_value(segment.shared_from_this(), request));
+}
+
+std::shared_ptr<const IndexDirectory> SegmentReader::find_cached_directory(const Segment& segment) {
+  const CacheValue* const value = cache_.find_value(get_directory_key(segment));
+  return value != nullptr ? value->directory : nullptr;
+}
+
+Task<Result<std::shared_ptr<const IndexDirectory>>> SegmentReader::load_directory(
+    const Segment& segment) {
+  const Result<CacheValue> value =
+      co_await load_range(segment, {get_directory_key(segment), segment.info.directory_checksum()});
+  CO_RETURN_IF_ERROR(value);
+  co_return value->directory;
+}
+
+Task<Result<Buffer>> SegmentReader::load_bytes(const Segment& segment, CacheRequest request) {
+  const Result<CacheValue> value = co_await load_range(segment, request);
+  CO_RETURN_IF_ERROR(value);
+  co_return value->bytes;
+}
+
+Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
+                                               const IndexDirectory::Block& block) {
+  return load_bytes(segment, {get_block_key(segment, block), block.checksum});
+}
+
+const Buffer* SegmentReader::find_cached_block(const Segment& segment,
+                                               const IndexDirectory::Block& block) {
+  const CacheValue* const value = cache_.find_value(get_block_key(segment, block));
+  return value != nullptr ? &value->bytes : nullptr;
+}
+
+void SegmentReader::prefetch_index(std::shared_ptr<const Segment> segment) {
+  if (!has_value(get_directory_key(*segment))) tasks_.spawn(load_index(std::move(segment)));
+}
+
+// A failed load caches nothing, so the read that needs the value reports the error.
+Task<> SegmentReader::load_index(std::shared_ptr<const Segment> segment) {
+  const auto directory = co_await load_directory(*segment);
+  const uint64_t index_bytes = segment->info.directory_offset() - segment->info.index_offset();
+  if (!directory.is_ok() || index_bytes > kMaxPrefetchedIndexBytes || !can_load(index_bytes)) {
+    co_return;
+  }
+  std::vector<Task<Result<Buffer>>> loads;
+  for (const auto& block : (*directory)->get_blocks()) loads.push_back(load_block(*segment, block));
+  std::ignore = co_await wait_for_all(std::move(loads));
+}
+
+Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
+                                                    const IndexDirectory& directory,
+                                                    int first_index, int end_index) {
+  const uint64_t offset = segment.info.index_offset() + directory.get_block(first_index).offset;
+  size_t size = 0;
+  for (int index = first_index; index < end_index; ++index) size += directory.get_block(index).size;
+  const Result<Buffer> data = co_await read_exactly(segment, offset, size);
+  CO_RETURN_IF_ERROR(data);
+  BufferList blocks;
+  size_t block_offset = 0;
+  for (int index = first_index; index < end_index; ++index) {
+    blocks.push_back(data->slice(block_offset, directory.get_block(index).size));
+    if (compute_hash64(blocks.back().view()) != directory.get_block(index).checksum) {
+      co_return report_corruption(segment, offset + block_offset, "index checksum mismatch");
+    }
+    block_offset += blocks.back().size();
+  }
+  co_return blocks;
+}
+
+Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const DiskRead& read,
+                                 const Buffer& data, PayloadVisitor visit) {
+  for (const Extent& extent : read.extents) {
+    const PayloadRange& range = ranges[extent.range_index];
+    if (!has_valid_checksums(range, data.view(), read.begin)) {
+      // The error may be transient, and must not outlast its cause in the cache.
+      if (read.cache_kind) cache_.erase_segment(extent.segment->info.id());
+      return report_corruption(*extent.segment, extent.begin, "payload checksum mismatch");
+    }
+    const uint64_t offset = range.entry->payload_offset + range.begin - read.begin;
+    visit(extent.range_index, data.view().substr(offset, range.end - range.begin), data);
+    if (!extent.is_shared) continue;
+    cache_.count_used_bytes(get_read_key(read), range.get_used_bytes());
+    ++shared_read_count_;
+  }
+  return {};
+}
+
+// Several of these take their work from the same `reads`.
+Task<Status> SegmentReader::run_reads(std::span<const PayloadRange> ranges,
+                                      std::span<const DiskRead>& reads, PayloadVisitor visit) {
+  while (!reads.empty()) {
+    const DiskRead& read = reads.front();
+    reads = reads.subspan(1);
+    const Segment& segment = *read.extents[0].segment;
+    const CacheKey key = get_read_key(read);
+    const Result<Buffer> data = co_await (
+        read.cache_kind ? load_bytes(segment, {key}) : read_exactly(segment, key.offset, key.size));
+    CO_RETURN_IF_ERROR(data);
+    CO_RETURN_IF_ERROR(visit_read(ranges, read, *data, visit));
+  }
+  co_return Status();
+}
+
+Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
+                                           AccessPattern pattern, PayloadVisitor visit) {
+  for (size_t index = 0; const PayloadRange& range : ranges) {
+    if (const std::string_view payload = range.entry->inline_payload; !payload.empty()) {
+      visit(index, payload.substr(range.begin, range.end - range.begin), {});
+    }
+    ++index;
+  }
+  const std::vector<Extent> extents = list_extents(ranges, pattern);
+  std::vector<DiskRead> reads;
+  for (const DiskRead& read : coalesce_extents(extents, pattern)) {
+    if (const CacheValue* value =
+            read.cache_kind ? cache_.find_value(get_read_key(read)) : nullptr) {
+      // A copy, since the visit can erase the value.
+      CO_RETURN_IF_ERROR(visit_read(ranges, read, Buffer(value->bytes), visit));
+    } else {
+      reads.push_back(read);
+    }
+  }
+  if (reads.empty()) co_return Status();
+  std::span<const DiskRead> remaining_reads = reads;
+  std::vector<Task<Status>> tasks;
+  const size_t concurrency = pattern == AccessPattern::kBackgroundScan
+                                 ? choose_background_concurrency(reads)
+                                 : kMaxConcurrentReadCount;
+  while (tasks.size() < std::min(reads.size(), concurrency)) {
+    tasks.push_back(run_reads(ranges, remaining_reads, visit));
+  }
+  co_return co_await wait_for_success(std::move(tasks));
+}
+
+Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                             AccessPattern pattern) {
+  std::vector<PayloadRange> ranges;
+  ranges.reserve(entries.size());
+  size_t small_bytes = 0;
+  for (const Entry& entry : entries) {
+    ranges.push_back({&entry, 0, entry.payload_bytes});
+    if (entry.payload_bytes <= kMaxSmallExtentBytes || !entry.inline_payload.empty()) {
+      small_bytes += entry.payload_bytes;
+    }
+  }
+  // Small payloads are copied, so that they do not keep far larger reads in memory.
+  const Buffer small_payloads = Buffer::allocate(small_bytes);
+  size_t small_offset = 0;
+  BufferList payloads(entries.size());
+  const auto keep_payload = [&](size_t index, std::string_view bytes, const Buffer& source) {
+    if (bytes.size() > kMaxSmallExtentBytes && !source.empty()) {
+      payloads[index] = source.slice(bytes.data() - source.data(), bytes.size());
+      return;
+    }
+    payloads[index] = small_payloads.slice(small_offset, bytes.size());
+    write_bytes(payloads[index].data(), bytes);
+    small_offset += bytes.size();
+  };
+  CO_RETURN_IF_ERROR(co_await reader.visit_payloads(ranges, pattern, keep_payload));
+  co_return payloads;
+}
+
+}  // namespace epochstore::storage

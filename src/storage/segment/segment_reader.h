@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "storage/segment/read_plan.h"
+
+namespace epochstore::storage {
+
+// Verified reads from finished segments, with a bounded cache. Any failure to read is kCorruption.
+class SegmentReader {
+ public:
+  // Receives the index of a range and its bytes. They are part of `source`, unless that is empty.
+  using PayloadVisitor = absl::FunctionRef<void(size_t, std::string_view, const Buffer& source)>;
+
+  explicit SegmentReader(StoreContext& context);
+
+  std::shared_ptr<const IndexDirectory> find_cached_directory(const Segment& segment);
+  Task<Result<std::shared_ptr<const IndexDirectory>>> load_directory(const Segment& segment);
+  // The result is null for a miss, and valid until the next load.
+  const Buffer* find_cached_block(const Segment& segment, const IndexDirectory::Block& block);
+  Task<Result<Buffer>> load_block(const Segment& segment, const IndexDirectory::Block& block);
+  // Reads the blocks [first_index, end_index) with one request, past the cache.
+  Task<Result<BufferList>> read_blocks(const Segment& segment, const IndexDirectory& directory,
+                                       int first_index, int end_index);
+  // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
+  // concurrently.
+  Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,
+                              PayloadVisitor visit);
+
+  // Whether the value is cached or is being loaded.
+  bool has_value(const CacheKey& key) { return cache_.find_value(key) || waiters_.contains(key); }
+  // Unless has_value() holds, starts `loader`, which owns all that it uses, and caches its result.
+  Task<Result<CacheValue>> load_value(CacheKey key, size_t memory_bytes,
+                                      std::optional<Task<Result<CacheValue>>> loader);
+  // Whether the loads in progress leave room for an optional one.
+  bool can_load(size_t memory_bytes) const {
+    return loading_bytes_ + memory_bytes <= context_.options.memory_bytes / 8;
+  }
+
+  // Starts to load the directory, and the blocks of a small index, unless that has begun before.
+  void prefetch_index(std::shared_ptr<const Segment> segment);
+  void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
+
+ private:
+  struct CacheRequest {
+    CacheKey key;
+    uint64_t checksum = 0;  // Payloads have none: their pieces are verified at each use.
+  };
+
+  Task<Result<CacheValue>> load_range(const Segment& segment, CacheRequest request);
+  Task<Result<Buffer>> load_bytes(const Segment& segment, CacheRequest request);
+  Task<> fill_cache(CacheKey key, size_t memory_bytes, Task<Result<CacheValue>> loader);
+  Task<Result<CacheValue>> read_value(std::shared_ptr<const Segment> segment, CacheRequest request);
+  Task<> load_index(std::shared_ptr<const Segment> segment);
+  Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
+                    PayloadVisitor visit);
+  Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
+                         PayloadVisitor visit);
+  Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size);
+  Status report_corruption(const Segment& segment, uint64_t offset, std::string_view cause) const;
+
+  StoreContext& context_;
+  SegmentCache cache_;
+  double& shared_read_count_;
+  // Concurrent misses on one value share one read.
+  std::map<CacheKey, std::vector<Callback<Result<CacheValue>>>> waiters_;
+  size_t loading_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                             AccessPattern pattern);
+
+// A scan reads payloads in steps of about kScanReadBytes, counted by get_read_cost(): the memory
+// that an entry takes during the step.
+inline constexpr size_t kScanReadBytes = size_t{8} << 20;
+inline size_t get_read_cost(const Entry& entry) {
+  return entry.payload_bytes + entry.region.size() + 256;
+}
+
+}  // namespace epochstore::storage

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "storage/replica_reader.h"
-
-namespace epochstore::storage {
-
-std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, EpochNumber epoch);
-
-}  // namespace epochstore::storage

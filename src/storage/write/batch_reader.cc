@@ -1,0 +1,277 @@
+#include "storage/write/batch_reader.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+// Nearby verbatim batches share a disk read.
+constexpr uint64_t kMaxGapBytes = uint64_t{4} << 10;
+
+Status report_corruption(StoreContext& context, const Segment& segment, std::string_view cause) {
+  context.count_event("storage_checksum_errors_total");
+  return make_error(ErrorCode::kCorruption, "{}: {}", segment.get_name(), cause);
+}
+
+// Reads batches of one group in one segment. Results are in the order of the request.
+class SectionReader {
+ public:
+  SectionReader(StoreContext& context, SegmentReader& reader, const Segment& segment, GroupId group,
+                const BatchSection& section)
+      : context_(context), reader_(reader), segment_(segment), group_(group), section_(section) {}
+
+  Task<Result<std::vector<Batch>>> read_batches(std::span<const size_t> batch_indexes) {
+    std::vector<Batch> batches(batch_indexes.size());
+    std::vector<Request> verbatim_requests;
+    std::vector<Request> packed_requests;
+    for (size_t index = 0; index < batches.size(); ++index) {
+      const StoredBatch& stored = section_.batches[batch_indexes[index]];
+      (stored.packed_entry_count == 0 ? verbatim_requests : packed_requests)
+          .push_back({&stored, &batches[index]});
+    }
+    CO_RETURN_IF_ERROR(co_await read_verbatim_batches(std::move(verbatim_requests)));
+    if (!packed_requests.empty()) {
+      CO_RETURN_IF_ERROR(co_await rebuild_packed_batches(std::move(packed_requests)));
+    }
+    co_return batches;
+  }
+
+ private:
+  struct Request {
+    const StoredBatch* stored = nullptr;
+    Batch* result = nullptr;
+  };
+  // The entries point into the blocks.
+  struct EntryList {
+    BufferList blocks;
+    std::vector<Entry> entries;
+    std::vector<std::string> sort_keys;
+  };
+
+  Status report_mismatch() const {
+    return report_corruption(context_, segment_, "a batch does not match the batch table");
+  }
+
+  Task<Status> read_verbatim_batches(std::vector<Request> requests) {
+    std::ranges::sort(requests, {}, [](const Request& request) { return request.stored->offset; });
+    std::vector<std::pair<std::span<const Request>, Completion<Result<Buffer>>>> reads;
+    for (std::span<const Request> rest = requests; !rest.empty();) {
+      const uint64_t begin = rest.front().stored->offset;
+      uint64_t end = begin;
+      size_t count = 0;
+      for (; count < rest.size() && rest[count].stored->offset <= end + kMaxGapBytes; ++count) {
+        end = std::max(end, rest[count].stored->offset + rest[count].stored->size);
+      }
+      if (count == 0 || begin > end || end > segment_.get_size()) co_return report_mismatch();
+      reads.emplace_back(rest.first(count),
+                         context_.disk.read_file(segment_.get_name(), begin, end - begin));
+      rest = rest.subspan(count);
+    }
+    for (auto& [covered_requests, completion] : reads) {
+      const Result<Buffer> data = co_await completion;
+      CO_RETURN_IF_ERROR(data);
+      for (const auto [stored, result] : covered_requests) {
+        const uint64_t offset = stored->offset - covered_requests.front().stored->offset;
+        if (offset + stored->size > data->size()) co_return report_mismatch();
+        Result<Batch> batch = decode_batch(data->slice(offset, stored->size));
+        if (!batch.is_ok() || batch->header.key != stored->key) co_return report_mismatch();
+        *result = *std::move(batch);
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Result<BufferList>> read_group_blocks() {
+    const auto directory = co_await reader_.load_directory(segment_);
+    CO_RETURN_IF_ERROR(directory);
+    const std::span blocks = (*directory)->get_blocks();
+    const std::string prefix = make_group_prefix(group_);
+    const auto [first, end] =
+        std::ranges::equal_range(blocks, prefix, {}, [](const IndexDirectory::Block& block) {
+          return block.last_key.substr(0, kGroupPrefixBytes);
+        });
+    if (first == blocks.end()) co_return report_mismatch();
+    // The group's last entries can be in a block that ends with a later group.
+    co_return co_await reader_.read_blocks(
+        segment_, **directory, static_cast<int>(first - blocks.begin()),
+        std::min(static_cast<int>(end - blocks.begin()) + 1, (*directory)->get_block_count()));
+  }
+
+  // Returns the group's entries at `positions`.
+  Task<Result<EntryList>> read_entries(std::span<const uint32_t> positions) {
+    Result<BufferList> blocks = co_await read_group_blocks();
+    CO_RETURN_IF_ERROR(blocks);
+    EntryList list{*std::move(blocks), std::vector<Entry>(positions.size()),
+                   std::vector<std::string>(positions.size())};
+    std::vector<size_t> order(positions.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, {}, [&](size_t index) { return positions[index]; });
+    const std::string prefix = make_group_prefix(group_);
+    auto next = order.begin();
+    uint32_t position = 0;
+    for (const Buffer& block : list.blocks) {
+      BlockDecoder decoder(block.view(), prefix);
+      while (next != order.end() && decoder.read_next()) {
+        if (!decoder.get_key().starts_with(prefix)) continue;
+        for (; next != order.end() && positions[*next] == position; ++next) {
+          list.entries[*next] = decoder.get_entry();
+          list.entries[*next].segment = &segment_;
+          list.sort_keys[*next] = decoder.get_key();
+        }
+        ++position;
+      }
+      if (decoder.has_failed()) co_return report_mismatch();
+    }
+    if (next != order.end()) co_return report_mismatch();
+    co_return list;
+  }
+
+  Task<Status> rebuild_packed_batches(std::vector<Request> requests) {
+    std::vector<uint32_t> positions;
+    for (const Request& request : requests) {
+      std::ranges::copy(section_.get_entry_positions(*request.stored),
+                        std::back_inserter(positions));
+    }
+    const Result<EntryList> list = co_await read_entries(positions);
+    CO_RETURN_IF_ERROR(list);
+    const Result<BufferList> payloads =
+        co_await read_whole_payloads(reader_, list->entries, AccessPattern::kScan);
+    CO_RETURN_IF_ERROR(payloads);
+
+    size_t index = 0;
+    for (const auto [stored, result] : requests) {
+      BatchBuilder builder;
+      builder.reserve(stored->size);
+      uint64_t previous_sequence = 0;
+      for (const size_t end = index + stored->packed_entry_count; index < end; ++index) {
+        const Entry& entry = list->entries[index];
+        const std::string_view sort_key = list->sort_keys[index];
+        if (entry.order.sequence < previous_sequence) co_return report_mismatch();
+        previous_sequence = entry.order.sequence;
+        builder.add_record({entry.kind, get_sort_key_object(sort_key),
+                            sort_key.substr(kObjectPrefixBytes), entry.order, entry.region,
+                            (*payloads)[index].view()});
+      }
+      if (builder.get_size() > std::min<size_t>(stored->size, kMaxBatchBytes / 2)) {
+        co_return report_mismatch();
+      }
+      *result = builder.finish({ContainerId(segment_.info.container()), segment_.info.batch_epoch(),
+                                group_, stored->key});
+      if (result->bytes.size() != stored->size) co_return report_mismatch();
+    }
+    context_.runtime.get_metrics().increment("storage_rebuilt_batches_total",
+                                             static_cast<double>(requests.size()));
+    co_return Status();
+  }
+
+  StoreContext& context_;
+  SegmentReader& reader_;
+  const Segment& segment_;
+  const GroupId group_;
+  const BatchSection& section_;
+};
+
+struct BatchLocation {
+  size_t source_index = SIZE_MAX;  // SIZE_MAX: no source has the batch.
+  size_t batch_index = 0;
+};
+using BatchLocations = std::map<BatchKey, BatchLocation>;
+
+// Returns whether `section` has a batch that had no location yet.
+bool locate_batches(const BatchSection& section, size_t source_index, BatchLocations& locations) {
+  bool has_new_location = false;
+  for (size_t index = 0; index < section.batches.size(); ++index) {
+    const auto location = locations.find(section.batches[index].key);
+    if (location == locations.end() || location->second.source_index != SIZE_MAX) continue;
+    location->second = {source_index, index};
+    has_new_location = true;
+  }
+  return has_new_location;
+}
+
+struct SourceRead {
+  std::vector<size_t> batch_indexes;
+  std::vector<size_t> key_indexes;
+};
+
+// Returns the reads of a prefix of `keys`, by source index.
+std::map<size_t, SourceRead> plan_reads(std::span<const BatchSource> sources,
+                                        const BatchLocations& locations,
+                                        std::span<const BatchKey> keys, size_t max_bytes) {
+  std::map<size_t, SourceRead> reads;
+  size_t memory_bytes = 0;
+  for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
+    const auto [source_index, batch_index] = locations.at(keys[key_index]);
+    if (source_index == SIZE_MAX) break;
+    const StoredBatch& batch = sources[source_index].section->batches[batch_index];
+    memory_bytes += batch.packed_entry_count == 0
+                        ? std::max<size_t>(batch.size, kDiskBlockBytes)
+                        : batch.size + batch.packed_entry_count * sizeof(Entry);
+    if (key_index != 0 && memory_bytes > max_bytes) break;
+    reads[source_index].batch_indexes.push_back(batch_index);
+    reads[source_index].key_indexes.push_back(key_index);
+  }
+  return reads;
+}
+
+}  // namespace
+
+Task<Result<BatchTable>> load_batch_table(StoreContext& context, const Segment& segment,
+                                          std::optional<GroupId> only_group) {
+  const disk::SegmentInfo& info = segment.info;
+  const Result<Buffer> encoded = co_await context.disk.read_file(
+      segment.get_name(), info.directory_offset() + info.directory_size(),
+      std::min(info.batch_table_size(), segment.get_size()));
+  CO_RETURN_IF_ERROR(encoded);
+  if (compute_hash64(encoded->view()) == info.batch_table_checksum()) {
+    if (auto table = decode_batch_table(encoded->view(), info.batch_epoch(), only_group)) {
+      co_return *std::move(table);
+    }
+  }
+  co_return report_corruption(context, segment, "the batch table is damaged");
+}
+
+Task<Result<std::vector<Batch>>> read_stored_batches(StoreContext& context, SegmentReader& reader,
+                                                     const Segment& segment, GroupId group,
+                                                     const BatchSection& section,
+                                                     std::span<const size_t> batch_indexes) {
+  SectionReader section_reader(context, reader, segment, group, section);
+  co_return co_await section_reader.read_batches(batch_indexes);
+}
+
+Task<Result<BufferList>> read_batches_by_key(StoreContext& context, SegmentReader& reader,
+                                             GroupId group, std::vector<BatchSource> sources,
+                                             std::span<const BatchKey> keys, size_t max_bytes,
+                                             std::function<void(const BatchSource&)> on_damage) {
+  BatchLocations locations;
+  for (const BatchKey& key : keys) locations[key];
+  for (size_t index = 0; index < sources.size(); ++index) {
+    BatchSource& source = sources[index];
+    if (!source.section) {
+      Result<BatchTable> table = co_await load_batch_table(context, *source.segment, group);
+      if (table.status().code() == ErrorCode::kCorruption) on_damage(source);
+      CO_RETURN_IF_ERROR(table);
+      source.section = std::make_shared<BatchSection>(std::move((*table)[group]));
+    }
+    if (!locate_batches(*source.section, index, locations)) source.section.reset();
+  }
+
+  BufferList encodings;
+  for (const auto& [source_index, read] : plan_reads(sources, locations, keys, max_bytes)) {
+    const BatchSource& source = sources[source_index];
+    const Result<std::vector<Batch>> batches = co_await read_stored_batches(
+        context, reader, *source.segment, group, *source.section, read.batch_indexes);
+    if (batches.status().code() == ErrorCode::kCorruption) on_damage(source);
+    CO_RETURN_IF_ERROR(batches);
+    encodings.resize(std::max(encodings.size(), read.key_indexes.back() + 1));
+    for (size_t index = 0; index < batches->size(); ++index) {
+      encodings[read.key_indexes[index]] = (*batches)[index].bytes;
+    }
+  }
+  co_return encodings;
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,391 @@
+#include "storage/write/pending_batches.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "storage/write/batch_reader.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr uint64_t kMaxWindowBytes = uint64_t{12} << 20;
+// Bounds what slow writers leave for the flush at seal.
+constexpr auto kWindowDelay = std::chrono::milliseconds(250);
+// With less in all windows, batches are written verbatim, which a scan recovers from an unfinished
+// segment.
+constexpr size_t kMinPackedWindowBytes = size_t{128} << 10;
+// Packed batches survive a crash only in a finished segment, so it ends when they stop arriving.
+constexpr auto kPackedSegmentDelay = std::chrono::seconds(2);
+// These bound the memory of packing, and by how much a segment exceeds its limits.
+constexpr size_t kMaxPackBytes = size_t{1} << 20;
+constexpr size_t kMaxPackRecordCount = 8192;
+
+}  // namespace
+
+void PendingBatches::Part::set_summary(BatchSection& stored_section) {
+  digest = stored_section.digest;
+  catalog_updates = std::move(stored_section.catalog_updates);
+  for (const StoredBatch& batch : stored_section.batches) {
+    min_sequence = std::min(min_sequence, batch.key.sequence);
+    max_sequence = std::max(max_sequence, batch.key.sequence);
+  }
+}
+
+const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
+                                                        EpochNumber epoch) const {
+  const auto position = epochs_.find({replica.container, epoch});
+  if (position == epochs_.end()) return nullptr;
+  const auto group = position->second.groups.find(replica.group);
+  return group != position->second.groups.end() ? &group->second : nullptr;
+}
+
+PendingBatches::Group* PendingBatches::find_group(ReplicaId replica, EpochNumber epoch) {
+  return const_cast<Group*>(std::as_const(*this).find_group(replica, epoch));
+}
+
+PendingBatches::Group& PendingBatches::get_or_add_group(ReplicaId replica, EpochNumber epoch) {
+  Epoch& state = epochs_[{replica.container, epoch}];
+  return state.groups.try_emplace(replica.group, state.sessions).first->second;
+}
+
+bool PendingBatches::has_batch(const BatchHeader& header) const {
+  const Group* const group = find_group({header.container, header.group}, header.epoch);
+  return group != nullptr && group->keys.contains_key(header.key);
+}
+
+Status PendingBatches::append_batch(const Batch& batch) {
+  const BatchHeader& header = batch.header;
+  const ReplicaId replica{header.container, header.group};
+  Group* group = find_group(replica, header.epoch);
+  if (group != nullptr) {
+    // An install discards the groups of its epoch and of earlier ones, so this epoch is open.
+    if (group->keys.contains_key(header.key)) return {};
+  } else if (const EpochNumber installed_through =
+                 table_.get_replica(replica).state.installed_through;
+             header.epoch <= installed_through) {
+    return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
+                      header.epoch, installed_through);
+  }
+  if (batch.bytes.size() + window_bytes_ > context_.get_available_bytes()) {
+    context_.count_event("storage_no_space_total");
+    return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
+                      batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes());
+  }
+
+  context_.last_append_time = context_.runtime.get_time();
+  if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
+  const NumberedBatch numbered_batch{batch.get_view(), group->keys.insert_key(header.key)};
+  if (!BatchWindow::is_small_batch(batch)) {
+    const EpochKey key{header.container, header.epoch};
+    Epoch& epoch = epochs_.at(key);
+    prepare_writer(key, epoch, *group).add_received_batch(numbered_batch, batch);
+    if (epoch.writer->is_full()) close_segment(key, epoch);
+    return {};
+  }
+  add_to_window(*group, numbered_batch);
+  while (window_bytes_ >= get_max_window_bytes()) write_oldest_window();
+  if (!window_timer_) write_expired_windows();
+  return {};
+}
+
+uint64_t PendingBatches::get_max_window_bytes() const {
+  return std::clamp(context_.options.memory_bytes / 16, uint64_t{1}, kMaxWindowBytes);
+}
+
+void PendingBatches::add_to_window(Group& group, const NumberedBatch& batch) {
+  const BatchHeader& header = batch.header;
+  if (group.window.get_batches().empty()) {
+    window_starts_.push_back(
+        {{header.container, header.epoch}, header.group, context_.last_append_time});
+  }
+  window_bytes_ -= group.window.get_memory_bytes();
+  group.window.add_batch(batch);
+  window_bytes_ += group.window.get_memory_bytes();
+}
+
+BatchWindow PendingBatches::take_window(Group& group) {
+  window_bytes_ -= group.window.get_memory_bytes();
+  return std::exchange(group.window, {});
+}
+
+void PendingBatches::write_oldest_window() {
+  const auto [key, id, time] = window_starts_.front();
+  window_starts_.pop_front();
+  if (find_group({key.first, id}, key.second) == nullptr) return;
+  Epoch& epoch = epochs_.at(key);
+  Group& group = epoch.groups.at(id);
+  const bool is_large = window_bytes_ >= std::min(kMinPackedWindowBytes, get_max_window_bytes());
+  if (!is_large && !epoch.close_timer) {
+    const BatchWindow window = take_window(group);
+    for (const NumberedBatch& batch : window.get_batches()) {
+      write_verbatim(key, epoch, group, batch);
+    }
+    return;
+  }
+  write_window_packed(key, epoch, group);
+  if (is_large && epoch.writer) {
+    epoch.close_timer = context_.runtime.start_timer(
+        kPackedSegmentDelay, [this, key] { close_segment(key, epochs_.at(key)); });
+  }
+}
+
+void PendingBatches::write_expired_windows() {
+  window_timer_.reset();
+  const Time now = context_.runtime.get_time();
+  const size_t initial_bytes = window_bytes_;
+  while (!window_starts_.empty()) {
+    const Time expiry_time = window_starts_.front().time + kWindowDelay;
+    if (now < expiry_time || initial_bytes - window_bytes_ >= kMaxPackBytes) {
+      window_timer_ = context_.runtime.start_timer(std::max(expiry_time, now) - now,
+                                                   [this] { write_expired_windows(); });
+      return;
+    }
+    write_oldest_window();
+  }
+}
+
+SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch, Group& group) {
+  if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
+  if (!epoch.writer) {
+    const AllocationPolicy policy{.expected_bytes =
+                                      last_segment_sizes_[key.first][epoch.closed_segment_count]};
+    epoch.writer = std::make_unique<SegmentWriter>(context_, key.first, key.second, policy);
+  }
+  const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
+  // The open segment usually has the highest id, which spares a search among hundreds of parts.
+  if (!group.parts.empty() && group.parts.rbegin()->first == segment->info.id())
+    return *epoch.writer;
+  if (const auto [part, is_new] = group.parts.try_emplace(segment->info.id()); is_new) {
+    part->second.segment = segment;
+    ++segment->pending_group_count;
+  }
+  return *epoch.writer;
+}
+
+void PendingBatches::write_verbatim(const EpochKey& key, Epoch& epoch, Group& group,
+                                    const NumberedBatch& batch) {
+  prepare_writer(key, epoch, group).add_batch(batch);
+  if (epoch.writer->is_full()) close_segment(key, epoch);
+}
+
+void PendingBatches::write_window_packed(const EpochKey& key, Epoch& epoch, Group& group) {
+  const BatchWindow window = take_window(group);
+  const size_t max_bytes = std::min(kMaxPackBytes, context_.options.segment_bytes / 4 + 1);
+  for (std::span batches = window.get_batches(); !batches.empty();) {
+    size_t batch_count = 0;
+    for (size_t byte_count = 0, record_count = 0;
+         batch_count < batches.size() && byte_count < max_bytes &&
+         record_count < kMaxPackRecordCount;
+         ++batch_count) {
+      byte_count += batches[batch_count].encoding.size();
+      record_count += batches[batch_count].record_count;
+    }
+    prepare_writer(key, epoch, group).add_packed_batches(batches.first(batch_count));
+    batches = batches.subspan(batch_count);
+    if (epoch.writer->is_full()) close_segment(key, epoch);
+  }
+}
+
+void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segment, GroupId id,
+                                           BatchSection section) {
+  Group& group =
+      get_or_add_group({ContainerId(segment->info.container()), id}, segment->info.batch_epoch());
+  group.has_duplicates |= section.digest.batch_count != section.batches.size();
+  for (const StoredBatch& batch : section.batches) {
+    if (!group.keys.contains_key(batch.key)) group.keys.insert_key(batch.key);
+  }
+  Part& part = group.parts[segment->info.id()];
+  part.segment = segment;
+  ++segment->pending_group_count;
+  part.set_summary(section);
+  if (segment->info.batch_table_size() == 0) {
+    part.section = std::make_shared<BatchSection>(std::move(section));
+  }
+}
+
+void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSection* section) {
+  const ReplicaId replica{ContainerId(segment.info.container()), id};
+  const EpochNumber epoch = segment.info.batch_epoch();
+  Group* const group = find_group(replica, epoch);
+  if (group == nullptr || group->parts.erase(segment.info.id()) == 0) return;
+  --segment.pending_group_count;
+  const bool can_erase_keys = section != nullptr && !group->has_duplicates;
+  if (can_erase_keys) {
+    for (const StoredBatch& batch : section->batches) group->keys.erase_key(batch.key);
+  }
+  if (!can_erase_keys || group->keys.is_empty()) discard_epochs(replica, epoch, epoch);
+  table_.report_change(replica.container);
+}
+
+void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
+  closing_segments_[{key, epoch.writer->get_segment()->info.id()}];
+  tasks_.spawn(finish_segment(key, epoch.closed_segment_count++, std::move(epoch.writer)));
+  epoch.close_timer.reset();
+}
+
+Task<> PendingBatches::finish_segment(EpochKey key, size_t segment_index,
+                                      std::unique_ptr<SegmentWriter> writer) {
+  // Any other segment usually ends at a seal, so it is pending only briefly.
+  const bool should_list = writer->is_full();
+  // Reads go first, unless a flush waits or the indexes of several segments are in memory.
+  const Status status = co_await writer->finish([this, should_list] {
+    return should_list && closing_segments_.size() == 1 &&
+           closing_segments_.begin()->second.empty();
+  });
+  // finish() can fail without suspending, inside a call that still uses the epoch.
+  if (!status.is_ok()) co_await context_.runtime.sleep_for({});
+  Segment& segment = *writer->get_segment();
+  if (const auto sizes = last_segment_sizes_.find(key.first); sizes != last_segment_sizes_.end()) {
+    sizes->second[segment_index] = segment.get_size();
+  }
+  if (!status.is_ok()) {
+    context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
+                         status.to_string());
+  } else if (should_list) {
+    table_.list_pending_segment(writer->get_segment());
+  }
+  for (auto& [id, section] : std::exchange(writer->get_batch_table(), {})) {
+    Group* const group = find_group({key.first, id}, key.second);
+    if (group == nullptr || !group->parts.contains(segment.info.id())) continue;
+    if (status.is_ok()) {
+      group->parts.at(segment.info.id()).set_summary(section);
+    } else {
+      forget_part(id, segment, &section);
+    }
+  }
+  auto waiters = closing_segments_.extract({key, segment.info.id()});
+  for (Callback<Status>& waiter : waiters.mapped()) waiter(status);
+  co_await context_.measure_space();
+}
+
+Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch) {
+  const EpochKey key{container, epoch};
+  if (const auto position = epochs_.find(key); position != epochs_.end()) {
+    Epoch& state = position->second;
+    for (auto& [id, group] : state.groups) write_window_packed(key, state, group);
+    if (state.writer) close_segment(key, state);
+  }
+  std::vector<Completion<Status>> completions;
+  for (auto closing = closing_segments_.lower_bound({key, 0});
+       closing != closing_segments_.end() && closing->first.first == key; ++closing) {
+    closing->second.emplace_back(completions.emplace_back().make_callback());
+  }
+  Status result;
+  for (Completion<Status>& completion : completions) {
+    if (Status status = co_await completion; result.is_ok()) result = std::move(status);
+  }
+  co_return result;
+}
+
+Task<Status> PendingBatches::flush_all() {
+  std::vector<Task<Status>> flushes;
+  flushes.reserve(epochs_.size());
+  for (const auto& [key, epoch] : epochs_) flushes.push_back(flush_epoch(key.first, key.second));
+  co_return co_await wait_for_success(std::move(flushes));
+}
+
+Digest PendingBatches::get_durable_digest(ReplicaId replica, EpochNumber epoch) const {
+  Digest digest;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (part.segment->is_durable) digest += part.digest;
+    }
+  }
+  return digest;
+}
+
+std::map<EpochNumber, std::vector<GroupId>> PendingBatches::list_epochs(
+    ContainerId container) const {
+  std::map<EpochNumber, std::vector<GroupId>> result;
+  for (auto epoch = epochs_.lower_bound({container, 0});
+       epoch != epochs_.end() && epoch->first.first == container; ++epoch) {
+    for (const auto& [id, group] : epoch->second.groups) result[epoch->first.second].push_back(id);
+  }
+  return result;
+}
+
+std::set<ReplicaId> PendingBatches::list_replicas() const {
+  std::set<ReplicaId> replicas;
+  for (const auto& [key, epoch] : epochs_) {
+    for (const auto& [id, group] : epoch.groups) replicas.insert({key.first, id});
+  }
+  return replicas;
+}
+
+std::vector<BatchKey> PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch) const {
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr ? group->keys.list_keys() : std::vector<BatchKey>();
+}
+
+Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNumber epoch,
+                                                      std::vector<BatchKey> keys,
+                                                      size_t max_bytes) {
+  CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
+  std::vector<BatchSource> sources;
+  if (const Group* const group = find_group(replica, epoch); group != nullptr && !keys.empty()) {
+    const auto [min_key, max_key] = std::ranges::minmax(keys, {}, &BatchKey::sequence);
+    for (const auto& [id, part] : group->parts) {
+      if (part.segment->is_durable && part.min_sequence <= max_key.sequence &&
+          part.max_sequence >= min_key.sequence) {
+        sources.push_back({part.segment, part.section});
+      }
+    }
+  }
+  Result<BufferList> encodings = co_await read_batches_by_key(
+      context_, reader_, replica.group, std::move(sources), keys, max_bytes,
+      [this, replica](const BatchSource& source) {
+        forget_part(replica.group, *source.segment, source.section.get());
+      });
+  if (encodings.is_ok() && encodings->empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "group {} has no such batch of epoch {}",
+                         replica.group, epoch);
+  }
+  co_return encodings;
+}
+
+std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_updates(
+    ReplicaId replica, EpochNumber epoch) const {
+  std::map<std::string, std::vector<CatalogUpdate>> updates;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (!part.segment->is_durable) continue;
+      for (const auto& [name, update] : part.catalog_updates) updates[name].push_back(update);
+    }
+  }
+  return updates;
+}
+
+std::optional<SegmentList> PendingBatches::find_matching_segments(ReplicaId replica,
+                                                                  EpochNumber epoch,
+                                                                  const Digest& expected) const {
+  if (get_durable_digest(replica, epoch) != expected) return std::nullopt;
+  SegmentList segments;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (part.segment->is_durable) segments.push_back(part.segment);
+    }
+  }
+  return segments;
+}
+
+void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last) {
+  auto epoch = epochs_.lower_bound({replica.container, first});
+  while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
+    if (const auto group = epoch->second.groups.extract(replica.group)) {
+      take_window(group.mapped());
+      for (const auto& [id, part] : group.mapped().parts) --part.segment->pending_group_count;
+      // Installing a segment shows all of a group's batches in it, so later ones need another.
+      if (epoch->second.writer && !epoch->second.groups.empty()) {
+        close_segment(epoch->first, epoch->second);
+      }
+    }
+    epoch = epoch->second.groups.empty() ? epochs_.erase(epoch) : std::next(epoch);
+  }
+}
+
+void PendingBatches::drop_replica(ReplicaId replica) {
+  discard_epochs(replica, 0, ~EpochNumber{0});
+  last_segment_sizes_.erase(replica.container);
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "storage/format/batch_key_set.h"
+#include "storage/manifest/replica_table.h"
+#include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
+#include "storage/write/batch_window.h"
+
+namespace epochstore::storage {
+
+// The batches of epochs that are not installed yet; see Store for the contracts.
+class PendingBatches {
+ public:
+  PendingBatches(StoreContext& context, ReplicaTable& table, SegmentReader& reader)
+      : context_(context), table_(table), reader_(reader) {}
+
+  Status append_batch(const Batch& batch);
+  // Registers one group's batches in a durable segment, whose epoch the replica has not installed.
+  // The digest and catalog updates of `section` leave out the batches that are already pending.
+  void add_recovered_batches(const std::shared_ptr<Segment>& segment, GroupId id,
+                             BatchSection section);
+  Task<Status> flush_epoch(ContainerId container, EpochNumber epoch);
+  Task<Status> flush_all();
+
+  Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const;
+  std::map<EpochNumber, std::vector<GroupId>> list_epochs(ContainerId container) const;
+  std::set<ReplicaId> list_replicas() const;
+  bool has_batch(const BatchHeader& header) const;
+  std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const;
+  Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
+                                        std::vector<BatchKey> keys, size_t max_bytes);
+  std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(ReplicaId replica,
+                                                                        EpochNumber epoch) const;
+
+  // Returns the segments of the replica's durable batches if those match `expected`.
+  std::optional<SegmentList> find_matching_segments(ReplicaId replica, EpochNumber epoch,
+                                                    const Digest& expected) const;
+  // Both bounds are inclusive.
+  void discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last);
+  void drop_replica(ReplicaId replica);
+
+ private:
+  // One group's batches in one segment. All but `segment` is set once that is durable.
+  struct Part {
+    std::shared_ptr<Segment> segment;
+    Digest digest;
+    CatalogUpdateList catalog_updates;
+    uint32_t min_sequence = UINT32_MAX;
+    uint32_t max_sequence = 0;
+    std::shared_ptr<const BatchSection> section;  // Only if the segment has no batch table.
+
+    void set_summary(BatchSection& stored_section);
+  };
+  struct Group {
+    explicit Group(SessionTable& sessions) : keys(sessions) {}
+
+    BatchKeySet keys;
+    BatchWindow window;
+    std::map<uint64_t, Part> parts;  // By segment id.
+    bool has_duplicates = false;     // A restart found a batch in two segments.
+  };
+  struct Epoch {
+    SessionTable sessions;
+    std::map<GroupId, Group> groups;
+    std::unique_ptr<SegmentWriter> writer;
+    size_t closed_segment_count = 0;
+    std::unique_ptr<Timer> close_timer;  // Set while `writer` has packed batches.
+  };
+  using EpochKey = std::pair<ContainerId, EpochNumber>;
+  struct WindowStart {
+    EpochKey key;
+    GroupId group;
+    Time time;
+  };
+
+  const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
+  Group* find_group(ReplicaId replica, EpochNumber epoch);
+  Group& get_or_add_group(ReplicaId replica, EpochNumber epoch);
+  void add_to_window(Group& group, const NumberedBatch& batch);
+  BatchWindow take_window(Group& group);
+  // Returns the epoch's writer, whose segment becomes a part of `group`.
+  SegmentWriter& prepare_writer(const EpochKey& key, Epoch& epoch, Group& group);
+  void write_verbatim(const EpochKey& key, Epoch& epoch, Group& group, const NumberedBatch& batch);
+  void write_window_packed(const EpochKey& key, Epoch& epoch, Group& group);
+  // Writing one group at a time keeps each step of the event loop short.
+  void write_oldest_window();
+  void write_expired_windows();
+  uint64_t get_max_window_bytes() const;
+  void close_segment(const EpochKey& key, Epoch& epoch);
+  Task<> finish_segment(EpochKey key, size_t segment_index, std::unique_ptr<SegmentWriter> writer);
+  // Forgets the group's batches in a segment that could not be made durable, or is damaged.
+  // Without their `section`, it forgets all of the group's batches of that epoch.
+  void forget_part(GroupId id, Segment& segment, const BatchSection* section);
+
+  StoreContext& context_;
+  ReplicaTable& table_;
+  SegmentReader& reader_;
+  std::map<EpochKey, Epoch> epochs_;
+  // The segments being finished, each with the calls of flush_epoch() that wait for it.
+  std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
+  // The size of each epoch's n-th segment predicts that of the next epoch's n-th segment.
+  std::map<ContainerId, std::map<size_t, uint64_t>> last_segment_sizes_;
+  std::deque<WindowStart> window_starts_;  // Ascending. A window may have ended early.
+  size_t window_bytes_ = 0;                // The memory of all groups' windows.
+  std::unique_ptr<Timer> window_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage
