@@ -163,6 +163,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       return;
     }
     Changes changes;
+    state_.begin_entry(entry.format_version(), entry.unix_ms(), changes);
     std::vector<Reply> replies;
     replies.reserve(entry.commands_size());
     for (const stored::Command& next : entry.commands()) {

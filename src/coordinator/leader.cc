@@ -137,7 +137,7 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
       context_.connections.close_connection(*previous);
     }
     if (is_usable) {
-      sessions_.open_session(server, requester.connection, request.accepts_map_delta());
+      sessions_.open_session(server, requester.connection);
       monitor_.start_session(server);
       context_.increment_metric("server_sessions_total");
     }

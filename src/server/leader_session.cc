@@ -37,7 +37,6 @@ void LeaderSession::register_server() {
   request.set_map_version(context_.cluster.get_map().version());
   request.set_pid(pid_);
   request.set_previous_incarnation(incarnation_);
-  request.set_accepts_map_delta(true);
   channel_.call(std::move(message), std::nullopt,
                 [this](const Response& response) { handle_registration(response); });
 }

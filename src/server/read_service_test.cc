@@ -79,8 +79,6 @@ TEST_F(ReadServiceTest, ReadsRegionsWithTheFillValue) {
   request.mutable_read()->set_fill_value("_.");
   EXPECT_EQ(describe_value(call_server(0, request)), "_.ABCD_.");
   request.mutable_read()->mutable_items(0)->set_region(encode_region({{6, 4}}));
-  EXPECT_EQ(describe_value(call_server(0, request)), "_._.");
-  request.mutable_read()->set_may_omit_unwritten(true);
   EXPECT_EQ(describe_value(call_server(0, request)), "<not_found>");
   request.mutable_read()->mutable_items(0)->set_region(encode_region({{4, 4}}));
   EXPECT_EQ(describe_value(call_server(0, request)), "CD_.");

@@ -202,7 +202,6 @@ void ReadScheduler::send_request(ServerId server, Items items) {
   wire::ReadRequest& body = *message.mutable_read();
   request->operation->target.fill_request(body);
   body.set_fill_value(request->operation->target.fill_value);
-  body.set_may_omit_unwritten(true);
   for (const ItemPointer& item : request->items) {
     wire::ReadRequest::Item& entry = *body.add_items();
     entry.set_group(item->request.group.value);

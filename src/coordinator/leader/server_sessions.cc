@@ -17,11 +17,10 @@ void add_encoded_field(google::protobuf::Message& message, int field_number,
 
 }  // namespace
 
-void ServerSessions::open_session(uint32_t server, ConnectionId connection,
-                                  bool accepts_map_delta) {
+void ServerSessions::open_session(uint32_t server, ConnectionId connection) {
   const Membership& membership = context_.get_membership();
   sessions_[server] = {connection, membership.get_process(server).incarnation(),
-                       membership.get_map().version(), accepts_map_delta};
+                       membership.get_map().version()};
   servers_[connection] = server;
 }
 
@@ -150,7 +149,7 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
   if (session.map_version != context_.get_membership().get_map().version()) {
-    if (session.accepts_map_delta && map_changes_.can_make_delta(session.map_version)) {
+    if (map_changes_.can_make_delta(session.map_version)) {
       add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
                         encode_map_delta(session.map_version));
     } else {

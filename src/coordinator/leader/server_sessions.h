@@ -24,7 +24,7 @@ class ServerSessions {
   }
 
   // The server has no session. The caller sends make_complete_directive() at once.
-  void open_session(uint32_t server, ConnectionId connection, bool accepts_map_delta);
+  void open_session(uint32_t server, ConnectionId connection);
   void erase_session(uint32_t server);
   void close_all_connections();
   std::optional<uint32_t> find_server(ConnectionId connection) const;
@@ -46,7 +46,6 @@ class ServerSessions {
     ConnectionId connection = 0;
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
-    bool accepts_map_delta = false;
     std::set<uint64_t> changed_containers;
     std::vector<uint64_t> revoked_credentials;
   };

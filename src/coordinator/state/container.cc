@@ -227,6 +227,16 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
   return {};
 }
 
+void Container::end_legacy_epochs(ApplyContext& context) {
+  while (!open_epochs_.empty()) {
+    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
+    info.set_detail("the cluster was upgraded before the epoch committed");
+    abort_with_dependents(std::move(info), context);
+  }
+  info_.set_last_legacy_epoch(info_.highest_committed_epoch());
+  context.changes.containers.insert(get_id());
+}
+
 void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& context) {
   std::set<EpochNumber> aborted = {info.epoch()};
   close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);

@@ -48,6 +48,8 @@ class Container {
   stored::Container save_state() const;
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
+  // Aborts the undecided epochs of an older release, which makes last_legacy_epoch final.
+  void end_legacy_epochs(ApplyContext& context);
 
   Result<wire::JoinEpochResponse> join_epoch(const wire::JoinEpochRequest& request,
                                              ApplyContext& context);

@@ -13,6 +13,7 @@ namespace {
 
 using wire::Message;
 
+constexpr uint32_t kLastLegacyFormatVersion = 2;  // Of the releases that used legacy object ids.
 constexpr size_t kMaxContainerCount = 1 << 14;
 constexpr size_t kMaxCredentialCount = 1 << 16;
 
@@ -62,6 +63,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
                       saved.format_version(), kFormatVersion);
   }
   StateMachine state;
+  state.format_version_ = saved.format_version();
   state.membership_ = Membership(saved);
   for (const auto& container : saved.containers()) {
     state.containers_.try_emplace(container.info().id(), container);
@@ -79,7 +81,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
 
 std::string StateMachine::save_snapshot() const {
   stored::Snapshot saved;
-  saved.set_format_version(kFormatVersion);
+  saved.set_format_version(format_version_);
   membership_.save_state(saved);
   for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
   saved.set_next_container(next_container_);
@@ -91,6 +93,15 @@ std::string StateMachine::save_snapshot() const {
     *result.mutable_response() = *token_results_.find_value(key);
   }
   return saved.SerializeAsString();
+}
+
+void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes) {
+  const uint32_t previous_version = std::exchange(format_version_, format_version);
+  if (previous_version > kLastLegacyFormatVersion || format_version <= kLastLegacyFormatVersion) {
+    return;
+  }
+  ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
+  for (auto& [id, container] : containers_) container.end_legacy_epochs(context);
 }
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,

@@ -11,7 +11,7 @@
 namespace epochstore::coordinator {
 
 // Of stored.proto. Every version since 1 is read.
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 constexpr bool is_readable_format(uint32_t version) {
   return version >= 1 && version <= kFormatVersion;
 }
@@ -28,6 +28,8 @@ class StateMachine {
   static Result<StateMachine> restore_snapshot(std::string_view snapshot);
   std::string save_snapshot() const;
 
+  // Precedes the commands of each log entry. The first entry of a newer format upgrades the state.
+  void begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes);
   Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes);
 
   // Checks that `principal` may send `request`.
@@ -59,6 +61,7 @@ class StateMachine {
   Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);
   Status revoke_credential(uint64_t id, ApplyContext& context);
 
+  uint32_t format_version_ = kFormatVersion;  // Of the last entry applied.
   Membership membership_;
   std::map<uint64_t, Container> containers_;
   std::map<std::string, uint64_t> container_ids_;

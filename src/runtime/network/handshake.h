@@ -8,7 +8,7 @@
 
 namespace epochstore {
 
-inline constexpr uint32_t kWireVersion = 1;
+inline constexpr uint32_t kWireVersion = 2;
 
 // Mutual proof of a secret in three fixed-size messages, without I/O:
 //   initiator: magic, version, cluster id, principal, nonce
