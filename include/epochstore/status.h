@@ -28,6 +28,7 @@ enum class ErrorCode : uint8_t {
   kVersionMismatch = 15,
   kInterrupted = 16,
   kNotLeader = 17,  // Internal: the client library retries at the leader.
+  kDataLost = 18,   // No intact copy exists. Reads fail until the data is overwritten or deleted.
 };
 
 // Returns the snake_case name of `code`, such as "epoch_closed".

@@ -21,6 +21,7 @@ int get_exit_code(ErrorCode code) {
     case ErrorCode::kPermissionDenied:
       return 5;
     case ErrorCode::kCorruption:
+    case ErrorCode::kDataLost:
       return 6;
     case ErrorCode::kInterrupted:
       return 130;

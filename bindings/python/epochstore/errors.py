@@ -104,6 +104,12 @@ class VersionMismatchError(Error):
     code = 15
 
 
+class DataLostError(Error):
+    """No intact copy of the data exists. Reads fail until it is overwritten or deleted."""
+
+    code = 18
+
+
 _CLASS_BY_CODE = {error_class.code: error_class for error_class in Error.__subclasses__()}
 
 

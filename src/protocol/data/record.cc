@@ -36,7 +36,8 @@ bool is_valid_record(const Record& record) {
   if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
   switch (record.kind) {
     case RecordKind::kWrite:
-    case RecordKind::kPunch: {
+    case RecordKind::kPunch:
+    case RecordKind::kLostRegion: {
       const Result<RegionBounds> bounds = get_region_bounds(record.region);
       return bounds.is_ok() &&
              record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
@@ -45,11 +46,15 @@ bool is_valid_record(const Record& record) {
     case RecordKind::kEraseKey:
       return record.region.empty();
     case RecordKind::kDeleteKey:
+    case RecordKind::kLostValue:
       return record.region.empty() && record.payload.empty();
     case RecordKind::kEraseObject:
       return record.key.empty() && record.region.empty() && record.payload.empty();
     case RecordKind::kTruncate:
       return record.key.empty() && record.payload.empty() && is_valid_truncation(record.region);
+    case RecordKind::kLostKeys:
+      return record.key.empty() && record.payload.empty() &&
+             record.region.size() <= 2 * (kMaxVarintBytes + kMaxKeyBytes);
   }
   return false;
 }
@@ -58,6 +63,20 @@ std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates) {
   std::string key;
   for (const uint64_t coordinate : chunk_coordinates) append_varint(key, coordinate);
   return key;
+}
+
+std::string encode_key_range(std::string_view first_key, std::optional<std::string_view> last_key) {
+  std::string encoded;
+  append_length_prefixed(encoded, first_key);
+  if (last_key) append_length_prefixed(encoded, *last_key);
+  return encoded;
+}
+
+bool is_in_key_range(std::string_view key_range, std::string_view key) {
+  if (key_range.empty()) return true;
+  ByteReader reader(key_range);
+  return key >= reader.read_length_prefixed() &&
+         (reader.is_at_end() || key <= reader.read_length_prefixed());
 }
 
 std::string encode_truncation(const Shape& kept_shape, const Shape& chunk_shape,

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -33,6 +34,11 @@ enum class RecordKind : uint8_t {
   kEraseKey = 5,     // Removes records of `key`. The payload is a CatalogValue.
   kEraseObject = 6,  // Removes records of every key of the object. `key` is empty.
   kTruncate = 7,     // Removes what lies outside a shape. `key` is empty; see encode_truncation().
+  // These replace data of which no copy is left. They hide older records like kPunch, kDeleteKey
+  // and kEraseObject, but a read fails with kDataLost until a later record covers what it reads.
+  kLostRegion = 8,
+  kLostValue = 9,
+  kLostKeys = 10,  // `key` is empty. `region` is empty for all keys, or see encode_key_range().
 };
 
 // A view into an encoded batch or into the caller's memory.
@@ -57,6 +63,11 @@ inline bool is_erased_by(const OrderKey& record, const OrderKey& eraser) {
 }
 
 std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates);
+
+// Both bounds are inclusive. Without `last_key`, the range has no upper bound.
+std::string encode_key_range(std::string_view first_key, std::optional<std::string_view> last_key);
+// An empty `key_range` contains every key.
+bool is_in_key_range(std::string_view key_range, std::string_view key);
 
 std::string encode_truncation(const Shape& kept_shape, const Shape& chunk_shape,
                               uint32_t element_bytes);
