@@ -18,6 +18,9 @@ class ArrayReader {
   Status read(const Selection& selection, const MutableMemoryView& destination) const;
   // `destination` must stay valid until the future is ready.
   Future<Status> read_async(const Selection& selection, const MutableMemoryView& destination) const;
+  // Returns a reader of the same array in which unwritten and punched elements read as
+  // `fill_value`, which holds the bytes of one element.
+  Result<ArrayReader> override_fill_value(std::string_view fill_value) const;
 
   struct State;
   explicit ArrayReader(std::shared_ptr<State> state) : state_(std::move(state)) {}

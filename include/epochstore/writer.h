@@ -64,6 +64,9 @@ class Epoch {
   // or a later one by this rank, creates the object anew. Deleting an absent object is not an
   // error, since an earlier epoch that is still undecided may create it.
   Status delete_object(std::string_view name);
+  // Returns the objects that exist if this epoch and those it depends on commit, in ascending byte
+  // order of their names. Changes by other ranks of this epoch are not included.
+  Result<std::vector<ObjectInfo>> list_objects();
 
   // An empty `object_name` means the container itself.
   Status set_attribute(std::string_view object_name, std::string_view name, const Attribute& value);

@@ -46,6 +46,7 @@ class RankWriter {
   Task<Result<Object>> require_key_value(std::string_view name);
   Task<Result<Object>> open_array(std::string_view name);
   Task<Status> delete_object(std::string_view name);
+  Task<Result<std::vector<ObjectInfo>>> list_objects();
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);

@@ -10,6 +10,13 @@ Selection: TypeAlias = BasicIndex | NDArray[np.uint64]
 # (data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names)
 ArraySpec: TypeAlias = tuple[int, int, list[int], list[int], bytes, list[str]]
 
+MAX_NAME_BYTES: int
+MAX_KEY_BYTES: int
+MAX_VALUE_BYTES: int
+MAX_ATTRIBUTE_BYTES: int
+MAX_DIMENSION_COUNT: int
+MAX_ELEMENT_BYTES: int
+
 class BasicIndex:
     is_scalar: bool
     shape: tuple[int, ...]
@@ -52,6 +59,7 @@ class Epoch:
     def open_array(self, name: str, /) -> ArrayWriter: ...
     def require_key_value(self, name: str, /) -> KeyValueWriter: ...
     def delete_object(self, name: str, /) -> None: ...
+    def list_arrays(self) -> list[tuple[str, ArraySpec]]: ...
     def set_attribute(
         self, object_name: str, name: str, data_type: int, is_scalar: bool, data: bytes, /
     ) -> None: ...
@@ -62,6 +70,7 @@ class Epoch:
 
 class ArrayReader:
     def get_spec(self) -> ArraySpec: ...
+    def override_fill_value(self, fill_value: bytes, /) -> ArrayReader: ...
     def read(self, selection: Selection, destination: NDArray[Any], /) -> None: ...
 
 class KeyValueReader:

@@ -13,6 +13,7 @@
 #include "basic_index.h"
 #include "blocking_call.h"
 #include "epochstore/client.h"
+#include "epochstore/limits.h"
 
 namespace epochstore::python {
 namespace {
@@ -88,6 +89,15 @@ nb::tuple to_tuple(const ArraySpec& spec) {
 
 ListOptions make_list_options(const nb::bytes& prefix, const nb::bytes& start_key) {
   return {.prefix = std::string(get_view(prefix)), .start_key = std::string(get_view(start_key))};
+}
+
+void bind_limits(nb::module_& module) {
+  module.attr("MAX_NAME_BYTES") = kMaxNameBytes;
+  module.attr("MAX_KEY_BYTES") = kMaxKeyBytes;
+  module.attr("MAX_VALUE_BYTES") = kMaxValueBytes;
+  module.attr("MAX_ATTRIBUTE_BYTES") = kMaxAttributeBytes;
+  module.attr("MAX_DIMENSION_COUNT") = kMaxDimensionCount;
+  module.attr("MAX_ELEMENT_BYTES") = kMaxElementBytes;
 }
 
 void bind_index(nb::module_& module) {
@@ -190,6 +200,15 @@ void bind_epoch(nb::module_& module) {
            [](Epoch& self, std::string_view name) {
              call_blocking([&] { return self.delete_object(name); });
            })
+      .def("list_arrays",
+           [](Epoch& self) {
+             nb::list arrays;
+             for (const ObjectInfo& object : call_blocking([&] { return self.list_objects(); })) {
+               if (object.array)
+                 arrays.append(nb::make_tuple(object.name, to_tuple(*object.array)));
+             }
+             return arrays;
+           })
       .def("set_attribute",
            [](Epoch& self, std::string_view object_name, std::string_view name, uint8_t data_type,
               bool is_scalar, const nb::bytes& bytes) {
@@ -217,6 +236,11 @@ void bind_epoch(nb::module_& module) {
 void bind_readers(nb::module_& module) {
   nb::class_<ArrayReader>(module, "ArrayReader")
       .def("get_spec", [](const ArrayReader& self) { return to_tuple(self.get_spec()); })
+      .def("override_fill_value",
+           [](const ArrayReader& self, const nb::bytes& fill_value) {
+             const std::string_view view = get_view(fill_value);
+             return call_blocking([&] { return self.override_fill_value(view); });
+           })
       .def("read", [](const ArrayReader& self, nb::handle index, nb::handle destination) {
         const BufferLease lease(destination, PyBUF_STRIDES | PyBUF_WRITABLE);
         const MutableMemoryView view = map_buffer(index, lease.get());
@@ -385,6 +409,7 @@ void bind_client(nb::module_& module) {
 NB_MODULE(_core, module) {
   // Handles that daemon threads or other modules keep until exit are not leaks.
   nb::set_leak_warnings(false);
+  bind_limits(module);
   bind_index(module);
   bind_writers(module);
   bind_epoch(module);

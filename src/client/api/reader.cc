@@ -51,6 +51,14 @@ Future<Status> ArrayReader::read_async(const Selection& selection,
   return state_->get_client().run_async(read_array(state_, selection, destination));
 }
 
+Result<ArrayReader> ArrayReader::override_fill_value(std::string_view fill_value) const {
+  auto state = std::make_shared<State>(*state_);
+  ArraySpec& spec = state->object.array.value();
+  spec.fill_value = fill_value;
+  RETURN_IF_ERROR(validate_array_spec(spec));
+  return ArrayReader(std::move(state));
+}
+
 Result<std::string> KeyValueReader::get(std::string_view key) const {
   const std::string owned_key(key);
   Result<Values> values = get_many({&owned_key, 1});

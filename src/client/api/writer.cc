@@ -95,6 +95,10 @@ Status Epoch::delete_object(std::string_view name) {
   return state_->client->run(state_->object->delete_object(name));
 }
 
+Result<std::vector<ObjectInfo>> Epoch::list_objects() {
+  return state_->client->run(state_->object->list_objects());
+}
+
 Status Epoch::set_attribute(std::string_view object_name, std::string_view name,
                             const Attribute& value) {
   return state_->client->run(state_->object->set_attribute(object_name, name, value));

@@ -24,6 +24,15 @@ std::optional<ObjectState> EpochCatalog::find_declared(std::string_view name) co
   return ObjectState{declaration->second.user_count != 0, declaration->second.array};
 }
 
+ObjectStates EpochCatalog::list_declared() const {
+  const std::scoped_lock lock(mutex_);
+  ObjectStates states;
+  for (const auto& [name, declaration] : declarations_) {
+    states[name] = {declaration.user_count != 0, declaration.array};
+  }
+  return states;
+}
+
 void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec>& array) {
   const std::scoped_lock lock(mutex_);
   Declaration& declaration = declarations_[std::string(name)];

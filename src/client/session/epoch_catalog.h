@@ -15,6 +15,7 @@ struct ObjectState {
   bool exists = false;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
 };
+using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 
 // What the ranks of one client share about the catalog in one epoch. It only predicts what the
 // servers check at seal. Thread-safe.
@@ -26,6 +27,7 @@ class EpochCatalog {
 
   // Returns the object's state if this epoch commits; empty if no local rank has used the name.
   std::optional<ObjectState> find_declared(std::string_view name) const;
+  ObjectStates list_declared() const;
   // A rank starts to use the object, changes its shape, or deletes it.
   void add_user(std::string_view name, const std::optional<ArraySpec>& array);
   void update_spec(std::string_view name, const std::optional<ArraySpec>& array);

@@ -1,0 +1,62 @@
+// How a rank lists the objects that exist if its epoch commits.
+#include <absl/cleanup/cleanup.h>
+
+#include "client/array/object_metadata.h"
+#include "client/context.h"
+#include "client/rank_writer.h"
+#include "client/read/key_lister.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+// Returns the objects of a committed epoch that is at least `min_epoch`.
+Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession& session,
+                                                  EpochNumber min_epoch) {
+  ObjectStates states;
+  if (min_epoch == 0) co_return states;
+  ++session.server_wait_count;
+  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
+  const ReadTarget target{.container = session.container->id,
+                          .epoch = min_epoch,
+                          .is_lower_bound = true,
+                          .object = kCatalogObject};
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    auto page = co_await context.dispatcher.call(list_key_page(
+        context, target, std::nullopt, {.start_key = *start_key, .include_values = true}));
+    CO_RETURN_IF_ERROR(page);
+    for (const KeyValuePair& entry : page->entries) {
+      auto spec = decode_catalog_entry(entry.key, entry.value);
+      CO_RETURN_IF_ERROR(spec);
+      states[entry.key] = {true, *std::move(spec)};
+    }
+    start_key = std::move(page->next_start_key);
+  }
+  co_return states;
+}
+
+}  // namespace
+
+Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
+  if (!is_writable()) co_return co_await get_closed_error();
+  const EpochNumber min_epoch = session_->epoch->container->observed_epoch;
+  auto states = co_await list_committed_objects(context_, *session_->epoch, min_epoch);
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(states);
+
+  for (const auto& dependency : session_->dependencies) {
+    if (dependency->epoch <= min_epoch) continue;
+    for (const auto& [name, state] : dependency->catalog.list_declared()) (*states)[name] = state;
+  }
+  for (const auto& [name, entry] : catalog_) {
+    (*states)[name] = entry.object ? ObjectState{true, entry.object->array} : ObjectState();
+  }
+  std::vector<ObjectInfo> objects;
+  for (auto& [name, state] : *states) {
+    if (state.exists) objects.push_back({name, std::move(state.array)});
+  }
+  co_return objects;
+}
+
+}  // namespace epochstore::client
