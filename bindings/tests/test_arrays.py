@@ -94,7 +94,7 @@ def test_assignments_and_punches_match_numpy(container, selection_kind):
                     "C": values,
                     "F": np.asfortranarray(values),
                     "R": values[::-1],
-                    "S": 7.9,
+                    "S": 7.0,
                     "B": np.arange(shape[-1]),
                 }[layout]
             array[index] = values

@@ -1,15 +1,21 @@
 """Conversions between Python values and the plain types of the extension module."""
 
 import operator
+import reprlib
 from collections.abc import Iterable
 from typing import Any, SupportsIndex, TypeAlias
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from .errors import InvalidArgumentError
+from . import _core
+from ._casting import NUMERIC_KINDS, create_array
+from .errors import InvalidArgumentError, LimitExceededError
 
 ShapeLike: TypeAlias = SupportsIndex | Iterable[SupportsIndex]
+
+# Attributes whose names start with this hold the layout of datasets, and are not listed in `attrs`.
+RESERVED_PREFIX = "_epochstore/"
 
 # The values of epochstore::DataType; 0 marks a text attribute.
 _TEXT = 0
@@ -26,15 +32,15 @@ _DTYPES: dict[int, np.dtype[Any]] = dict(
 _DATA_TYPES = {dtype: data_type for data_type, dtype in _DTYPES.items()}
 
 
-def encode_dtype(dtype_like: DTypeLike) -> tuple[int, np.dtype[Any]]:
+def encode_dtype(subject: str, dtype_like: DTypeLike) -> tuple[int, np.dtype[Any]]:
     """Returns the DataType value and the dtype in native byte order."""
     dtype = np.dtype(dtype_like)
     if dtype.kind == "S":
         return _BYTES, dtype
-    if dtype.kind in "biufc" and (native_dtype := dtype.newbyteorder("=")) in _DATA_TYPES:
+    if dtype.kind in NUMERIC_KINDS and (native_dtype := dtype.newbyteorder("=")) in _DATA_TYPES:
         return _DATA_TYPES[native_dtype], native_dtype
     raise InvalidArgumentError(
-        f"dtype {dtype} is not supported; expected an integer, float, complex, bool or bytes dtype"
+        f"{subject} has dtype {dtype}; expected an integer, float, complex, bool or bytes dtype"
     )
 
 
@@ -77,23 +83,68 @@ def decode_key(key: bytes) -> str:
     return key.decode(errors="surrogateescape")
 
 
-def encode_attribute(name: str, value: object) -> tuple[int, bool, bytes]:
+def check_limit(subject: str, count: int, limit: int, unit: str = "bytes") -> None:
+    if count > limit:
+        raise LimitExceededError(f"{subject} has {count} {unit}; the limit is {limit}")
+
+
+def encode_text(subject: str, text: str, errors: str = "strict") -> bytes:
+    try:
+        return text.encode(errors=errors)
+    except UnicodeEncodeError as error:
+        raise InvalidArgumentError(f"{subject} is not valid Unicode: {error}") from None
+
+
+def check_name(subject: str, name: object) -> None:
+    """Applies the client library's rule for names, so that a call can fail before any update."""
+    if not isinstance(name, str) or not name or "\0" in name:
+        raise InvalidArgumentError(f"the name of {subject} must be a non-empty str without NUL")
+    subject = f"the name of {subject}"
+    check_limit(subject, len(encode_text(subject, name)), _core.MAX_NAME_BYTES)
+
+
+def check_pair(object_name: str, key: str, value: Any) -> None:
+    """Raises the error that putting `key` and `value` into a key-value object would raise."""
+    subject = f"key {reprlib.repr(key)} of object {object_name!r}"
+    check_limit(subject, len(encode_key(key)), _core.MAX_KEY_BYTES)
+    subject = f"the value of {subject}"
+    buffer = value if isinstance(value, np.ndarray) else np.asarray(memoryview(value))
+    if np.ma.is_masked(buffer) or buffer.dtype.hasobject or not buffer.flags.c_contiguous:
+        raise InvalidArgumentError(
+            f"{subject} must be a C-contiguous buffer without masked elements or Python objects"
+        )
+    check_limit(subject, buffer.nbytes, _core.MAX_VALUE_BYTES)
+
+
+def describe_attribute(object_name: str, name: object) -> str:
+    return f"attribute {name!r} of " + (repr(object_name) if object_name else "the container")
+
+
+def encode_attribute(object_name: str, name: str, value: object) -> tuple[int, bool, bytes]:
     """Returns (data_type, is_scalar, data). A list of strings is stored NUL-terminated."""
+    subject = describe_attribute(object_name, name)
+    check_name(subject, name)
+    data_type, is_scalar, data = _encode_attribute_value(subject, value)
+    check_limit(subject, len(data), _core.MAX_ATTRIBUTE_BYTES)
+    return data_type, is_scalar, data
+
+
+def _encode_attribute_value(subject: str, value: object) -> tuple[int, bool, bytes]:
     if isinstance(value, str):
-        return _TEXT, True, value.encode()
+        return _TEXT, True, encode_text(subject, value)
     if isinstance(value, bytes):
         return _BYTES, True, bytes(value)
-    array = np.asarray(value)
-    if array.ndim <= 1 and array.dtype.kind in "biufc":
-        data_type, dtype = encode_dtype(array.dtype)
-        return data_type, array.ndim == 0, array.astype(dtype).tobytes()
-    if array.ndim == 1 and isinstance(value, Iterable):
-        strings = list(value)
-        if all(isinstance(string, str) and "\0" not in string for string in strings):
-            return _BYTES, False, "".join(f"{string}\0" for string in strings).encode()
+    array = create_array(subject, value)
+    if array.ndim <= 1 and not np.ma.is_masked(array):
+        if array.dtype.kind in NUMERIC_KINDS and array.dtype.newbyteorder("=") in _DATA_TYPES:
+            data_type, dtype = encode_dtype(subject, array.dtype)
+            return data_type, array.ndim == 0, array.astype(dtype).tobytes()
+        if array.ndim == 1 and all(isinstance(item, str) and "\0" not in item for item in array):
+            text = "".join(f"{item}\0" for item in array)
+            return _BYTES, False, encode_text(subject, text, "surrogateescape")
     raise InvalidArgumentError(
-        f"attribute {name!r} has the value {value!r}; expected str, bytes, a number, or a "
-        "one-dimensional sequence of numbers or of strings without NUL"
+        f"{subject} has the value {reprlib.repr(value)}; expected str, bytes, a number, or a "
+        "one-dimensional sequence of strings without NUL or of numbers that one dtype represents"
     )
 
 

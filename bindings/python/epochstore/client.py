@@ -49,7 +49,7 @@ class Container:
             bool(independent),
             writer_timeout,
         )
-        return Epoch(number, handle)
+        return Epoch(number, handle, writer_count)
 
     def acquire_snapshot(
         self,

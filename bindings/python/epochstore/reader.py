@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import _core
 from ._array import ArrayDescription
-from ._conversion import decode_attribute, decode_key, encode_key, encode_keys
+from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
 from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
 from .errors import Error, InvalidArgumentError, NotFoundError
@@ -76,10 +76,19 @@ class ArrayReader(ArrayDescription):
         return np.asarray(self[...], dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Snapshot.open_array, (self._snapshot, self.name)
+        return _restore_array, (self._snapshot, self.name, self.fill_value)
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
+
+    def _override_fill_value(self, fill_value: Any) -> "ArrayReader":
+        """Returns a reader in which unwritten and punched elements read as `fill_value`."""
+        handle = self._handle.override_fill_value(np.asarray(fill_value, self.dtype).tobytes())
+        return ArrayReader(self._snapshot, self.name, handle)
+
+
+def _restore_array(snapshot: "Snapshot", name: str, fill_value: Any) -> ArrayReader:
+    return snapshot.open_array(name)._override_fill_value(fill_value)
 
 
 class KeyValueReader(Mapping[str, bytes]):
@@ -222,13 +231,16 @@ class Snapshot:
         return f"<epochstore.Snapshot of {self._container.name!r} at epoch {self.epoch}>"
 
     def _get_attributes(self, object_name: str) -> Mapping[str, Any]:
-        entries = self._handle.get_attributes(object_name)
+        entries = self._read_all_attributes(object_name).items()
         return MappingProxyType(
-            {
-                name: decode_attribute(data_type, is_scalar, data)
-                for name, data_type, is_scalar, data in entries
-            }
+            {name: value for name, value in entries if not name.startswith(RESERVED_PREFIX)}
         )
+
+    def _read_all_attributes(self, object_name: str) -> dict[str, Any]:
+        return {
+            name: decode_attribute(data_type, is_scalar, data)
+            for name, data_type, is_scalar, data in self._handle.get_attributes(object_name)
+        }
 
     def _close_at_exit(self) -> None:
         with contextlib.suppress(Error):

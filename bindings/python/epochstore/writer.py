@@ -1,8 +1,9 @@
 """One rank's updates to an open epoch."""
 
 import contextlib
+import itertools
 import threading
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
@@ -12,15 +13,19 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _core
 from ._array import ArrayDescription
+from ._casting import cast_scalar, cast_values, is_missing_value_marker
 from ._conversion import (
     ShapeLike,
+    check_pair,
+    describe_attribute,
     encode_attribute,
     encode_dtype,
     encode_key,
     encode_keys,
     encode_shape,
 )
-from ._indexing import list_parts, parse_index
+from ._dimensions import check_dimension_lengths
+from ._indexing import parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
 from .errors import Error, InvalidArgumentError
 
@@ -65,12 +70,13 @@ class _CommitFuture(Future[CommitResult]):
 class AttributeWriter:
     """Sets and deletes the attributes of an object or of the container."""
 
-    def __init__(self, epoch: "Epoch", object_name: str) -> None:
+    def __init__(self, epoch: "Epoch", object_name: str, fill_value: Any = None) -> None:
         self._epoch = epoch
         self._object_name = object_name
+        self._fill_value = fill_value
 
     def __setitem__(self, name: str, value: object) -> None:
-        encoded = encode_attribute(name, value)
+        encoded = self._encode_attribute(name, value)
         with self._epoch._lock:
             self._epoch._handle.set_attribute(self._object_name, name, *encoded)
 
@@ -79,19 +85,45 @@ class AttributeWriter:
             self._epoch._handle.delete_attribute(self._object_name, name)
 
     def update(self, attributes: Mapping[str, object]) -> None:
-        for name, value in attributes.items():
-            self[name] = value
+        """Sets all of `attributes`, or none if one is refused."""
+        arguments = [
+            (self._object_name, name, *self._encode_attribute(name, value))
+            for name, value in attributes.items()
+        ]
+        epoch = self._epoch
+        with epoch._lock:
+            epoch._apply_updates("attrs.update()", epoch._handle.set_attribute, arguments)
+
+    def _encode_attribute(self, name: str, value: object) -> tuple[int, bool, bytes]:
+        fill_value = self._fill_value
+        # Masked elements are stored as fill_value, and another _FillValue would make them data.
+        if (
+            name == "_FillValue"
+            and is_missing_value_marker(fill_value)
+            and not np.isnan(fill_value)
+        ):
+            subject = describe_attribute(self._object_name, name)
+            if cast_scalar(subject, value, fill_value.dtype) != fill_value:
+                raise InvalidArgumentError(
+                    f"{subject} is {value}; expected the array's fill_value {fill_value}"
+                )
+        return encode_attribute(self._object_name, name, value)
 
 
 class ArrayWriter(ArrayDescription):
-    """Accepts NumPy assignment. The values are copied before the assignment returns."""
+    """Accepts NumPy assignment. The values are copied before the assignment returns.
+
+    A value that the dtype cannot represent is refused, except that floating-point numbers are
+    rounded to a narrower floating-point dtype. Masked elements are stored as a nonzero fill_value.
+    """
 
     def __init__(self, epoch: "Epoch", name: str, handle: _core.ArrayWriter) -> None:
         super().__init__(name, handle.get_spec())
         self._epoch = epoch
         self._handle = handle
         self._resize_count = epoch._resize_count
-        self.attrs = AttributeWriter(epoch, name)
+        self._subject = f"array {name!r}"
+        self.attrs = AttributeWriter(epoch, name, self.fill_value)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -104,12 +136,15 @@ class ArrayWriter(ArrayDescription):
 
     def __setitem__(self, key: Any, value: ArrayLike) -> None:
         index = parse_index(key, self.shape)
-        values = np.asarray(value, self.dtype)
+        values = cast_values(self._subject, value, self.dtype, self.fill_value)
         if values.shape != index.shape:
             values = _broadcast_values(values, index.shape)
         with self._epoch._lock:
-            for selection, source in list_parts(index, values):
-                self._handle.write(selection, source)
+            if isinstance(index, _core.BasicIndex):
+                return self._handle.write(index, values)
+            self._epoch._apply_updates(
+                "an assignment", self._handle.write, index.list_parts(values)
+            )
 
     def punch(self, key: Any = ...) -> None:
         """Resets the elements that the index expression `key` selects to the fill value."""
@@ -117,8 +152,8 @@ class ArrayWriter(ArrayDescription):
         with self._epoch._lock:
             if isinstance(index, _core.BasicIndex):
                 return self._handle.punch(index)
-            for selection, _ in index.list_parts(np.broadcast_to(np.False_, index.shape)):
-                self._handle.punch(selection)
+            parts = index.list_parts(np.broadcast_to(np.False_, index.shape))
+            self._epoch._apply_updates("punch()", self._handle.punch, (part[:1] for part in parts))
 
     def resize(self, shape: ShapeLike) -> None:
         """Every rank that uses the array in this epoch must end with the same shape."""
@@ -150,6 +185,8 @@ class KeyValueWriter:
         self.attrs = AttributeWriter(epoch, name)
 
     def __setitem__(self, key: str, value: "ReadableBuffer") -> None:
+        if isinstance(value, np.ndarray):
+            check_pair(self.name, key, value)
         with self._epoch._lock:
             self._handle.put(encode_key(key), value)
 
@@ -159,8 +196,15 @@ class KeyValueWriter:
     def update(
         self, pairs: "Mapping[str, ReadableBuffer] | Iterable[tuple[str, ReadableBuffer]]"
     ) -> None:
-        for key, value in pairs.items() if isinstance(pairs, Mapping) else pairs:
-            self[key] = value
+        """Puts all of `pairs`, or none if one is refused.
+
+        An iterator cannot be checked in advance: a failure after its first pair aborts the epoch.
+        """
+        items = pairs.items() if isinstance(pairs, Mapping) else pairs
+        if isinstance(items, Collection):
+            for key, value in items:
+                check_pair(self.name, key, value)
+        self._epoch._apply_updates(f"update() of object {self.name!r}", self.__setitem__, items)
 
     def delete_keys(self, keys: Iterable[str]) -> None:
         encoded_keys = encode_keys(keys)
@@ -174,11 +218,13 @@ class Epoch:
     Leaving a `with` block commits and waits for the decision; an exception aborts.
     """
 
-    def __init__(self, number: int, handle: _core.Epoch) -> None:
+    def __init__(self, number: int, handle: _core.Epoch, writer_count: int) -> None:
         self.number = number
+        self._writer_count = writer_count
         self._handle = handle
         self._lock = threading.RLock()
         self._resize_count = 0
+        self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
         self._is_aborted = False
         self._is_finished = False
         register_handle(self)
@@ -201,9 +247,12 @@ class Epoch:
         """Creates the array, or opens it if it exists with the same specification.
 
         An omitted `chunk_shape` or `fill_value` is the stored one; for a new array it is an
-        automatic chunk shape, or 0.
+        automatic chunk shape, or 0. For xarray and NetCDF, a nonzero `fill_value` marks missing
+        values.
         """
-        data_type, native_dtype = encode_dtype(dtype)
+        data_type, native_dtype = encode_dtype(f"array {name!r}", dtype)
+        if fill_value is not None:
+            fill_value = cast_scalar(f"fill_value of array {name!r}", fill_value, native_dtype)
         with self._lock:
             handle = self._handle.require_array(
                 name,
@@ -211,7 +260,7 @@ class Epoch:
                 native_dtype.itemsize,
                 encode_shape("shape", shape),
                 () if chunk_shape is None else encode_shape("chunk_shape", chunk_shape),
-                b"" if fill_value is None else np.asarray(fill_value, native_dtype).tobytes(),
+                b"" if fill_value is None else fill_value.tobytes(),
                 () if dimension_names is None else dimension_names,
             )
             return ArrayWriter(self, name, handle)
@@ -237,14 +286,14 @@ class Epoch:
         unknown, and another call waits for it again.
         """
         with self._lock:
-            self._is_finished = True
+            self._finish_updates()
             result = self._handle.commit()
         return CommitResult(result.epoch, result.min_copy_count)
 
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         with self._lock:
-            self._is_finished = True
+            self._finish_updates()
             return _CommitFuture(self._handle.commit_async())
 
     def abort(self, reason: str = "abort() was called") -> None:
@@ -265,10 +314,44 @@ class Epoch:
         if exception_type is not None:
             self._abort_quietly(f"{exception_type.__name__} was raised")
         elif not self._is_aborted:
+            with self._lock, self._abort_on_failure("commit()"):
+                self._finish_updates()
             self.commit()
 
     def __repr__(self) -> str:
         return f"<epochstore.Epoch {self.number}>"
+
+    def _finish_updates(self) -> None:
+        # One rank of several cannot know which of the other arrays its peers replace.
+        if not self._is_finished and self._dataset_dimensions and self._writer_count == 1:
+            arrays = (ArrayDescription(*entry) for entry in self._handle.list_arrays())
+            check_dimension_lengths(arrays, self._dataset_dimensions)
+        self._is_finished = True
+
+    @contextlib.contextmanager
+    def _abort_on_failure(self, operation: str) -> Iterator[None]:
+        """Aborts the epoch if the block raises, so that part of `operation` never commits."""
+        try:
+            yield
+        except BaseException as error:
+            # After commit() the block has changed nothing, and the commit must go on.
+            if not self._is_finished:
+                was_aborted = self._is_aborted
+                self._abort_quietly(f"{operation} failed with {type(error).__name__}")
+                # The caller may catch `error`; leaving the `with` block then reports the abort.
+                self._is_aborted = was_aborted
+            raise
+
+    def _apply_updates(
+        self, operation: str, update: Callable[..., None], arguments: Iterable[tuple[Any, ...]]
+    ) -> None:
+        """Calls `update` with each of `arguments`. A failure after the first aborts the epoch."""
+        iterator = iter(arguments)
+        for first_arguments in itertools.islice(iterator, 1):
+            update(*first_arguments)
+        with self._abort_on_failure(operation):
+            for next_arguments in iterator:
+                update(*next_arguments)
 
     def _abort_quietly(self, reason: str) -> None:
         # If the abort is not delivered, the epoch still aborts after writer_timeout.

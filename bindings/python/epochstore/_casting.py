@@ -1,0 +1,164 @@
+"""Converts values to the dtype of an array, or refuses them.
+
+The only permitted change of a value is the rounding of a floating-point number to a narrower
+floating-point dtype.
+"""
+
+import numbers
+import reprlib
+from typing import Any, NoReturn
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import InvalidArgumentError
+
+NUMERIC_KINDS = "biufc"
+# Every integer of a smaller magnitude is exact in float64.
+_FLOAT64_INTEGER_LIMIT = np.float64(2**53)
+
+
+def is_missing_value_marker(fill_value: Any) -> bool:
+    """Returns whether an array's `fill_value` means "missing". The default of 0 is data."""
+    return isinstance(fill_value, np.number) and bool(fill_value != 0)
+
+
+def cast_values(
+    subject: str, value: Any, dtype: np.dtype[Any], fill_value: Any = None
+) -> NDArray[Any]:
+    """Returns `value` as an array of `dtype`, without a copy if it is one.
+
+    Masked elements become `fill_value`. `subject` names the destination in error messages.
+    """
+    if type(value) is np.ndarray and value.dtype == dtype:
+        return value
+    values = create_array(subject, value)
+    if not isinstance(values, np.ma.MaskedArray):
+        return _cast_array(subject, np.asarray(values), dtype)
+    is_valid = ~np.ma.getmaskarray(values)
+    if is_valid.all():
+        return _cast_array(subject, values.data, dtype)
+    if not is_missing_value_marker(fill_value):
+        raise InvalidArgumentError(
+            f"{subject} cannot store masked elements, because it has no nonzero numeric "
+            "fill_value; pass fill_value to require_array(), or assign values.filled(...)"
+        )
+    result = np.full(values.shape, fill_value, dtype)
+    result[is_valid] = _cast_array(subject, values.data[is_valid], dtype)
+    return result
+
+
+def cast_scalar(subject: str, value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Like cast_values(), for exactly one element. Returns an array without dimensions."""
+    values = cast_values(subject, value, dtype)
+    if values.size != 1:
+        raise InvalidArgumentError(f"{subject} has {values.size} elements; expected 1")
+    return values.reshape(())
+
+
+def create_array(subject: str, value: Any) -> NDArray[Any]:
+    """Like numpy.asanyarray(), but keeps the masks and the exact values of a sequence's items.
+
+    The result has dtype object if the common dtype of the items would change one of them.
+    """
+    if not isinstance(value, list | tuple):
+        return np.asanyarray(value)
+    try:
+        if _contains_masked_array(value):
+            items = [create_array(subject, item) for item in value]
+            data = create_array(subject, [np.ma.getdata(item) for item in items])
+            return np.ma.MaskedArray(data, [np.ma.getmaskarray(item) for item in items])
+        values = np.asarray(value)
+    except UnicodeDecodeError:  # The items mix str and bytes.
+        return np.asarray(value, object)
+    except ValueError as error:
+        raise InvalidArgumentError(f"{subject} received an invalid sequence: {error}") from None
+    if values.dtype.kind in "SU":
+        return np.asarray(value, object)
+    if values.dtype.kind in "fc" and (np.abs(values) >= _FLOAT64_INTEGER_LIMIT).any():
+        objects = np.asarray(value, object)
+        for item, converted in zip(objects.flat, values.flat, strict=True):
+            if np.asarray(item).dtype.kind in "iu" and int(item) != int(converted.real):
+                return objects
+    return values
+
+
+def _contains_masked_array(items: list[Any] | tuple[Any, ...]) -> bool:
+    item_types = set(map(type, items))
+    if any(issubclass(item_type, np.ma.MaskedArray) for item_type in item_types):
+        return True
+    return any(issubclass(item_type, list | tuple) for item_type in item_types) and any(
+        _contains_masked_array(item) for item in items if isinstance(item, list | tuple)
+    )
+
+
+def _cast_array(subject: str, values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    if values.dtype == dtype:
+        return values
+    if values.size == 0:
+        return np.empty(values.shape, dtype)
+    if values.dtype.kind in "OT":
+        items = [_cast_object(subject, item, dtype) for item in values.flat]
+        return np.array(items, dtype).reshape(values.shape)
+    if values.dtype.kind in "SU" and dtype.kind == "S":
+        encoded = np.char.encode(values, "utf-8") if values.dtype.kind == "U" else values
+        result = np.asarray(encoded, dtype)
+        is_kept = result == encoded
+    elif values.dtype.kind in NUMERIC_KINDS and dtype.kind in NUMERIC_KINDS:
+        with np.errstate(all="ignore"):
+            result, is_kept = _cast_numbers(values, dtype)
+    else:
+        raise InvalidArgumentError(
+            f"{subject} has dtype {dtype}, which cannot represent values of dtype {values.dtype}"
+        )
+    if not is_kept.all():
+        _refuse_value(subject, values.item(int(np.argmin(is_kept))), dtype)
+    return result
+
+
+def _cast_numbers(values: NDArray[Any], dtype: np.dtype[Any]) -> tuple[NDArray[Any], Any]:
+    """Returns the converted values, and which elements kept their value."""
+    if values.dtype.kind == "c" and dtype.kind != "c":
+        result, is_kept = _cast_numbers(values.real, dtype)
+        return result, is_kept & (values.imag == 0)
+    result = values.astype(dtype)
+    if values.dtype.kind == "b":
+        return result, np.True_
+    if dtype.kind == "b":
+        return result, result == values
+    if dtype.kind in "iu":
+        return result, _is_in_range(values, dtype) & (result == values)
+    if values.dtype.kind in "iu":
+        restored = result.real.astype(values.dtype)
+        return result, _is_in_range(result.real, values.dtype) & (restored == values)
+    return result, np.isfinite(result) == np.isfinite(values)
+
+
+def _is_in_range(values: NDArray[Any], integer_dtype: np.dtype[Any]) -> Any:
+    limits = np.iinfo(integer_dtype)
+    if values.dtype.kind != "f":
+        return (values >= limits.min) & (values <= limits.max)
+    # Both bounds are powers of two or 0, so float32 represents them exactly.
+    widened = values.astype(np.promote_types(values.dtype, np.float32), copy=False)
+    return (widened >= float(limits.min)) & (widened < float(limits.max + 1))
+
+
+def _cast_object(subject: str, item: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
+    values = np.asarray(item)
+    if values.dtype.kind == "O" and isinstance(item, numbers.Number):
+        # An integer beyond 64 bits, a Fraction or a Decimal.
+        try:
+            values = values.astype(np.float64)
+        except OverflowError:
+            _refuse_value(subject, item, dtype)
+        if values.item() != item:
+            _refuse_value(subject, item, dtype)
+    if values.dtype.kind == "O" or values.ndim != 0 or np.ma.is_masked(item):
+        _refuse_value(subject, item, dtype)
+    return _cast_array(subject, values, dtype)
+
+
+def _refuse_value(subject: str, value: Any, dtype: np.dtype[Any]) -> NoReturn:
+    raise InvalidArgumentError(
+        f"{subject} has dtype {dtype}, which cannot represent the value {reprlib.repr(value)}"
+    )
