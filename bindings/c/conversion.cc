@@ -14,6 +14,7 @@ thread_local std::string last_error_message;
 
 static_assert(EPOCHSTORE_INTERRUPTED == static_cast<int>(ErrorCode::kInterrupted));
 static_assert(EPOCHSTORE_DATA_LOST == static_cast<int>(ErrorCode::kDataLost));
+static_assert(EPOCHSTORE_FENCED == static_cast<int>(ErrorCode::kFenced));
 static_assert(EPOCHSTORE_BYTES == static_cast<int>(DataType::kBytes));
 
 Result<Selection> to_hyperslab(const epochstore_selection& selection) {

@@ -7,7 +7,8 @@ module epochstore_constants
     epochstore_epoch_closed = 5, epochstore_epoch_aborted = 6, epochstore_snapshot_released = 7, &
     epochstore_permission_denied = 8, epochstore_unavailable = 9, epochstore_timeout = 10, &
     epochstore_no_space = 11, epochstore_corruption = 12, epochstore_io_error = 13, &
-    epochstore_limit_exceeded = 14, epochstore_version_mismatch = 15, epochstore_data_lost = 18
+    epochstore_limit_exceeded = 14, epochstore_version_mismatch = 15, epochstore_data_lost = 18, &
+    epochstore_fenced = 19
 
   integer, parameter :: epochstore_int8 = 1, epochstore_int16 = 2, epochstore_int32 = 3, &
     epochstore_int64 = 4, epochstore_float32 = 10, epochstore_float64 = 11, &

@@ -29,6 +29,7 @@ enum class ErrorCode : uint8_t {
   kInterrupted = 16,
   kNotLeader = 17,  // Internal: the client library retries at the leader.
   kDataLost = 18,   // No intact copy exists. Reads fail until the data is overwritten or deleted.
+  kFenced = 19,  // Another run owns the container. The epoch did not commit; the caller must stop.
 };
 
 // Returns the snake_case name of `code`, such as "epoch_closed".

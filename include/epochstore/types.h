@@ -121,10 +121,25 @@ struct EpochOptions {
   std::string run_id;  // Unique per job launch, equal on all ranks.
   uint32_t rank = 0;
   uint32_t writer_count = 1;
-  // By default the epoch aborts if an earlier epoch of this rank aborts whose outcome the caller
-  // has not observed. An independent epoch, such as a full checkpoint, needs no such base.
+  // By default an epoch is an increment to its base: the epoch that this client last opened as a
+  // snapshot or committed, or else the highest committed epoch at its first join. It aborts if
+  // another run has since updated an array, key or attribute that it updates, or if an earlier
+  // epoch of this rank aborts whose outcome the caller has not observed. An independent epoch, such
+  // as a full checkpoint, needs no base.
   bool independent = false;
   std::optional<std::chrono::milliseconds> writer_timeout;
+  // Replaces the default base. The epoch then aborts if another run has since updated anything.
+  std::optional<EpochNumber> base_epoch;
+  // Of this run's Takeover, or 0. The join fails with kFenced after any later takeover.
+  uint64_t owner_generation = 0;
+  // For tools that write once. The join fails with kConflict while the run that opened the last
+  // epoch is alive, since that run may count on the next epoch number.
+  bool yields_to_active_run = false;
+};
+
+struct TakeoverOptions {
+  std::string run_id;
+  bool force = false;  // Also fences an owner that is alive.
 };
 
 struct CommitResult {

@@ -8,11 +8,26 @@
 namespace epochstore {
 
 std::string_view get_error_name(ErrorCode code) {
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"ok", "invalid_argument", "not_found", "already_exists", "conflict", "epoch_closed",
-       "epoch_aborted", "snapshot_released", "permission_denied", "unavailable", "timeout",
-       "no_space", "corruption", "io_error", "limit_exceeded", "version_mismatch", "interrupted",
-       "not_leader", "data_lost"});
+  static constexpr auto kNames = std::to_array<std::string_view>({"ok",
+                                                                  "invalid_argument",
+                                                                  "not_found",
+                                                                  "already_exists",
+                                                                  "conflict",
+                                                                  "epoch_closed",
+                                                                  "epoch_aborted",
+                                                                  "snapshot_released",
+                                                                  "permission_denied",
+                                                                  "unavailable",
+                                                                  "timeout",
+                                                                  "no_space",
+                                                                  "corruption",
+                                                                  "io_error",
+                                                                  "limit_exceeded",
+                                                                  "version_mismatch",
+                                                                  "interrupted",
+                                                                  "not_leader",
+                                                                  "data_lost",
+                                                                  "fenced"});
   const auto index = static_cast<size_t>(code);
   return index < kNames.size() ? kNames[index] : "unknown_error";
 }

@@ -110,6 +110,12 @@ class DataLostError(Error):
     code = 18
 
 
+class FencedError(Error):
+    """Another run owns the container. The epoch did not commit, and this run must stop."""
+
+    code = 19
+
+
 _CLASS_BY_CODE = {error_class.code: error_class for error_class in Error.__subclasses__()}
 
 

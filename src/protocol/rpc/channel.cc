@@ -21,7 +21,7 @@ wire::Error encode_error(const Status& status) {
 
 Status decode_error(const wire::Error& error) {
   const bool is_known =
-      error.code() != 0 && error.code() <= static_cast<uint32_t>(ErrorCode::kNotLeader);
+      error.code() != 0 && error.code() <= static_cast<uint32_t>(ErrorCode::kFenced);
   return {is_known ? static_cast<ErrorCode>(error.code()) : ErrorCode::kIoError, error.message()};
 }
 
