@@ -80,6 +80,8 @@ struct RoleUsage {
   double used_bytes = 0;
   double aggregated_record_count = 0;
   double pending_aggregation_count = 0;
+  double repaired_batch_count = 0;
+  double election_count = 0;
 };
 
 struct Usage {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "benchmarks/checkpoint/clock.h"
+#include "benchmarks/checkpoint/host_relay.h"
 #include "benchmarks/checkpoint/report.h"
 #include "benchmarks/checkpoint/supervisor.h"
 #include "benchmarks/checkpoint/verifier.h"
@@ -28,16 +29,23 @@ struct AttemptOutcome {
   uint32_t commit_count = 0;
   std::optional<std::string> abort_reason;
   uint32_t min_copy_count = UINT32_MAX;
+  double start_time = 0;
+  double join_seconds = 0;
+  double blocked_seconds = 0;
   double acknowledgement_time = 0;
   double decision_time = 0;
   uint64_t written_bytes = 0;
 
   void add_arrival(const Arrival& arrival) {
+    if (arrival.has_join_time()) {
+      join_seconds = std::max(join_seconds, arrival.join_time() - start_time);
+    }
     if (arrival.is_aborted()) {
       abort_reason = arrival.abort_reason();
       return;
     }
     ++commit_count;
+    blocked_seconds = std::max(blocked_seconds, arrival.blocked_seconds());
     min_copy_count = std::min(min_copy_count, arrival.min_copy_count());
     acknowledgement_time = std::max(acknowledgement_time, arrival.acknowledgement_time());
     decision_time = std::max(decision_time, arrival.decision_time());
@@ -65,8 +73,14 @@ class Driver {
 
   Status run_benchmark() {
     RETURN_IF_ERROR(deployment_.create_container(container_name_));
-    RETURN_IF_ERROR(run_phase(Release::CONNECT));
-    RETURN_IF_ERROR(run_checkpoints());
+    if (options_.link_sink_port != 0) RETURN_IF_ERROR(measure_link_roofline());
+    measurements_.launch_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
+    Status status = connect_workers();
+    if (status.is_ok()) status = run_checkpoints();
+    // The counts of elections and repairs also help to explain a failure.
+    measurements_.checkpoint_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(deployment_.finish_checkpoints(measurements_.details, start_time_));
     measure_idle_usage();
     if (options_.idle_read_seconds != 0) RETURN_IF_ERROR(run_idle_reads());
     check_observed_epochs();
@@ -91,6 +105,25 @@ class Driver {
     return workers_.run_phase(make_release(phase), [this](const Arrival& arrival) {
       merge_results(measurements_.reads, arrival);
     });
+  }
+
+  Status measure_link_roofline() {
+    RETURN_IF_ERROR(run_phase(Release::CONNECT_TO_SINKS));
+    const double start_time = get_time();
+    RETURN_IF_ERROR(run_phase(Release::SEND_TO_SINKS));
+    measurements_.link_roofline_bytes_per_second =
+        static_cast<double>(options_.workload.epoch_bytes) / (get_time() - start_time);
+    return {};
+  }
+
+  Status connect_workers() {
+    const double start_time = get_time();
+    double connect_time = start_time;
+    RETURN_IF_ERROR(workers_.run_phase(make_release(Release::CONNECT), [&](const Arrival& arrival) {
+      connect_time = std::max(connect_time, arrival.connect_time());
+    }));
+    measurements_.connect_seconds = connect_time - start_time;
+    return {};
   }
 
   uint32_t get_step_count() const { return measurements_.steps.size(); }
@@ -126,11 +159,10 @@ class Driver {
     }
     sampler.request_stop();
     RETURN_IF_ERROR(run_phase(Release::STOP_READING));
-    measurements_.checkpoint_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
     measurements_.writer_cpu_seconds =
         workers_.sum_cpu_seconds(writers) - initial_writer_cpu_seconds;
     measurements_.client_peak_resident_bytes = workers_.get_max_peak_resident_bytes();
-    return deployment_.finish_checkpoints(measurements_.details, start_time_);
+    return {};
   }
 
   Status run_step(uint32_t step) {
@@ -150,6 +182,8 @@ class Driver {
     measurements_.steps.push_back({.epoch = last_epoch_,
                                    .start_time = start_time - start_time_,
                                    .end_time = end_time - start_time_,
+                                   .join_seconds = outcome->join_seconds,
+                                   .blocked_seconds = outcome->blocked_seconds,
                                    .commit_seconds = end_time - outcome->acknowledgement_time,
                                    .user_bytes = outcome->written_bytes,
                                    .min_copy_count = outcome->min_copy_count});
@@ -185,7 +219,7 @@ class Driver {
     Release release = make_release(Release::CHECKPOINT);
     if (has_successor) release.set_abandoned_epoch(++last_epoch_);
     release.set_epoch(++last_epoch_);
-    AttemptOutcome outcome;
+    AttemptOutcome outcome{.start_time = get_time()};
     WriterFault fault;
     RETURN_IF_ERROR(workers_.run_phase(release, [&](const Arrival& arrival) {
       if (arrival.is_failing()) {
@@ -204,6 +238,10 @@ class Driver {
     if (has_successor) {
       workers_.replace_first_writer();
       measurements_.abort_reasons.push_back(fault.abort_reason);
+    }
+    if (!measurements_.launch_seconds) {
+      measurements_.launch_seconds =
+          measurements_.connect_seconds.value_or(0) + outcome.join_seconds;
     }
     describe_writer_fault(fault, outcome);
     return outcome;

@@ -5,12 +5,15 @@
 
 #include "common/error.h"
 #include "common/hash.h"
+#include "config/address.h"
+#include "config/config.h"
 #include "epochstore/limits.h"
 
 namespace epochstore::bench {
 namespace {
 
-constexpr uint32_t kMaxProcessCount = 10'000;
+constexpr uint32_t kMaxProcessCount = 100'000;
+constexpr uint32_t kMaxFieldCount = 100'000;
 
 const std::map<std::string, Fault>& get_faults() {
   static const std::map<std::string, Fault> faults{
@@ -60,6 +63,11 @@ std::optional<std::string> find_conflict(const CheckpointOptions& options) {
   if (options.host_count > 1 && (is_local || options.rendezvous_address.empty())) {
     return "--host-count above 1 requires --config and --rendezvous";
   }
+  if (options.link_sink_port != 0 && is_local) return "--link-sink-port requires --config";
+  if (options.workload.field_count != WorkloadOptions().field_count &&
+      options.workload.pattern != "tiles") {
+    return "--fields requires --pattern tiles";
+  }
   if (!is_local && (options.has_node_fault() || removes_server)) {
     return "node faults and --measure-rebuild require a local cluster: omit --config";
   }
@@ -86,6 +94,22 @@ std::optional<std::string> find_conflict(const CheckpointOptions& options) {
   return std::nullopt;
 }
 
+Status add_link_sink_addresses(CheckpointOptions& options) {
+  const auto config = load_config(options.config_path);
+  RETURN_IF_ERROR(config);
+  for (const auto& server : config->servers) {
+    if (server.is_removed) continue;
+    const auto address = split_address(server.address);
+    RETURN_IF_ERROR(address);
+    options.link_sink_addresses.push_back(
+        fmt::format("{}:{}", address->host, options.link_sink_port));
+  }
+  if (!options.link_sink_addresses.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--link-sink-port requires servers, but {} lists none",
+                    options.config_path.native());
+}
+
 }  // namespace
 
 std::string get_fault_name(Fault fault) {
@@ -98,6 +122,8 @@ void add_workload_options(CLI::App& command, CheckpointOptions& options) {
   command.option_defaults()->always_capture_default();
   command.add_option("--pattern", workload.pattern, "Access pattern")
       ->check(CLI::IsMember(get_patterns()));
+  command.add_option("--fields", workload.field_count, "Arrays of tiles: three 3-D per two 2-D")
+      ->check(CLI::Range(1U, kMaxFieldCount));
   command.add_option("--writers", workload.writer_count, "Ranks")
       ->check(CLI::Range(1U, kMaxWriterCount));
   command.add_option("--writer-processes", options.writer_process_count, "0: 8 per host")
@@ -167,12 +193,16 @@ void add_cluster_options(CLI::App& command, CheckpointOptions& options) {
   command.add_option("--host-index", options.host_index, "This host's index; 0 prints the result");
   command.add_option("--rendezvous", options.rendezvous_address,
                      "HOST:PORT on which host 0 listens for the other hosts");
+  command.add_option(
+      "--link-sink-port", options.link_sink_port,
+      "Measure the link roofline first, to a link-sink at this port on each server's host");
 }
 
 Status complete_options(CheckpointOptions& options) {
   apply_defaults(options);
   const auto conflict = find_conflict(options);
-  return conflict ? Status(ErrorCode::kInvalidArgument, *conflict) : Status();
+  if (conflict) return {ErrorCode::kInvalidArgument, *conflict};
+  return options.link_sink_port == 0 ? Status() : add_link_sink_addresses(options);
 }
 
 uint64_t hash_options(const CheckpointOptions& options) {
@@ -182,7 +212,8 @@ uint64_t hash_options(const CheckpointOptions& options) {
                       options.writer_process_count, options.reader_count,
                       options.reader_process_count, options.restart_rank_count, options.chunk_bytes,
                       options.writer_timeout_ms, options.host_count, options.hot_position_count,
-                      options.has_ready_successor, workload.series_step_count);
+                      options.has_ready_successor, workload.series_step_count, workload.field_count,
+                      options.link_sink_port);
 }
 
 }  // namespace epochstore::bench

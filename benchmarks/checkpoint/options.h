@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "benchmarks/checkpoint/workload.h"
 #include "epochstore/status.h"
@@ -51,6 +52,8 @@ struct CheckpointOptions {
   uint32_t host_index = 0;
   uint32_t host_count = 1;
   std::string rendezvous_address;
+  uint16_t link_sink_port = 0;
+  std::vector<std::string> link_sink_addresses;  // One per server; derived from the config.
 
   uint32_t server_count = 12;
   uint32_t coordinator_count = 3;

@@ -47,16 +47,20 @@ class TilesWorkload final : public Workload {
  public:
   explicit TilesWorkload(const WorkloadOptions& options)
       : Workload(options, {.owned_key_count = uint64_t{3} * options.writer_count}),
+        volume_count_(options.field_count / 5 * 3 + std::min(options.field_count % 5, 3U)),
+        surface_count_(options.field_count - volume_count_),
         tile_(choose_tile_shape(options)),
         grid_(divide_rounding_up(uint64_t{3} * options.writer_count, 2), tile_.height, tile_.width,
               options.seed),
         is_ocean_(grid_.get_cell_count()) {
     const uint64_t height = grid_.rows.get_length();
     const uint64_t width = grid_.columns.get_length();
-    for (const char* name : {"temperature", "salinity", "velocity"}) {
-      add_array({name, {tile_.level_count, height, width}});
+    for (uint32_t index = 0; index < volume_count_; ++index) {
+      add_array({"volume_" + std::to_string(index), {tile_.level_count, height, width}});
     }
-    for (const char* name : {"surface_height", "ice_thickness"}) add_array({name, {height, width}});
+    for (uint32_t index = 0; index < surface_count_; ++index) {
+      add_array({"surface_" + std::to_string(index), {height, width}});
+    }
     assign_ocean_cells();
   }
 
@@ -64,18 +68,16 @@ class TilesWorkload final : public Workload {
     const Range rows = grid_.get_rows(ocean_cells_[rank]);
     const Range columns = grid_.get_columns(ocean_cells_[rank]);
     std::vector<ArrayAccess> writes;
-    for (uint32_t array = 0; array < kVolumeCount; ++array) {
+    for (uint32_t array = 0; array < volume_count_; ++array) {
       append_boxes(writes, array, {{0, tile_.level_count}, rows, columns});
     }
-    for (uint32_t array = kVolumeCount; array < kVolumeCount + kSurfaceCount; ++array) {
+    for (uint32_t array = volume_count_; array < volume_count_ + surface_count_; ++array) {
       append_boxes(writes, array, {rows, columns});
     }
     return writes;
   }
 
  private:
-  static constexpr uint32_t kVolumeCount = 3;
-  static constexpr uint32_t kSurfaceCount = 2;
   struct TileShape {
     uint64_t level_count;
     double height;
@@ -83,16 +85,16 @@ class TilesWorkload final : public Workload {
   };
 
   // Rows keep their 90 elements as the bytes scale down; the height and the levels shrink.
-  static TileShape choose_tile_shape(const WorkloadOptions& options) {
+  TileShape choose_tile_shape(const WorkloadOptions& options) const {
     const double element_count =
         static_cast<double>(get_element_count(options)) / options.writer_count;
-    const double width = std::clamp(element_count / 20, 1.0, 90.0);
+    const double width = std::clamp(element_count / (4.0 * options.field_count), 1.0, 90.0);
     const double row_count = element_count / width;
     const double plane_count = row_count / std::min(std::sqrt(row_count), 90.0);
     const double level_count =
-        std::max(1.0, std::round((plane_count - kSurfaceCount) / kVolumeCount));
+        std::max(1.0, std::round((plane_count - surface_count_) / volume_count_));
     return {static_cast<uint64_t>(level_count),
-            row_count / (level_count * kVolumeCount + kSurfaceCount), width};
+            row_count / (level_count * volume_count_ + surface_count_), width};
   }
 
   // The lowest cells of a smooth elevation field are ocean, so that land is contiguous.
@@ -130,9 +132,11 @@ class TilesWorkload final : public Workload {
     for (const uint64_t cell : ocean_cells_) {
       area += grid_.get_rows(cell).get_length() * grid_.get_columns(cell).get_length();
     }
-    return area * (kVolumeCount * tile_.level_count + kSurfaceCount) * steps.size();
+    return area * (volume_count_ * tile_.level_count + surface_count_) * steps.size();
   }
 
+  uint32_t volume_count_;   // 3-D arrays, which come first.
+  uint32_t surface_count_;  // 2-D arrays.
   TileShape tile_;
   Grid grid_;
   std::vector<bool> is_ocean_;

@@ -51,6 +51,7 @@ void add_checkpoint_fields(Json& report, const Measurements& measurements) {
   std::vector<double> commit_seconds;
   std::vector<double> commit_gaps;
   double total_seconds = 0;
+  double blocked_seconds = 0;
   uint32_t min_copy_count = measurements.steps.empty() ? 0 : UINT32_MAX;
   const StepMeasurement* previous = nullptr;
   for (const StepMeasurement& step : measurements.steps) {
@@ -58,6 +59,7 @@ void add_checkpoint_fields(Json& report, const Measurements& measurements) {
     commit_seconds.push_back(step.commit_seconds);
     if (previous != nullptr) commit_gaps.push_back(step.end_time - previous->end_time);
     total_seconds += step.get_seconds();
+    blocked_seconds = std::max(blocked_seconds, step.blocked_seconds);
     min_copy_count = std::min(min_copy_count, step.min_copy_count);
     previous = &step;
   }
@@ -67,9 +69,34 @@ void add_checkpoint_fields(Json& report, const Measurements& measurements) {
   report["min_copy_count"] = min_copy_count;
   report["checkpoint_seconds"] = summarize_values(checkpoint_seconds);
   report["commit_seconds"] = summarize_values(commit_seconds);
+  report["blocked_seconds"] = blocked_seconds;
   report["max_commit_gap_seconds"] = find_percentile(commit_gaps, 1).value_or(0);
   report["user_bytes"] = static_cast<uint64_t>(sum_user_bytes(measurements));
   report["write_bytes_per_second"] = sum_user_bytes(measurements) / total_seconds;
+}
+
+void add_launch_fields(Json& report, const Measurements& measurements) {
+  report["connect_seconds"] = convert_to_json(measurements.connect_seconds);
+  report["launch_seconds"] = convert_to_json(measurements.launch_seconds);
+  if (!measurements.launch_usage || !measurements.checkpoint_usage) return;
+  const Usage& initial = *measurements.launch_usage;
+  const Usage& final = *measurements.checkpoint_usage;
+  report["election_count"] =
+      std::llround(final.coordinators.election_count - initial.coordinators.election_count);
+  report["repaired_batch_count"] =
+      std::llround(final.servers.repaired_batch_count - initial.servers.repaired_batch_count);
+}
+
+void add_link_roofline_fields(Json& report, const Measurements& measurements) {
+  if (!measurements.link_roofline_bytes_per_second) return;
+  const double roofline = *measurements.link_roofline_bytes_per_second;
+  std::vector<double> shares;
+  shares.reserve(measurements.steps.size());
+  for (const StepMeasurement& step : measurements.steps) {
+    shares.push_back(static_cast<double>(step.user_bytes) / step.get_seconds() / roofline);
+  }
+  report["link_roofline_bytes_per_second"] = roofline;
+  report["link_roofline_share"] = summarize_values(shares);
 }
 
 // Returns the read latencies of each of the ascending, disjoint `intervals`. A read belongs to the
@@ -225,6 +252,8 @@ Json list_epochs(const Measurements& measurements) {
         {{"epoch", step.epoch},
          {"start_time", step.start_time},
          {"checkpoint_seconds", step.get_seconds()},
+         {"join_seconds", step.join_seconds},
+         {"blocked_seconds", step.blocked_seconds},
          {"commit_seconds", step.commit_seconds},
          {"user_bytes", step.user_bytes},
          {"min_copy_count", step.min_copy_count},
@@ -269,7 +298,9 @@ Json build_report(const CheckpointOptions& options, const Measurements& measurem
               {"restart_rank_count", options.restart_rank_count},
               {"violation_count", reads.violation_count()},
               {"verified_bytes", reads.verified_bytes()}};
+  add_launch_fields(report, measurements);
   add_checkpoint_fields(report, measurements);
+  add_link_roofline_fields(report, measurements);
   add_read_fields(report, options, measurements);
   add_aging_fields(report, measurements);
   add_usage_fields(report, measurements);

@@ -13,6 +13,8 @@ struct StepMeasurement {
   EpochNumber epoch = 0;
   double start_time = 0;
   double end_time = 0;
+  double join_seconds = 0;
+  double blocked_seconds = 0;
   double commit_seconds = 0;
   uint64_t user_bytes = 0;
   uint32_t min_copy_count = 0;
@@ -33,8 +35,13 @@ struct Measurements {
   Arrival reads;                           // Merged over all workers and phases.
   std::vector<UsageSample> timeline;
 
-  Usage initial_usage;
-  std::optional<Usage> checkpoint_usage;  // After the last commit.
+  std::optional<double> link_roofline_bytes_per_second;  // User bytes.
+  std::optional<double> connect_seconds;
+  std::optional<double> launch_seconds;
+
+  std::optional<Usage> launch_usage;      // Before the workers connect.
+  Usage initial_usage;                    // Before the first checkpoint.
+  std::optional<Usage> checkpoint_usage;  // After the last commit, or an earlier error.
   std::optional<Usage> idle_usage;        // Once aggregation is idle.
   double idle_time = 0;                   // When it became idle.
   std::optional<double> idle_read_time;   // When the readers resumed.

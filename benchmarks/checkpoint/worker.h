@@ -51,8 +51,18 @@ std::unique_ptr<WorkerRole> create_writer_role(WorkerContext& context);
 std::unique_ptr<WorkerRole> create_reader_role(WorkerContext& context);
 
 Status send_arrival(const ScopedDescriptor& socket, Arrival arrival);
-// Runs all phases, and returns whether the driver reported a passed run.
-Result<bool> run_worker(const CheckpointOptions& options, const Backend& backend,
-                        const ScopedDescriptor& socket, uint32_t worker_index);
+// Returns the time until which a process that starts to wait now waits for the next release.
+double get_release_deadline(const CheckpointOptions& options);
+
+struct WorkerProcess {
+  uint32_t worker_index = 0;
+  pid_t pid = 0;
+  ScopedDescriptor socket;
+};
+
+// Forks this host's workers, and waits until they are ready for the first release. Worker n runs on
+// host n % host_count. The caller must have no other thread.
+Result<std::vector<WorkerProcess>> fork_workers(const CheckpointOptions& options,
+                                                const Backend& backend);
 
 }  // namespace epochstore::bench

@@ -30,28 +30,29 @@ class WorkerGroup {
   uint64_t get_max_peak_resident_bytes() const { return max_peak_resident_bytes_; }
 
  private:
-  struct Worker {
+  // The connection to one worker of this host, or to all workers of another host.
+  struct Link {
     ScopedDescriptor socket;
-    pid_t pid = 0;  // 0 on another host.
-    // The lowest difference between the receive time and the send time of a message.
+    uint32_t host_index = 0;
+    uint32_t worker_index = 0;  // On host 0.
+    // The lowest difference between the receive time and the relay time of a message.
     double clock_offset = std::numeric_limits<double>::infinity();
-    double cpu_seconds = 0;
   };
 
   explicit WorkerGroup(const CheckpointOptions& options)
-      : options_(&options), workers_(options.get_worker_count()) {}
+      : options_(&options), cpu_seconds_(options.get_worker_count()) {}
 
-  Status fork_worker(const Backend& backend, uint32_t index);
-  Status accept_workers(double deadline);
-  Result<Arrival> receive_arrival(uint32_t index, double deadline);
+  Status accept_hosts();
+  Result<Arrival> receive_arrival(Link& link, double deadline);
+  std::string describe_link(const Link& link) const;
   std::string describe_worker(uint32_t index) const;
 
   const CheckpointOptions* options_;
-  std::vector<Worker> workers_;
+  std::vector<Link> links_;
+  std::vector<double> cpu_seconds_;  // By worker index.
+  pid_t first_writer_pid_ = 0;
+  bool is_first_writer_replaced_ = false;
   uint64_t max_peak_resident_bytes_ = 0;
 };
-
-// Runs the workers of a host other than host 0, and returns the exit code.
-int run_secondary_host(const CheckpointOptions& options, const Backend& backend);
 
 }  // namespace epochstore::bench

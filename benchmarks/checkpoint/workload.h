@@ -20,6 +20,7 @@ inline constexpr uint64_t kMaxCallElementCount = (uint64_t{8} << 20) / kElementB
 struct WorkloadOptions {
   std::string pattern = "tiles";
   uint32_t writer_count = 200;
+  uint32_t field_count = 5;  // Arrays of `tiles`.
   uint64_t epoch_bytes = 200'000'000;
   uint64_t seed = 1;
   uint32_t value_bytes = 0;

@@ -157,6 +157,20 @@ TEST(WorkloadTest, CheckpointHasTheRequestedSize) {
   }
 }
 
+TEST(WorkloadTest, FieldCountDividesTheCheckpointWithoutChangingItsSize) {
+  for (const auto& [field_count, volume_count] :
+       std::map<uint32_t, uint32_t>{{1, 1}, {4, 3}, {5, 3}, {100, 60}, {1001, 601}}) {
+    const auto workload = create_workload(
+        {.writer_count = 2000, .field_count = field_count, .epoch_bytes = 10'000'000'000});
+    const std::vector<ArrayDefinition> arrays = workload->list_arrays(0);
+    const auto is_volume = [](const ArrayDefinition& array) { return array.shape.size() == 3; };
+    EXPECT_EQ(arrays.size(), field_count);
+    EXPECT_EQ(std::ranges::count_if(arrays, is_volume), volume_count);
+    const uint64_t byte_count = workload->count_visible_bytes(std::vector<uint32_t>{0});
+    EXPECT_NEAR(static_cast<double>(byte_count), 1e10, 3e8) << field_count;
+  }
+}
+
 RC_GTEST_PROP(PayloadTest, FillMatchesGatherOfSingleElements,
               (uint64_t stream, uint32_t first_index)) {
   std::vector<uint64_t> elements(*rc::gen::inRange(0U, 200U));

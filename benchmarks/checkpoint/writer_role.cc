@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "benchmarks/checkpoint/clock.h"
+#include "benchmarks/checkpoint/link_roofline.h"
 #include "benchmarks/checkpoint/verifier.h"
 #include "benchmarks/checkpoint/worker.h"
 #include "common/error.h"
@@ -18,9 +19,16 @@ constexpr uint64_t kRestartKeyBatchCount = 4096;
 class WriterRole final : public WorkerRole {
  public:
   explicit WriterRole(WorkerContext& context)
-      : context_(context), options_(context.options), workload_(*context.workload) {}
+      : context_(context),
+        options_(context.options),
+        workload_(*context.workload),
+        link_source_(options_, context.process_index) {}
 
   Status run_phase(const Release& release, Arrival& result) override {
+    if (release.phase() == Release::CONNECT_TO_SINKS && !context_.is_replacement) {
+      return link_source_.connect_to_sinks();
+    }
+    if (release.phase() == Release::SEND_TO_SINKS) return link_source_.send_shares();
     if (release.phase() == Release::CONNECT) cache_writes();
     if (release.phase() == Release::RESTART) return read_checkpoint(result);
     if (release.phase() != Release::CHECKPOINT) return {};
@@ -89,18 +97,30 @@ class WriterRole final : public WorkerRole {
     arrays_ = workload_.list_arrays(step);
     has_pending_corruption_ = options_.should_corrupt_write && context_.process_index == 0 &&
                               step + 1 == options_.workload.step_count;
+    const double open_time = get_time();
     auto writer = context_.session->open_epoch(epoch, ranks, arrays_, commits,
                                                /*is_independent=*/release.abandoned_epoch() != 0);
     RETURN_IF_ERROR(writer);
+    result.set_join_time(get_time());
     for (uint32_t rank = ranks.begin; rank < ranks.end; ++rank) {
-      RETURN_IF_ERROR((*writer)->begin_rank(rank));
+      blocked_seconds_ = result.join_time() - open_time;
+      RETURN_IF_ERROR(time_call([&] { return (*writer)->begin_rank(rank); }));
       RETURN_IF_ERROR(write_arrays(**writer, *history, rank, result));
       RETURN_IF_ERROR(write_keys(**writer, *history, rank, result));
       if (rank == std::midpoint(ranks.begin, ranks.end))
         RETURN_IF_ERROR(fail_if_fault_target(step));
-      RETURN_IF_ERROR((*writer)->finish_rank());
+      RETURN_IF_ERROR(time_call([&] { return (*writer)->finish_rank(); }));
+      result.set_blocked_seconds(std::max(result.blocked_seconds(), blocked_seconds_));
     }
     return writer;
+  }
+
+  // Adds the duration of a call into the store to the current rank's blocked time.
+  Status time_call(const auto& call) {
+    const double start_time = get_time();
+    Status status = call();
+    blocked_seconds_ += get_time() - start_time;
+    return status;
   }
 
   Status write_arrays(EpochWriter& writer, History history, uint32_t rank, Arrival& result) {
@@ -112,7 +132,7 @@ class WriterRole final : public WorkerRole {
       const std::span elements(buffer_.data(), element_count);
       workload_.fill_written_elements(history.back(), write, arrays_[write.array].shape, elements);
       if (std::exchange(has_pending_corruption_, false)) elements.front() ^= 1;
-      RETURN_IF_ERROR(writer.write_array(write, elements));
+      RETURN_IF_ERROR(time_call([&] { return writer.write_array(write, elements); }));
       result.set_written_bytes(result.written_bytes() + elements.size_bytes());
     }
     return {};
@@ -130,7 +150,7 @@ class WriterRole final : public WorkerRole {
       if (std::exchange(has_pending_corruption_, false)) update->value->front() ^= 1;
     }
     result.set_written_bytes(result.written_bytes() + byte_count);
-    return writer.update_keys(std::move(updates));
+    return time_call([&] { return writer.update_keys(std::move(updates)); });
   }
 
   // The process signals itself, so that it certainly has a joined and unfinished rank.
@@ -199,6 +219,8 @@ class WriterRole final : public WorkerRole {
   WorkerContext& context_;
   const CheckpointOptions& options_;
   const Workload& workload_;
+  LinkSource link_source_;
+  double blocked_seconds_ = 0;
   std::vector<ArrayDefinition> arrays_;
   std::map<uint32_t, std::vector<ArrayAccess>> cached_writes_;  // By rank.
   std::vector<uint64_t> buffer_;

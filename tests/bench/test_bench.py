@@ -107,6 +107,8 @@ class FaultTest(BenchTestCase):
             with self.subTest(fault):
                 report = self.run_verified_checkpoint(fault=fault)
                 self.assertIn("node", report["fault"])
+                if fault == "kill-leader":
+                    self.assertGreater(report["election_count"], 0)
                 self.assertLess(report["fault"]["time"], report["fault"]["end_time"])
                 self.assertEqual(report["aborted_epoch_count"], 0)
 
@@ -211,16 +213,29 @@ class DriverTest(BenchTestCase):
         subprocess.run(
             [*cluster, "up", *location, "--servers", "4", "--coordinators", "1"], check=True
         )
+        sink_address = find_free_address()
+        sink = self.enterContext(subprocess.Popen([BENCH, "link-sink", "--listen", sink_address]))
+        self.addCleanup(sink.terminate)
         options = {
             "config": self.directory / "cluster/cluster.toml",
             "host_count": 3,
             "rendezvous": find_free_address(),
+            "writer_processes": 8,
+            "fields": 12,
+            "link_sink_port": sink_address.split(":")[1],
         }
         hosts = [self.start_checkpoint(host_index=index, **options) for index in range(3)]
         reports = [self.wait_for_report(host) for host in hosts]
         self.assertEqual(reports[0]["committed_epoch_count"], 5)
         self.assertGreater(reports[0]["verified_bytes"], DEFAULTS["epoch_bytes"])
         self.assertEqual(reports[1:], [None, None])
+        report = reports[0]
+        self.assertGreater(report["launch_seconds"], report["connect_seconds"])
+        self.assertGreater(report["connect_seconds"], 0)
+        self.assertGreater(report["link_roofline_share"]["min"], 0)
+        self.assertGreater(report["blocked_seconds"], 0)
+        for epoch in report["epochs"]:
+            self.assertLess(epoch["blocked_seconds"], epoch["checkpoint_seconds"])
 
     def test_roofline(self):
         options = {

@@ -2,6 +2,7 @@
 
 #include "benchmarks/checkpoint/driver.h"
 #include "benchmarks/checkpoint/epochstore/deployment.h"
+#include "benchmarks/checkpoint/link_roofline.h"
 #include "benchmarks/checkpoint/report.h"
 #include "benchmarks/checkpoint/roofline.h"
 #include "benchmarks/checkpoint/supervisor.h"
@@ -57,7 +58,12 @@ int run_main(int argument_count, char** arguments) {
   RooflineOptions roofline_options;
   add_roofline_options(*application.add_subcommand("roofline", "Measure the disk and the network"),
                        roofline_options);
+  std::string sink_address;
+  CLI::App& sink = *application.add_subcommand(
+      "link-sink", "Receive the traffic of checkpoint --link-sink-port, until terminated");
+  sink.add_option("--listen", sink_address, "HOST:PORT")->required();
   CLI11_PARSE(application, argument_count, arguments);
+  if (sink.parsed()) return print_error(run_link_sink(sink_address));
   return checkpoint.parsed() ? run_checkpoint_command(checkpoint_options)
                              : run_roofline_command(roofline_options);
 }

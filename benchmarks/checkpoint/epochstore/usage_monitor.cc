@@ -15,6 +15,8 @@ void add_counters(RoleUsage& total, const RoleUsage& usage) {
   total.written_bytes += usage.written_bytes;
   total.disk_read_bytes += usage.disk_read_bytes;
   total.disk_request_count += usage.disk_request_count;
+  total.repaired_batch_count += usage.repaired_batch_count;
+  total.election_count += usage.election_count;
   total.max_peak_resident_bytes =
       std::max(total.max_peak_resident_bytes, usage.max_peak_resident_bytes);
 }
@@ -32,6 +34,8 @@ RoleUsage parse_node_usage(const wire::NodeStatus& status) {
       {"disk_read_bytes_total", &RoleUsage::disk_read_bytes},
       {"disk_requests_total", &RoleUsage::disk_request_count},
       {"storage_aggregated_record_count_total", &RoleUsage::aggregated_record_count},
+      {"repaired_batches_total", &RoleUsage::repaired_batch_count},
+      {"raft_elections_total", &RoleUsage::election_count},
       {"storage_used_bytes", &RoleUsage::used_bytes},
       {"storage_aggregation_pending", &RoleUsage::pending_aggregation_count}};
   RoleUsage usage;

@@ -1,0 +1,217 @@
+#!/usr/bin/env python3
+"""Runs `epochstore-bench checkpoint` on one machine, on a cluster with rate-limited links.
+
+Every node and client host has its own network namespace, and all data is in tmpfs, so that the
+links are the only limit. Needs root. Unknown options go to the benchmark.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+from typing import NamedTuple
+
+from runner import BINARY_DIRECTORY, Column, Report, ResultTable, merge_options
+
+COORDINATOR_COUNT = 5
+COPY_COUNT = 3
+BYTES_PER_MEGABIT = 125_000
+QUEUE_BYTES = {"deep": 2_000_000, "shallow": 100_000}
+SINK_PORT = 7950
+RENDEZVOUS_PORT = 7900
+HEALTH_TIMEOUT_SECONDS = 120
+COLUMNS = [
+    Column("launch s", "launch_seconds"),
+    Column("checkpoint s", "checkpoint_seconds.median"),
+    Column("% of roofline", "link_roofline_share.median", 100),
+    Column("worst %", "link_roofline_share.min", 100),
+    Column("% of nominal", "nominal_link_share", 100),
+    Column("commit s", "commit_seconds.median"),
+    Column("blocked s", "blocked_seconds"),
+    Column("read p99 s", "read_p99_seconds"),
+    Column("restart s", "restart_seconds"),
+    Column("copies", "min_copy_count"),
+    Column("repaired", "repaired_batch_count"),
+    Column("elections", "election_count"),
+]
+
+
+class Host(NamedTuple):
+    namespace: str
+    address: str
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        allow_abbrev=False,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--servers", type=int, default=12, help=f"at least {COORDINATOR_COUNT}")
+    add("--client-hosts", type=int, default=3, help="hosts that share the processes")
+    add("--server-mbit", type=float, default=200, help="link rate, each way")
+    add("--coordinator-mbit", type=float, default=1000, help="link rate; 0: unlimited")
+    add("--client-mbit", type=float, default=0, help="link rate; 0: unlimited")
+    add("--queue", choices=QUEUE_BYTES, default="deep", help=f"bytes per link: {QUEUE_BYTES}")
+    add("--slow-factors", type=float, nargs="*", default=[], help="of the first servers' rates")
+    add("--nominal-seconds", type=float, default=10, help="per epoch at --server-mbit")
+    add("--set", action="append", default=[], help="a cluster setting as name=value")
+    add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="of the executables")
+    add("--log-directory", type=Path, help="keeps the nodes' logs and final metrics")
+    add("--output", type=Path, help="appends the report as a line of JSON")
+    add("--private-directory", type=Path, help=argparse.SUPPRESS)
+    arguments, benchmark_options = parser.parse_known_args()
+    if arguments.servers < max(COORDINATOR_COUNT, len(arguments.slow_factors)):
+        parser.error(f"--servers must be at least {COORDINATOR_COUNT}, and cover --slow-factors")
+    if min(arguments.server_mbit, arguments.client_hosts, *arguments.slow_factors) <= 0:
+        parser.error("--server-mbit, --client-hosts and --slow-factors must be positive")
+    return arguments, benchmark_options
+
+
+def run_commands(*commands: str) -> None:
+    for command in commands:
+        subprocess.run(command.split(), check=True)
+
+
+class Testbed:
+    """Hosts behind a router, which is this process's network namespace and has no other link."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.directory: Path = arguments.private_directory
+        self.config_path = self.directory / "cluster.toml"
+        self.log_directory: Path = arguments.log_directory or self.directory
+        self.host_count = 0
+        subprocess.run(["mount", "-t", "tmpfs", "none", self.directory], check=True)
+        run_commands("mount -t tmpfs none /run")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        self.log_directory.mkdir(parents=True, exist_ok=True)
+
+    def add_host(self, mbit: float) -> Host:
+        name = f"host{self.host_count}"
+        subnet = f"10.{self.host_count // 256}.{self.host_count % 256}"
+        self.host_count += 1
+        run_commands(
+            f"ip netns add {name}",
+            f"ip link add {name} up mtu 9000 type veth peer name eth0 mtu 9000 netns {name}",
+            f"ip address add {subnet}.1/30 dev {name}",
+            f"ip -n {name} address add {subnet}.2/30 dev eth0",
+            f"ip -n {name} link set lo up",
+            f"ip -n {name} link set eth0 up",
+            f"ip -n {name} route add default via {subnet}.1",
+        )
+        if mbit:
+            # The bucket must hold one segmentation offload packet, and 4 ms of traffic.
+            burst_bytes = max(70_000, int(0.004 * mbit * BYTES_PER_MEGABIT))
+            limit = f"root tbf rate {mbit}mbit burst {burst_bytes}"
+            limit += f" limit {QUEUE_BYTES[self.arguments.queue]}"
+            run_commands(
+                f"tc qdisc add dev {name} {limit}", f"tc -n {name} qdisc add dev eth0 {limit}"
+            )
+        return Host(name, f"{subnet}.2")
+
+    def make_command(self, host: Host, executable: str, *words: object) -> list[str]:
+        path = self.arguments.bin_directory / executable
+        return ["ip", "netns", "exec", host.namespace, str(path), *map(str, words)]
+
+    def run_cli(self, host: Host, *words: object) -> subprocess.CompletedProcess[str]:
+        command = self.make_command(host, "epochstore", *words)
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def start_service(self, host: Host, name: str, executable: str, *words: object) -> None:
+        with (self.log_directory / f"{name}.log").open("w") as log:
+            subprocess.Popen(self.make_command(host, executable, *words), stdout=log, stderr=log)
+
+    def start_cluster(self, coordinators: list[Host], servers: list[Host]) -> None:
+        host_file = self.directory / "hosts"
+        host_file.write_text("\n".join(host.address for host in servers))
+        options = [f"--directory={self.directory}", f"--hosts={host_file}"]
+        options += [f"--data-directory={self.directory}/data"]
+        options += [f"--coordinators={len(coordinators)}"]
+        options += [f"--set={setting}" for setting in self.arguments.set]
+        if (result := self.run_cli(servers[0], "cluster", "init", *options)).returncode != 0:
+            sys.exit(f"cluster init failed: {result.stderr}")
+        # `cluster init` puts the coordinators on the servers' hosts.
+        text = self.config_path.read_text()
+        for node, host in zip(tomllib.loads(text)["coordinators"], coordinators, strict=True):
+            text = text.replace(f'"{node["address"]}"', f'"{host.address}:7400"')
+        self.config_path.write_text(text)
+        config_option = f"--config={self.config_path}"
+        for role, hosts in (("coordinator", coordinators), ("server", servers)):
+            for index, host in enumerate(hosts):
+                name = f"{role}-{index}"
+                self.start_service(host, name, "epochstore", role, config_option, f"--id={index}")
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        words = "cluster", "status", "--check", config_option
+        while (result := self.run_cli(servers[0], *words)).returncode != 0:
+            if time.monotonic() > deadline:
+                sys.exit(f"the cluster did not become healthy:\n{result.stdout}{result.stderr}")
+            time.sleep(0.2)
+
+    def run_benchmark(self, clients: list[Host], options: list[str]) -> Report:
+        options = [*options, "--json", f"--config={self.config_path}"]
+        options += [f"--host-count={len(clients)}", f"--link-sink-port={SINK_PORT}"]
+        options += [f"--rendezvous={clients[0].address}:{RENDEZVOUS_PORT}"]
+        commands = (
+            self.make_command(
+                host, "epochstore-bench", "checkpoint", *options, "--host-index", index
+            )
+            for index, host in enumerate(clients)
+        )
+        processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
+        report: Report = json.loads(processes[0].communicate()[0] or "{}")
+        if processes[0].returncode != 0:
+            report.setdefault("error", f"exit code {processes[0].returncode}")
+        metrics = self.run_cli(clients[0], "metrics", f"--config={self.config_path}")
+        (self.log_directory / "metrics.txt").write_text(metrics.stdout + metrics.stderr)
+        return report
+
+
+def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[str]) -> Report:
+    testbed = Testbed(arguments)
+    factors = arguments.slow_factors + [1] * (arguments.servers - len(arguments.slow_factors))
+    coordinators = [testbed.add_host(arguments.coordinator_mbit) for _ in range(COORDINATOR_COUNT)]
+    servers = [testbed.add_host(factor * arguments.server_mbit) for factor in factors]
+    clients = [testbed.add_host(arguments.client_mbit) for _ in range(arguments.client_hosts)]
+    for index, host in enumerate(servers):
+        listen_option = f"--listen={host.address}:{SINK_PORT}"
+        testbed.start_service(host, f"sink-{index}", "epochstore-bench", "link-sink", listen_option)
+    testbed.start_cluster(coordinators, servers)
+
+    server_bytes_per_second = arguments.server_mbit * BYTES_PER_MEGABIT / COPY_COUNT
+    epoch_bytes = int(arguments.nominal_seconds * len(servers) * server_bytes_per_second)
+    # The ratios of 20,000 processes and 300 readers to 400 servers.
+    defaults = f"--writers {50 * len(servers)} --writer-processes {50 * len(servers)}"
+    defaults += f" --readers {3 * len(servers) // 4} --reads-per-second 2"
+    defaults += f" --epochs 3 --epoch-bytes {epoch_bytes}"
+    report = testbed.run_benchmark(clients, merge_options(defaults.split(), benchmark_options))
+    if write_rate := report.get("write_bytes_per_second"):
+        report["nominal_link_share"] = write_rate / (sum(factors) * server_bytes_per_second)
+    return report
+
+
+def main() -> int:
+    arguments, benchmark_options = parse_arguments()
+    if arguments.private_directory:
+        table = ResultTable(COLUMNS, arguments.output)
+        table.add_report(arguments.queue, measure_checkpoints(arguments, benchmark_options))
+        table.print_rows()
+        return int(table.has_error)
+    if os.geteuid() != 0:
+        sys.exit("limited_links.py needs root to create network namespaces")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # The script runs again as the first process of a PID namespace, whose exit ends all others.
+    command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, "-B"]
+    with tempfile.TemporaryDirectory() as directory:
+        return subprocess.call([*command, *sys.argv, "--private-directory", directory])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
