@@ -10,6 +10,19 @@ groups:
           severity: warning
         annotations:
           summary: "The exporter does not answer, so no other EpochStore alert can fire."
+      # Every kind of problem in `cluster status` that has no rule of its own below.
+      - alert: EpochStoreProblem
+        expr: >-
+          epochstore_cluster_problems{kind!~"no_leader|node_down|node_not_ready|groups_.*"} > 0
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: >-
+            {{ with printf "epochstore_cluster_problem_info{instance='%s',kind='%s'}"
+            $labels.instance $labels.kind | query }}{{ . | first | label "cause" }}.
+            Remedy: {{ . | first | label "remedy" }}.{{ end }}
+          runbook: docs/operators.md#runbook
       - alert: EpochStoreNoLeader
         expr: epochstore_cluster_has_leader == 0
         for: 1m

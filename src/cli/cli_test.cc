@@ -14,6 +14,8 @@
 #include "cli/output.h"
 #include "cli/process_liveness.h"
 #include "cli/slabs.h"
+#include "cluster/problems.h"
+#include "protocol/problem.h"
 
 namespace epochstore::cli {
 namespace {
@@ -121,16 +123,39 @@ epochstore_reads_total 3
 
 TEST(ClusterReportTest, NamesTheCoordinatorThatRecoveryWaitsFor) {
   const Status unreachable(ErrorCode::kTimeout, "no answer");
-  const cluster::ClusterHealth health{
+  cluster::ClusterHealth health{
       .cluster_status = unreachable,
       .nodes = {{{cluster::Role::kCoordinator, 0}, "a:1", wire::NodeStatus()},
-                {{cluster::Role::kCoordinator, 1}, "b:1", unreachable}},
-      .problems = {"no leader"}};
+                {{cluster::Role::kCoordinator, 1}, "b:1", unreachable}}};
+  health.problems = cluster::find_problems(health);
   const Json report = describe_cluster({.path = "/nonexistent/cluster.toml"}, health);
   EXPECT_EQ(report["healthy"], false);
   EXPECT_EQ(report["nodes"][0]["state"], "recovering");
   EXPECT_EQ(report["nodes"][1]["state"], "down");
   EXPECT_THAT(format_cluster_report(report, false), HasSubstr("start coordinator-1; if its disk"));
+}
+
+TEST(ClusterReportTest, ShowsTheCauseAndRemedyOfReportedProblems) {
+  wire::ClusterStatus status;
+  (*status.add_problems() = make_problem("no_space", "it is full", "delete"))
+      .set_allows_restart(true);
+  wire::NodeStatus leader;
+  leader.set_is_ready(true);
+  leader.set_is_leader(true);
+  cluster::ClusterHealth health{status, {{{cluster::Role::kCoordinator, 0}, "a:1", leader}}};
+  health.problems = cluster::find_problems(health);
+  EXPECT_FALSE(health.is_healthy());
+  EXPECT_TRUE(health.is_redundant());
+
+  *health.nodes[0].status->add_problems() = make_problem("disk_failed", "EIO\n", "replace");
+  health.problems = cluster::find_problems(health);
+  EXPECT_FALSE(health.is_redundant());
+  const Json report = describe_cluster({.path = "/nonexistent/cluster.toml"}, health);
+  EXPECT_EQ(report["problem_details"][1]["kind"], "disk_failed");
+  EXPECT_EQ(report["nodes"][0]["state"], "disk_failed");
+  EXPECT_THAT(format_cluster_report(report, false),
+              HasSubstr("problem  it is full\nremedy   delete\n"
+                        "problem  coordinator-0: EIO\\n\nremedy   replace\n"));
 }
 
 TEST(ClusterReportTest, EstimatesTheRemainingRebuildTime) {

@@ -196,7 +196,7 @@ Status run_status(Session& session, const StatusOptions& options) {
 // Servers first and the leader last, so that servers reconnect as rarely as possible.
 Result<std::vector<NodeId>> plan_restart(LocalCluster& cluster) {
   const ClusterHealth health = cluster.get_admin_client().get_health();
-  if (!health.is_healthy()) {
+  if (!health.is_redundant()) {
     return make_error(ErrorCode::kUnavailable, "a rolling restart needs a healthy cluster: {}",
                       summarize_problems(health));
   }

@@ -1,6 +1,7 @@
 #include "cli/cluster_report.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/process.h"
 
@@ -12,10 +13,13 @@ using cluster::NodeHealth;
 using cluster::Role;
 
 constexpr size_t kMaxFullListingNodeCount = 40;
-constexpr size_t kMaxPrintedProblemCount = 10;
+constexpr size_t kMaxPrintedProblemCount = 5;  // Of one kind.
 
 std::string_view get_node_state(const NodeHealth& node) {
   if (!node.status.is_ok()) return "down";
+  if (std::ranges::count(node.status->problems(), "disk_failed", &wire::Problem::kind) != 0) {
+    return "disk_failed";
+  }
   if (node.status->is_ready()) return "up";
   return node.id.role == Role::kCoordinator ? "recovering" : "starting";
 }
@@ -65,19 +69,37 @@ Json describe_node(const Config& config, const ClusterHealth& health, const Node
   return record;
 }
 
-std::optional<std::string> find_recovery_hint(const ClusterHealth& health) {
-  std::vector<std::string> down_names;
-  bool is_any_recovering = false;
-  for (const NodeHealth& node : health.nodes) {
-    if (node.id.role != Role::kCoordinator) continue;
-    if (!node.status.is_ok()) down_names.push_back(get_node_name(node.id));
-    is_any_recovering |= node.status.is_ok() && !node.status->is_ready();
+void add_problem_fields(const std::vector<wire::Problem>& problems, Json& report) {
+  report["problems"] = Json::array();
+  report["problem_details"] = Json::array();
+  report["hint"] = problems.empty() ? Json() : Json(problems.front().remedy());
+  for (const wire::Problem& problem : problems) {
+    report["problems"].push_back(problem.cause());
+    report["problem_details"].push_back(
+        {{"kind", problem.kind()}, {"cause", problem.cause()}, {"remedy", problem.remedy()}});
   }
-  if (!is_any_recovering || down_names.empty()) return std::nullopt;
-  return fmt::format(
-      "a restarted coordinator waits until every other coordinator answers: start {}; if its disk "
-      "is lost, start it on an empty data directory at the same address",
-      fmt::join(down_names, ", "));
+}
+
+// Prints the first problems of each kind, and a remedy after the last problem that shares it.
+std::string format_problems(const Json& problems) {
+  std::map<std::string, size_t> kind_counts;
+  std::vector<const Json*> printed;
+  for (const Json& problem : problems) {
+    if (++kind_counts[problem["kind"]] <= kMaxPrintedProblemCount) printed.push_back(&problem);
+  }
+  std::string text;
+  for (size_t index = 0; index < printed.size(); ++index) {
+    const Json& problem = *printed[index];
+    text += fmt::format("problem  {}\n", escape_message(problem["cause"].get<std::string>()));
+    if (index + 1 < printed.size() && (*printed[index + 1])["remedy"] == problem["remedy"])
+      continue;
+    text += fmt::format("remedy   {}\n", escape_message(problem["remedy"].get<std::string>()));
+  }
+  if (printed.size() < problems.size()) {
+    text +=
+        fmt::format("problem  and {} more; --json lists them\n", problems.size() - printed.size());
+  }
+  return text;
 }
 
 Json describe_rebuild(const wire::ClusterStatus& status) {
@@ -125,11 +147,9 @@ std::string format_rebuild_progress(const wire::ClusterStatus& status) {
 
 Json describe_cluster(const Config& config, const ClusterHealth& health) {
   const auto leader = health.find_leader();
-  const auto hint = find_recovery_hint(health);
   Json report{{"healthy", health.is_healthy()},
-              {"leader", leader ? Json(get_node_name(*leader)) : Json()},
-              {"problems", health.problems},
-              {"hint", hint ? Json(*hint) : Json()}};
+              {"leader", leader ? Json(get_node_name(*leader)) : Json()}};
+  add_problem_fields(health.problems, report);
   if (const auto& status = health.cluster_status; status.is_ok()) {
     report["map_version"] = status->map_version();
     report["group_count"] = status->group_count();
@@ -151,16 +171,7 @@ std::string format_cluster_report(const Json& report, bool include_all_nodes) {
                         report["unavailable_group_count"].dump(),
                         report["rebuild"]["summary"].get<std::string>());
   }
-  const Json& problems = report["problems"];
-  for (size_t index = 0; index < std::min(problems.size(), kMaxPrintedProblemCount); ++index) {
-    text += fmt::format("problem  {}\n", escape_message(problems[index].get<std::string>()));
-  }
-  if (problems.size() > kMaxPrintedProblemCount) {
-    text += fmt::format("problem  and {} more\n", problems.size() - kMaxPrintedProblemCount);
-  }
-  if (!report["hint"].is_null()) {
-    text += fmt::format("hint     {}\n", report["hint"].get<std::string>());
-  }
+  text += format_problems(report["problem_details"]);
   return text + '\n' + format_node_table(report["nodes"], include_all_nodes);
 }
 

@@ -25,6 +25,22 @@ void add_cluster_samples(const wire::ClusterStatus& status, Exposition& expositi
   }
 }
 
+// One series per kind, labelled with its first problem, so that an alert can quote it. A cause can
+// contain changing numbers, so alerts take their duration from the series without that label.
+void add_problem_samples(const std::vector<wire::Problem>& problems, Exposition& exposition) {
+  std::map<std::string, std::vector<const wire::Problem*>> problems_by_kind;
+  for (const wire::Problem& problem : problems)
+    problems_by_kind[problem.kind()].push_back(&problem);
+  for (const auto& [kind, list] : problems_by_kind) {
+    const std::string label = format_label("kind", kind);
+    exposition.add_sample("cluster_problems", label, static_cast<double>(list.size()));
+    exposition.add_sample("cluster_problem_info",
+                          fmt::format("{},{},{}", label, format_label("cause", list[0]->cause()),
+                                      format_label("remedy", list[0]->remedy())),
+                          1);
+  }
+}
+
 void add_node_samples(const cluster::NodeHealth& node, Exposition& exposition) {
   const std::string label = format_label("node", get_node_name(node.id));
   exposition.add_sample("node_up", label, node.status.is_ok() ? 1 : 0);
@@ -144,6 +160,7 @@ Result<std::string> collect_metrics(Session& session) {
   if (leader_status.code() == ErrorCode::kPermissionDenied) return leader_status;
   exposition.add_sample("cluster_healthy", {}, health.is_healthy() ? 1 : 0);
   exposition.add_sample("cluster_has_leader", {}, leader_status.is_ok() ? 1 : 0);
+  add_problem_samples(health.problems, exposition);
   for (const auto& node : health.nodes) add_node_samples(node, exposition);
   return exposition.format_text();
 }

@@ -1,7 +1,9 @@
 #include "cluster/admin_client.h"
 
+#include <algorithm>
 #include <map>
 
+#include "cluster/problems.h"
 #include "cluster/process.h"
 #include "common/error.h"
 
@@ -79,39 +81,11 @@ std::vector<NodeHealth> list_expected_nodes(const Config& config,
   return nodes;
 }
 
-std::optional<std::string> find_node_problem(const NodeHealth& node,
-                                             const Result<wire::ClusterStatus>& cluster_status) {
-  if (!node.status.is_ok()) return "is down: " + node.status.status().message();
-  if (!node.status->is_ready()) return "is not ready: " + node.status->detail();
-  if (node.id.role == Role::kCoordinator || !cluster_status.is_ok()) return std::nullopt;
-  // With another pid, the leader's replica counts describe the server's previous process.
-  const auto& server = cluster_status->servers(static_cast<int>(node.id.index));
-  if (server.is_up() && server.pid() == node.status->pid()) return std::nullopt;
-  return "is not reporting to the leader";
-}
-
-std::vector<std::string> find_problems(const ClusterHealth& health) {
-  std::vector<std::string> problems;
-  const auto& cluster_status = health.cluster_status;
-  if (!cluster_status.is_ok()) problems.push_back(cluster_status.status().message());
-  for (const NodeHealth& node : health.nodes) {
-    if (const auto problem = find_node_problem(node, cluster_status)) {
-      problems.push_back(fmt::format("{} {}", get_node_name(node.id), *problem));
-    }
-  }
-  if (!cluster_status.is_ok()) return problems;
-  if (!health.find_leader()) problems.emplace_back("a leader election is in progress");
-  if (const uint32_t count = cluster_status->unavailable_group_count(); count != 0) {
-    problems.push_back(fmt::format("{} groups have no complete replica up", count));
-  }
-  if (const uint32_t count = cluster_status->degraded_group_count(); count != 0) {
-    problems.push_back(fmt::format("{} of {} groups have fewer than three complete replicas up",
-                                   count, cluster_status->group_count()));
-  }
-  return problems;
-}
-
 }  // namespace
+
+bool ClusterHealth::is_redundant() const {
+  return std::ranges::all_of(problems, &wire::Problem::allows_restart);
+}
 
 std::optional<NodeId> ClusterHealth::find_leader() const {
   for (const NodeHealth& node : nodes) {
@@ -121,8 +95,8 @@ std::optional<NodeId> ClusterHealth::find_leader() const {
 }
 
 std::string summarize_problems(const ClusterHealth& health) {
-  if (health.problems.size() == 1) return health.problems.front();
-  return fmt::format("{} (and {} more problems)", health.problems.at(0),
+  if (health.problems.size() == 1) return health.problems.front().cause();
+  return fmt::format("{} (and {} more problems)", health.problems.at(0).cause(),
                      health.problems.size() - 1);
 }
 

@@ -26,10 +26,11 @@ struct NodeHealth {
 struct ClusterHealth {
   Result<wire::ClusterStatus> cluster_status;  // An error if no leader answered.
   std::vector<NodeHealth> nodes;               // Coordinators, then servers that are not removed.
-  std::vector<std::string> problems;
+  std::vector<wire::Problem> problems;
 
-  // Every node is up, and every group has three complete replicas.
   bool is_healthy() const { return problems.empty(); }
+  // Every node is up, and every group has three complete replicas.
+  bool is_redundant() const;
   std::optional<NodeId> find_leader() const;
 };
 

@@ -178,7 +178,7 @@ class ProcessCluster final : public LocalCluster {
     const auto deadline = Clock::now() + timeout;
     while (true) {
       const ClusterHealth health = admin_->get_health();
-      if (health.is_healthy()) return {};
+      if (health.is_redundant()) return {};
       RETURN_IF_ERROR(inspect(health));
       if (Clock::now() >= deadline) {
         return make_error(ErrorCode::kTimeout, "the cluster is not healthy after {} s: {}",

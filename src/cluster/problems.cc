@@ -1,0 +1,92 @@
+#include "cluster/problems.h"
+
+#include <fmt/ranges.h>
+
+#include "protocol/problem.h"
+
+namespace epochstore::cluster {
+namespace {
+
+using Problems = std::vector<wire::Problem>;
+
+std::string describe_leader_remedy(const ClusterHealth& health) {
+  std::vector<std::string> down_names;
+  for (const NodeHealth& node : health.nodes) {
+    if (node.id.role == Role::kCoordinator && !node.status.is_ok()) {
+      down_names.push_back(get_node_name(node.id));
+    }
+  }
+  if (down_names.empty()) return "if it persists, check the links to and between the coordinators";
+  return fmt::format(
+      "start {}; if its disk is lost, start it on an empty data directory at the same address",
+      fmt::join(down_names, ", "));
+}
+
+void add_node_problems(const ClusterHealth& health, const NodeHealth& node, Problems& problems) {
+  const std::string name = get_node_name(node.id);
+  const bool is_server = node.id.role == Role::kServer;
+  if (!node.status.is_ok()) {
+    problems.push_back(make_problem(
+        "node_down", fmt::format("{} is down: {}", name, node.status.status().message()),
+        is_server ? "start the server, or retire it with `epochstore node remove`"
+                  : describe_leader_remedy(health)));
+    return;
+  }
+  bool is_explained = false;
+  for (const wire::Problem& problem : node.status->problems()) {
+    problems.emplace_back(problem).set_cause(fmt::format("{}: {}", name, problem.cause()));
+    is_explained |= !problem.allows_restart();
+  }
+  if (is_explained) return;
+  if (!node.status->is_ready()) {
+    problems.push_back(make_problem("node_not_ready",
+                                    fmt::format("{} is not ready: {}", name, node.status->detail()),
+                                    describe_leader_remedy(health)));
+    return;
+  }
+  if (!is_server || !health.cluster_status.is_ok()) return;
+  // With another pid, the leader's replica counts describe the server's previous process.
+  const auto& server = health.cluster_status->servers(static_cast<int>(node.id.index));
+  if (server.is_up() && server.pid() == node.status->pid()) return;
+  problems.push_back(
+      make_problem("server_not_reporting", name + " is not reporting to the leader",
+                   "if it persists, check the server's log and its link to the leader"));
+}
+
+void add_group_problems(const wire::ClusterStatus& status, Problems& problems) {
+  if (const uint32_t count = status.unavailable_group_count(); count != 0) {
+    problems.push_back(make_problem(
+        "groups_unavailable", fmt::format("{} groups have no complete replica up", count),
+        "bring back the servers and disks that are missing, and erase none of them"));
+  }
+  if (const uint32_t count = status.degraded_group_count(); count != 0) {
+    problems.push_back(make_problem(
+        "groups_degraded",
+        fmt::format("{} of {} groups have fewer than three complete replicas up", count,
+                    status.group_count()),
+        "wait: replicas catch up, and those of a lost server are rebuilt after rebuild_delay_ms"));
+  }
+}
+
+}  // namespace
+
+std::vector<wire::Problem> find_problems(const ClusterHealth& health) {
+  Problems problems;
+  const auto& status = health.cluster_status;
+  if (status.is_ok()) {
+    problems.assign(status->problems().begin(), status->problems().end());
+  } else {
+    problems.push_back(
+        make_problem("no_leader", status.status().message(), describe_leader_remedy(health)));
+  }
+  for (const NodeHealth& node : health.nodes) add_node_problems(health, node, problems);
+  if (!status.is_ok()) return problems;
+  if (!health.find_leader()) {
+    problems.push_back(make_problem("no_leader", "a leader election is in progress",
+                                    describe_leader_remedy(health)));
+  }
+  add_group_problems(*status, problems);
+  return problems;
+}
+
+}  // namespace epochstore::cluster
