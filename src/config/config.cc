@@ -12,6 +12,7 @@
 #include "common/error.h"
 #include "common/file.h"
 #include "config/address.h"
+#include "config/key_depth.h"
 #include "config/setting_table.h"
 #include "config/table_reader.h"
 
@@ -173,6 +174,7 @@ Status parse_document(const toml::table& document, Config& config) {
 }
 
 Status parse_config(std::string_view text, Config& config) {
+  RETURN_IF_ERROR(check_key_depth(text));
   try {
     return parse_document(toml::parse(text), config);
   } catch (const toml::parse_error& error) {

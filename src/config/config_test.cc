@@ -59,6 +59,19 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
   EXPECT_EQ(load_edited("\n", "  \r\n\r\n  ").status().to_string(), "ok");
 }
 
+TEST_F(ConfigTest, RefusesDeepKeysAndAcceptsDotsElsewhere) {
+  for (const std::string component : {".a", ".\"=\"", ".'#'", R"(."\"")"}) {
+    std::string key = "b = '''it's''''\nc = ''\na";
+    for (int count = 0; count < 200'000; ++count) key += component;
+    ASSERT_TRUE(replace_file(config_.path, key + " = 1", 0644).is_ok());
+    EXPECT_THAT(load_config(config_.path).status().message(),
+                HasSubstr("line 3: the keys have more than 256 dots"));
+  }
+  const std::string dots(300, '.');
+  text_ += "# " + dots;
+  EXPECT_EQ(load_edited("server-2", dots).status().to_string(), "ok");
+}
+
 TEST_F(ConfigTest, ErrorsNameTheCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"group_count", "group_cuont", "line 3: unknown key \"group_cuont\""},
