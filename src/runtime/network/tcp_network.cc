@@ -1,10 +1,8 @@
 #include "runtime/network/tcp_network.h"
 
-#include <netdb.h>
 #include <sys/epoll.h>
 
 #include <cerrno>
-#include <cstring>
 
 #include "common/error.h"
 #include "runtime/process_limits.h"
@@ -12,40 +10,13 @@
 namespace epochstore {
 namespace {
 
-using SocketAddress = TcpNetwork::SocketAddress;
-
-constexpr auto kAddressCacheDuration = std::chrono::seconds(10);
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(10);
 constexpr size_t kMaxAcceptCountPerIteration = 64;
 constexpr uint64_t kMaxReservedDescriptorCount = 1024;  // For the disk and the application.
 
-Result<SocketAddress> resolve_address(const std::string& address, int flags) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "address {:?} is not host:port", address);
-  }
-  std::string host = address.substr(0, colon);
-  const bool is_ipv6 = host.starts_with('[') && host.ends_with(']');
-  if (is_ipv6) host = host.substr(1, host.size() - 2);
-
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* results = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), &address[colon + 1], &hints, &results)) {
-    return make_error(ErrorCode::kUnavailable, "resolve {:?}: {}", address, gai_strerror(error));
-  }
-  SocketAddress resolved{.size = results->ai_addrlen};
-  std::memcpy(&resolved.storage, results->ai_addr, results->ai_addrlen);
-  freeaddrinfo(results);
-  return resolved;
-}
-
 ScopedDescriptor create_socket(const SocketAddress& address) {
   return ScopedDescriptor(
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-}
-
-const sockaddr* get_sockaddr(const SocketAddress& address) {
-  return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
 }  // namespace
@@ -127,56 +98,56 @@ void TcpNetwork::make_room_for_socket() {
 
 std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address) {
   auto socket = std::make_shared<TcpSocket>(context_, Handshake::Role::kInitiator, address);
-  const Time now = std::chrono::steady_clock::now();
-  if (const auto cached = resolved_addresses_.find(address);
-      cached != resolved_addresses_.end() && now < cached->second.expiry_time) {
-    start_connecting(*socket, cached->second.address);
-  } else if (const auto numeric = resolve_address(address, AI_NUMERICHOST); numeric.is_ok()) {
-    start_connecting(*socket, numeric);
-  } else {
-    resolver_threads_.submit_job([this, address, weak_socket = std::weak_ptr(socket)] {
-      context_.loop.post([this, address, weak_socket, resolved = resolve_address(address, 0)] {
-        if (resolved.is_ok()) {
-          resolved_addresses_[address] = {*resolved,
-                                          std::chrono::steady_clock::now() + kAddressCacheDuration};
-        }
-        if (const auto live_socket = weak_socket.lock()) start_connecting(*live_socket, resolved);
-      });
-    });
-  }
+  resolver_.resolve_address(address, [this, address, weak_socket = std::weak_ptr(socket)](
+                                         Result<SocketAddresses> candidates) {
+    const auto live_socket = weak_socket.lock();
+    if (!live_socket) return;
+    if (!candidates.is_ok()) return live_socket->fail(candidates.status());
+    start_connecting(*live_socket, address, *std::move(candidates));
+  });
   return TcpSocket::make_connection(std::move(socket));
 }
 
-void TcpNetwork::start_connecting(TcpSocket& socket, const Result<SocketAddress>& address) {
-  if (!address.is_ok()) {
-    socket.fail(address.status());
-    return;
-  }
+void TcpNetwork::start_connecting(TcpSocket& socket, const std::string& address,
+                                  SocketAddresses candidates) {
+  const SocketAddress target = candidates.front();
+  candidates.erase(candidates.begin());
+  auto on_result = [this, &socket, address, target,
+                    candidates = std::move(candidates)](int error_number) {
+    if (error_number == 0) return resolver_.record_connection(address, target);
+    if (candidates.empty()) return socket.fail(make_system_error(error_number, "connect"));
+    start_connecting(socket, address, candidates);
+  };
   make_room_for_socket();
-  ScopedDescriptor descriptor = create_socket(*address);
+  ScopedDescriptor descriptor = create_socket(target);
   if (!descriptor.is_open() ||
-      (::connect(descriptor.get(), get_sockaddr(*address), address->size) != 0 &&
+      (::connect(descriptor.get(), target.get_sockaddr(), target.size) != 0 &&
        errno != EINPROGRESS)) {
-    socket.fail(make_system_error(errno, "connect"));
-    return;
+    return on_result(errno);
   }
-  socket.attach(std::move(descriptor));
+  socket.attach(std::move(descriptor), std::move(on_result));
 }
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
-  const Result<SocketAddress> resolved = resolve_address(address, 0);
-  RETURN_IF_ERROR(resolved);
-  ScopedDescriptor descriptor = create_socket(*resolved);
-  const int enabled = 1;
-  if (!descriptor.is_open() ||
-      setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||
-      bind(descriptor.get(), get_sockaddr(*resolved), resolved->size) != 0 ||
-      ::listen(descriptor.get(), std::numeric_limits<uint16_t>::max()) != 0) {
-    return make_system_error(errno, "listen on " + address);
+  const Result<SocketAddresses> candidates = resolve_address(address);
+  RETURN_IF_ERROR(candidates);
+  int error_number = 0;
+  for (const SocketAddress& candidate : *candidates) {
+    ScopedDescriptor descriptor = create_socket(candidate);
+    const int enabled = 1;
+    if (descriptor.is_open() &&
+        setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0 &&
+        bind(descriptor.get(), candidate.get_sockaddr(), candidate.size) == 0 &&
+        ::listen(descriptor.get(), std::numeric_limits<uint16_t>::max()) == 0) {
+      return std::unique_ptr<Listener>(
+          std::make_unique<TcpListener>(*this, std::move(descriptor), std::move(on_accept)));
+    }
+    error_number = errno;
+    // Clients would reach the process that has the port, and not this one.
+    if (error_number == EADDRINUSE) break;
   }
-  return std::unique_ptr<Listener>(
-      std::make_unique<TcpListener>(*this, std::move(descriptor), std::move(on_accept)));
+  return make_system_error(error_number, "listen on " + address);
 }
 
 }  // namespace epochstore

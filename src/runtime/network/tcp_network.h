@@ -1,10 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "runtime/network/network.h"
+#include "runtime/network/resolver.h"
 #include "runtime/network/tcp_socket.h"
-#include "runtime/thread_pool.h"
 
 namespace epochstore {
 
@@ -19,26 +17,17 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
 
-  struct SocketAddress {
-    sockaddr_storage storage{};
-    socklen_t size = 0;
-  };
-
  private:
   class TcpListener;
-  struct CachedAddress {
-    SocketAddress address;
-    Time expiry_time;
-  };
 
-  void start_connecting(TcpSocket& socket, const Result<SocketAddress>& address);
+  // Tries `candidates` in order until one accepts the connection.
+  void start_connecting(TcpSocket& socket, const std::string& address, SocketAddresses candidates);
   bool evict_idle_connection();
   void make_room_for_socket();
 
   SocketContext context_;
   double max_socket_count_ = 0;
-  std::map<std::string, CachedAddress> resolved_addresses_;
-  ThreadPool resolver_threads_{4};
+  Resolver resolver_{context_.loop};
 };
 
 }  // namespace epochstore

@@ -77,8 +77,9 @@ TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string p
         fail({ErrorCode::kUnavailable, "the handshake timed out"});
       })) {}
 
-void TcpSocket::attach(ScopedDescriptor descriptor) {
+void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
   if (is_closed_) return;
+  on_connect_ = std::move(on_connect);
   descriptor_ = std::move(descriptor);
   ++context_.socket_count;
   set_socket_options(descriptor_.get());
@@ -99,6 +100,18 @@ void TcpSocket::close() {
   output_.clear();
   output_index_ = queued_bytes_ = 0;
   if (activity_position_) context_.accepted_sockets.erase(*std::exchange(activity_position_, {}));
+  close_descriptor();
+}
+
+void TcpSocket::finish_connecting() {
+  int error_number = 0;
+  socklen_t size = sizeof error_number;
+  getsockopt(descriptor_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) close_descriptor();
+  std::exchange(on_connect_, nullptr)(error_number);
+}
+
+void TcpSocket::close_descriptor() {
   if (!descriptor_.is_open()) return;
   context_.loop.remove_handler(descriptor_.get());
   descriptor_ = ScopedDescriptor();
@@ -124,6 +137,8 @@ void TcpSocket::fail(const Status& reason) {
 
 void TcpSocket::handle_events(uint32_t epoll_events) {
   const auto self = shared_from_this();
+  // The events are level-triggered, so they are reported again.
+  if (on_connect_) return finish_connecting();
   if ((epoll_events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) receive_available_bytes();
   if ((epoll_events & EPOLLOUT) == 0 || is_closed_) return;
   if (handshake_) {

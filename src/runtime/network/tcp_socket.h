@@ -37,8 +37,9 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   TcpSocket(SocketContext& context, Handshake::Role role, std::string peer_name);
   ~TcpSocket() override { close(); }
 
-  // Takes a socket that is connected or connecting.
-  void attach(ScopedDescriptor descriptor);
+  // Takes an accepted socket, or a connecting one. `on_connect` gets the latter's error number,
+  // and must answer an error by attaching another socket or by calling fail().
+  void attach(ScopedDescriptor descriptor, Callback<int> on_connect = nullptr);
   // For an accepted socket: `callback` runs once, with whether the handshake succeeded.
   void set_handshake_callback(Callback<bool> callback) { on_handshake_ = std::move(callback); }
   // Closes the socket and reports `reason` from the event loop.
@@ -56,6 +57,8 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   bool is_bulk() const override {
     return has_received_payload_ && role_ == Handshake::Role::kAcceptor;
   }
+  void finish_connecting();
+  void close_descriptor();
   void receive_available_bytes();
   void set_low_water_mark(size_t byte_count);
   void decode_input(std::string_view input);
@@ -74,6 +77,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
 
   std::unique_ptr<Handshake> handshake_;  // Null once complete.
   Principal principal_;
+  Callback<int> on_connect_;
   Callback<bool> on_handshake_;
   ConnectionHandlers handlers_;
   std::unique_ptr<Timer> timer_;  // The handshake's timeout, then the report of a failure.

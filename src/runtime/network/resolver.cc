@@ -1,0 +1,130 @@
+#include "runtime/network/resolver.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+constexpr auto kAddressCacheDuration = std::chrono::seconds(10);
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+Result<HostAndPort> split_host_and_port(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  HostAndPort parts{.host = address.substr(0, colon)};
+  const char* end = address.data() + address.size();
+  if (colon == std::string::npos ||
+      std::from_chars(&address[colon + 1], end, parts.port) != std::from_chars_result{end, {}}) {
+    return make_error(ErrorCode::kInvalidArgument, "address {:?} is not host:port", address);
+  }
+  if (parts.host.starts_with('[') && parts.host.ends_with(']')) {
+    parts.host = parts.host.substr(1, parts.host.size() - 2);
+  }
+  return parts;
+}
+
+void set_port(SocketAddress& address, uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in&>(address.storage).sin_port = htons(port);
+}
+
+Result<SocketAddresses> add_port(Result<SocketAddresses> addresses, uint16_t port) {
+  RETURN_IF_ERROR(addresses);
+  for (SocketAddress& address : *addresses) set_port(address, port);
+  return addresses;
+}
+
+Result<SocketAddresses> look_up_host(const std::string& host, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results)) {
+    return make_error(ErrorCode::kUnavailable, "resolve {:?}: {}", host, gai_strerror(error));
+  }
+  SocketAddresses addresses;
+  // Listeners and clients agree on this order, and a node that listens on 0.0.0.0 has no IPv6.
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+      if (result->ai_family != family) continue;
+      addresses.push_back({.size = result->ai_addrlen});
+      std::memcpy(&addresses.back().storage, result->ai_addr, result->ai_addrlen);
+    }
+  }
+  freeaddrinfo(results);
+  return addresses;
+}
+
+}  // namespace
+
+Result<SocketAddresses> resolve_address(const std::string& address) {
+  const Result<HostAndPort> parts = split_host_and_port(address);
+  RETURN_IF_ERROR(parts);
+  return add_port(look_up_host(parts->host, 0), parts->port);
+}
+
+void Resolver::resolve_address(const std::string& address,
+                               Callback<Result<SocketAddresses>> on_result) {
+  const Result<HostAndPort> parts = split_host_and_port(address);
+  if (!parts.is_ok()) return on_result(parts.status());
+  const auto [position, is_new] = hosts_.try_emplace(parts->host);
+  Host& host = position->second;
+  if (is_new) {
+    host.addresses = look_up_host(parts->host, AI_NUMERICHOST);
+    if (host.addresses.is_ok()) host.expiry_time = Time::max();
+  }
+  if (!host.is_lookup_running && std::chrono::steady_clock::now() >= host.expiry_time) {
+    start_lookup(parts->host, host);
+  }
+  if (host.addresses.is_ok()) return on_result(select_addresses(host, parts->port));
+  host.waiters.emplace_back(
+      [&host, port = parts->port, on_result = std::move(on_result)]() mutable {
+        on_result(select_addresses(host, port));
+      });
+}
+
+void Resolver::record_connection(const std::string& address, const SocketAddress& reached) {
+  Host& host = hosts_.at(split_host_and_port(address)->host);
+  SocketAddress preferred = reached;
+  set_port(preferred, 0);
+  host.has_connected = true;
+  std::ranges::partition(*host.addresses, [&](const SocketAddress& candidate) {
+    return std::memcmp(&candidate.storage, &preferred.storage, preferred.size) == 0;
+  });
+}
+
+void Resolver::start_lookup(const std::string& name, Host& host) {
+  host.is_lookup_running = true;
+  threads_.submit_job([this, name, &host] {
+    loop_.post([this, name, &host, addresses = look_up_host(name, 0)] {
+      host.is_lookup_running = false;
+      if (addresses.is_ok()) {
+        host.expiry_time = std::chrono::steady_clock::now() + kAddressCacheDuration;
+        const Result<SocketAddresses> previous = std::exchange(host.addresses, addresses);
+        if (host.has_connected) record_connection(name + ":0", previous->front());
+      } else if (!host.addresses.is_ok()) {  // Known addresses outlast a name server's outage.
+        host.addresses = addresses;
+      }
+      for (Callback<>& waiter : std::exchange(host.waiters, {})) waiter();
+    });
+  });
+}
+
+Result<SocketAddresses> Resolver::select_addresses(Host& host, uint16_t port) {
+  Result<SocketAddresses> selected = add_port(host.addresses, port);
+  // An address whose packets are dropped gives no error, so each attempt starts with another one.
+  if (selected.is_ok() && !host.has_connected) {
+    std::ranges::rotate(*host.addresses, host.addresses->begin() + 1);
+  }
+  return selected;
+}
+
+}  // namespace epochstore
