@@ -68,11 +68,20 @@ function(epochstore_add_module name)
   endif()
 endfunction()
 
+# Links the C++ runtime into `target`. The sanitizers need the shared one.
+function(epochstore_link_static_runtime target)
+  if(NOT EPOCHSTORE_SANITIZERS)
+    target_link_options(${target} PRIVATE -static-libstdc++)
+  endif()
+endfunction()
+
 # Adds an executable that needs only libc at run time.
 function(epochstore_add_executable name)
   add_executable(${name} main.cc)
   target_link_libraries(${name} PRIVATE ${ARGN})
+  epochstore_link_static_runtime(${name})
+  # Libraries keep the shared unwinder, because pthread_exit() unwinds their frames with it.
   if(NOT EPOCHSTORE_SANITIZERS)
-    target_link_options(${name} PRIVATE -static-libstdc++ -static-libgcc)
+    target_link_options(${name} PRIVATE -static-libgcc)
   endif()
 endfunction()

@@ -7,11 +7,23 @@ second implementation of the client, and without a copy of a tile that the C++ A
 
 The first plan was to link everything statically into both `libepochstore.so` and the Python
 module. Debian's `libprotobuf.a` and `libprotobuf-lite.a` are not position-independent: a trial
-link failed on `R_X86_64_TPOFF32` relocations. libsodium and liburing link. So the library uses the
-shared libprotobuf, and the Python module links the library rather than a second copy of the
-client, which would register the same schemas twice in one process (reasoned, not tried). The cost:
-a wheel works only where that libprotobuf is installed. Building protobuf from source would remove
-it, but would be the only dependency that is not a Debian package.
+link failed on `R_X86_64_TPOFF32` relocations. libsodium and liburing link. So the library first used the
+shared libprotobuf and libstdc++. Both broke ordinary programs: one with its own libprotobuf crashed,
+and `import epochstore` loaded the system's libstdc++, after which conda's matplotlib lacked symbols.
+
+| Option | Result |
+|---|---|
+| Debian's archive, with all its symbols made local | 34 `R_X86_64_TPOFF32` and 2 `R_X86_64_PC32` relocations remain |
+| build Debian's source package with `-fPIC` (chosen) | 2 CPU minutes, once per machine |
+| a static libstdc++ alone | a program that replaces `operator new` frees the library's strings with the wrong allocator (reasoned); `allocation.cc` forwards to the program's |
+| a static libgcc too | not used: `pthread_exit` unwinds the library's frames with the shared unwinder |
+
+Two more failures came from the host program. glibc takes static thread-local data out of each new
+thread's stack, so 2 MiB of OpenMP threadprivate arrays left the library's thread no stack under
+`ulimit -s unlimited`; `Thread` now adds that size. gfortran gives an empty section a negative extent.
+Clamping it is not enough: `a(3:1)` has the same descriptor as an assumed-size array, whose write
+would then be dropped silently. That one case needs `count`. One specific procedure per rank would
+tell them apart, but programs that pass on an assumed-rank argument would no longer compile.
 
 The MPI helpers are a header and a source file, so the packages depend on no MPI.
 

@@ -10,7 +10,7 @@ boost_package=libboost-dev
 [[ $codename != bookworm ]] || boost_package=libboost1.81-dev  # The default there is 1.74.
 
 readonly build_packages=(
-  clang-19 cmake lld-19 ninja-build protobuf-compiler "$boost_package"
+  clang-19 cmake dpkg-dev lld-19 ninja-build protobuf-compiler "$boost_package"
   libabsl-dev libcli11-dev libfmt-dev libprotobuf-dev libsodium-dev
   libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
 )
@@ -23,6 +23,8 @@ readonly compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd libradospp-dev
 # Pinned, because later versions change the memory ownership rules of raft_step().
 readonly raft_version=0.22.1
 readonly dependency_directory=$PWD/build/dependencies
+# Outside the checkout, so that `pip install` finds it too. bindings/c/CMakeLists.txt has this path.
+readonly cache_directory=${EPOCHSTORE_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/epochstore}
 
 exit_with_error() {
   echo "install_dependencies.sh: $*" >&2
@@ -61,8 +63,25 @@ get_debian_mirror() {
   apt-get indextargets --format '$(REPO_URI)' "Label: Debian" "Codename: $1" | sed -n 1p
 }
 
-# Unpacks libraft-dev into the build tree. A private sources list leaves the system's apt
-# configuration unchanged and needs no root.
+# Enters a temporary directory below $1, and sets `options` for apt-get commands that use only the
+# source of type $2 and suite $3. That leaves the system's apt configuration unchanged, and needs no
+# root.
+prepare_download() {
+  [[ -n $(get_debian_mirror "$codename") ]] || update_package_lists
+  mirror=$(get_debian_mirror "$codename")
+  [[ -n $mirror ]] || exit_with_error "the apt sources name no Debian mirror for $codename"
+  mkdir -p "$1"
+  download_directory=$(mktemp -d "$1/download.XXXXXX")
+  trap 'rm -rf "$download_directory"' EXIT
+  cd "$download_directory"
+  mkdir -p lists/partial cache sources.list.d
+  echo "$2 [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror $3 main" >sources.list
+  options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o "Dir::State::Lists=$PWD/lists"
+    -o "Dir::Etc::SourceParts=$PWD/sources.list.d" -o "Dir::Cache=$PWD/cache")
+  apt-get "${options[@]}" update
+}
+
+# Unpacks libraft-dev into the build tree.
 install_raft() (
   case $codename in
     bookworm) suite=bookworm-backports ;;
@@ -70,21 +89,8 @@ install_raft() (
     *) exit_with_error "release $codename is not Debian 12 or 13; build libraft $raft_version" \
       "with the prefix $dependency_directory/usr" ;;
   esac
-  [[ -n $(get_debian_mirror "$codename") ]] || update_package_lists
-  mirror=$(get_debian_mirror "$codename")
-  [[ -n $mirror ]] || exit_with_error "the apt sources name no Debian mirror for $codename"
-
   echo "Unpacking libraft $raft_version into $dependency_directory"
-  mkdir -p "$dependency_directory"
-  download_directory=$(mktemp -d "$dependency_directory/download.XXXXXX")
-  trap 'rm -rf "$download_directory"' EXIT
-  cd "$download_directory"
-  mkdir -p lists/partial cache sources.list.d
-  echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror $suite main" \
-    >sources.list
-  options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o "Dir::State::Lists=$PWD/lists"
-    -o "Dir::Etc::SourceParts=$PWD/sources.list.d" -o "Dir::Cache=$PWD/cache")
-  apt-get "${options[@]}" update
+  prepare_download "$dependency_directory" deb "$suite"
   apt-get "${options[@]}" download "libraft-dev/$suite"
   version=$(dpkg-deb --field libraft-dev_*.deb Version)
   [[ $version == "$raft_version"-* ]] ||
@@ -93,6 +99,20 @@ install_raft() (
   # The rename comes last, so that an interrupted run is repeated.
   rm -rf "${dependency_directory:?}/usr"
   mv root/usr "$dependency_directory/usr"
+)
+
+# Builds libprotobuf.a into the directory $1. Debian's archive is not position-independent, so the
+# client library cannot contain it, and the shared one clashes with an application's own version.
+build_protobuf() (
+  echo "Building a position-independent libprotobuf into $1"
+  prepare_download "$1" deb-src "$codename"
+  apt-get "${options[@]}" source protobuf >/dev/null
+  cmake -S protobuf-*/ -B build -G Ninja --log-level=ERROR -DCMAKE_BUILD_TYPE=Release \
+    -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
+    -DCMAKE_POSITION_INDEPENDENT_CODE=ON -Dprotobuf_BUILD_TESTS=OFF -Dprotobuf_WITH_ZLIB=OFF \
+    -Dprotobuf_BUILD_PROTOC_BINARIES=OFF -Dprotobuf_INSTALL=OFF -DCMAKE_CXX_FLAGS=-w
+  cmake --build build --target libprotobuf
+  mv build/libprotobuf.a "$1"
 )
 
 command -v apt-get >/dev/null ||
@@ -105,3 +125,6 @@ case ${1:-build} in
   *) exit_with_error "unknown dependency set '$1'; expected build, test or compare" ;;
 esac
 [[ -f $dependency_directory/usr/include/raft.h ]] || install_raft
+protobuf_version=$(/usr/bin/protoc --version)
+protobuf_directory=$cache_directory/protobuf-${protobuf_version#libprotoc }
+[[ -f $protobuf_directory/libprotobuf.a ]] || build_protobuf "$protobuf_directory"

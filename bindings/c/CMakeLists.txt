@@ -9,15 +9,19 @@ set_target_properties(epochstore_shared PROPERTIES
 target_include_directories(epochstore_shared PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
-# Debian's libprotobuf.a is not position-independent. The shared library precedes it on the command
-# line, so the linker extracts nothing from the archive.
-find_library(EPOCHSTORE_SHARED_PROTOBUF libprotobuf.so REQUIRED)
-target_link_libraries(epochstore_shared PRIVATE ${EPOCHSTORE_SHARED_PROTOBUF}
+# Debian's libprotobuf.a is not position-independent, so scripts/install_dependencies.sh builds one
+# that is. It comes first on the command line, and the linker extracts nothing from the other.
+find_library(EPOCHSTORE_PIC_PROTOBUF libprotobuf.a REQUIRED
+  HINTS $ENV{EPOCHSTORE_CACHE_DIRECTORY} $ENV{XDG_CACHE_HOME}/epochstore $ENV{HOME}/.cache/epochstore
+  PATH_SUFFIXES protobuf-${Protobuf_VERSION})
+target_link_libraries(epochstore_shared PRIVATE ${EPOCHSTORE_PIC_PROTOBUF}
                       $<LINK_LIBRARY:WHOLE_ARCHIVE,epochstore_client>)
 target_link_options(epochstore_shared PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
   # A library thread can outlive dlclose().
   LINKER:-z,nodelete)
+epochstore_link_static_runtime(epochstore_shared)
 if(NOT EPOCHSTORE_SANITIZERS)
+  target_sources(epochstore_shared PRIVATE allocation.cc)
   target_link_options(epochstore_shared PRIVATE LINKER:--no-undefined)
 endif()

@@ -49,7 +49,11 @@ void epochstore_get_memory_layout(const CFI_cdesc_t* descriptor, MemoryLayout* l
   layout->data_type = get_data_type(descriptor->type);
   layout->dimension_count = (uint8_t)descriptor->rank;
   for (int i = 0; i < layout->dimension_count; ++i) {
-    layout->extents[i] = descriptor->dim[i].extent;
+    // gfortran gives an empty section such as a(4:1) a negative extent. A last extent of -1 is
+    // kept for callers to refuse, since it can also mean an assumed-size array.
+    const int64_t extent = descriptor->dim[i].extent;
+    layout->extents[i] =
+        extent < -1 || (extent < 0 && i + 1 < layout->dimension_count) ? 0 : extent;
     layout->strides[i] = descriptor->dim[i].sm;
   }
 }

@@ -255,6 +255,13 @@ contains
     call get_memory_layout(values, layout)
     code = get_spec(handle, spec)
     call check_data_type('values', layout%data_type, spec%data_type, code)
+    associate (extents => layout%extents(:layout%dimension_count))
+      ! Taking an assumed-size array for an empty one would drop its values silently.
+      if (product(extents) < 0 .and. .not. present(count)) call refuse_argument( &
+        'values is an assumed-size array, or an empty section a(i:i-2), which the compiler ' // &
+        'describes in the same way; pass a section of the former, or count with the latter', code)
+      extents = max(extents, 0_int64)
+    end associate
     if (present(count)) then
       call convert_selection(spec, start, count, step, selection, code)
     else

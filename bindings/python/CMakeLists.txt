@@ -9,8 +9,12 @@ set(nanobind_DIR ${nanobind_directory} CACHE PATH "" FORCE)
 find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE
-                    native/basic_index.cc native/blocking_call.cc native/module.cc)
+                    native/basic_index.cc native/blocking_call.cc native/module.cc ../c/allocation.cc)
 target_link_libraries(python_core PRIVATE epochstore_shared)
+# Loading the system's libstdc++ would break packages imported later that need a newer one.
+epochstore_link_static_runtime(python_core)
+target_link_options(python_core PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
 set_target_properties(python_core PROPERTIES OUTPUT_NAME _core INSTALL_RPATH $ORIGIN)
 
 if(SKBUILD)

@@ -69,7 +69,7 @@ def test_pip_install_from_a_git_url(container, output_directory):
 def test_debian_package(output_directory):
     run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", output_directory)
     (package,) = output_directory.glob("*.deb")
-    assert "libprotobuf" in run_command("dpkg-deb", "--field", package, "Depends")
+    assert "libprotobuf" not in run_command("dpkg-deb", "--field", package, "Depends")
     run_command("dpkg-deb", "--extract", package, output_directory / "root")
     prefix = output_directory / "root/usr"
     for path in "lib/systemd/system/epochstore-server@.service", "lib/sysusers.d/epochstore.conf":

@@ -8,13 +8,13 @@ ThreadPool::~ThreadPool() {
     is_stopping_ = true;
   }
   has_work_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
 }
 
 void ThreadPool::submit_job(Callback<> job) {
   const std::scoped_lock lock(mutex_);
   jobs_.push_back(std::move(job));
-  if (jobs_.size() > idle_thread_count_ && threads_.size() < max_thread_count_ && !is_stopping_) {
+  if (!is_stopping_ && jobs_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
     threads_.emplace_back([this] { run_jobs(); });
   }
   has_work_.notify_one();

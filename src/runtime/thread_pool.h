@@ -3,10 +3,8 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
-#include <vector>
 
-#include "common/task.h"
+#include "runtime/thread.h"
 
 namespace epochstore {
 
@@ -28,7 +26,7 @@ class ThreadPool {
   std::deque<Callback<>> jobs_;
   size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
-  std::vector<std::thread> threads_;
+  std::deque<Thread> threads_;
 };
 
 }  // namespace epochstore

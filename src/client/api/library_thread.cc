@@ -3,8 +3,8 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <mutex>
+#include <thread>
 
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
@@ -75,17 +75,6 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
   std::optional<Status> result_;
   std::optional<TaskScope> scope_;
 };
-
-// Signals go to application threads, whose handlers expect them.
-std::thread start_thread_without_signals(std::function<void()> body) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread(std::move(body));
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
-}
 
 }  // namespace
 
@@ -170,8 +159,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   state->fork_count_ = get_fork_count();
   state->cluster_id_ = config->credentials.cluster_id;
   state->loop_ = std::make_shared<Loop>(*std::move(runtime), *config, options);
-  state->thread_ = std::make_unique<std::thread>(
-      start_thread_without_signals([loop = state->loop_] { loop->run_until_shutdown(); }));
+  state->thread_ = std::make_unique<Thread>([loop = state->loop_] { loop->run_until_shutdown(); });
   RETURN_IF_ERROR(state->run(state->get_core().connect(options.connect_timeout)));
   return state;
 }
@@ -186,7 +174,7 @@ Client::State::~State() {
   if (loop_->is_current_thread()) {
     thread_->detach();
   } else {
-    thread_->join();
+    thread_.reset();
   }
 }
 

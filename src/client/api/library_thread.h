@@ -3,11 +3,11 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
-#include <thread>
 
 #include "client/client_core.h"
 #include "epochstore/client.h"
 #include "runtime/network/credentials.h"
+#include "runtime/thread.h"
 
 // The threaded layer: it runs the core's event loop on a thread, and the core's tasks as blocking
 // calls.
@@ -73,7 +73,7 @@ struct Client::State {
   void spawn(Task<> task) const;
 
   std::shared_ptr<Loop> loop_;
-  std::unique_ptr<std::thread> thread_;
+  std::unique_ptr<Thread> thread_;
   uint64_t fork_count_ = 0;
   ClusterId cluster_id_{};
 };

@@ -1,0 +1,62 @@
+#include "runtime/thread.h"
+
+#include <link.h>
+
+#include <csignal>
+#include <memory>
+#include <span>
+#include <utility>
+
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+constexpr size_t kUsableStackBytes = size_t{8} << 20;
+
+// glibc takes every module's thread-local data, such as OpenMP threadprivate arrays, out of each
+// new thread's stack.
+size_t get_thread_local_bytes() {
+  size_t total_bytes = 0;
+  ::dl_iterate_phdr(
+      [](dl_phdr_info* module, size_t, void* sum) {
+        for (const auto& header : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+          if (header.p_type == PT_TLS)
+            *static_cast<size_t*>(sum) += header.p_memsz + header.p_align;
+        }
+        return 0;
+      },
+      &total_bytes);
+  return total_bytes;
+}
+
+void* run_body(void* body) {
+  (*std::unique_ptr<Callback<>>(static_cast<Callback<>*>(body)))();
+  return nullptr;
+}
+
+}  // namespace
+
+Thread::Thread(Callback<> body) {
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstacksize(&attributes, kUsableStackBytes + get_thread_local_bytes());
+  // A new thread inherits its creator's signal mask.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const int pthread_create_error =
+      ::pthread_create(&handle_.emplace(), &attributes, run_body, new Callback<>(std::move(body)));
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  ::pthread_attr_destroy(&attributes);
+  EPOCHSTORE_CHECK(pthread_create_error == 0);
+}
+
+Thread::~Thread() {
+  if (handle_) ::pthread_join(*handle_, nullptr);
+}
+
+void Thread::detach() { ::pthread_detach(*std::exchange(handle_, std::nullopt)); }
+
+}  // namespace epochstore
