@@ -28,7 +28,6 @@ constexpr uint64_t kMaxTrailingEntryCount = 64;
 constexpr unsigned char kVoteVersion = 2;
 constexpr unsigned char kAppendResultVersion = 2;
 
-raft_id get_raft_id(uint32_t voter) { return raft_id{voter} + 1; }
 uint32_t get_voter(raft_id id) { return static_cast<uint32_t>(id - 1); }
 
 raft_configuration make_configuration(uint32_t voter_count) {
@@ -267,11 +266,28 @@ void RaftCore::receive_message(VoterMessage message) {
 
   // The library would let a successor that loses its election depose leaders for ever.
   if (raft_->state == RAFT_CANDIDATE) raft_->candidate_state.disrupt_leader = false;
-  // A restarted voter's new term deposes a healthy leader, which campaigns at once.
   if (was_leader && message.has_append_result() && raft_->state == RAFT_FOLLOWER) {
-    raft_->follower_state.randomized_election_timeout = 0;
+    expire_election_timeout();
   }
 }
+
+// The library has no event for this. It adopts the term of a vote request, and refuses the vote if
+// the candidate's log is empty.
+void RaftCore::raise_term(uint64_t term, uint32_t sender) {
+  const bool was_leader = is_leader();
+  const size_t message_count = output_.messages.size();
+  VoterMessage request;
+  request.set_sender(sender);
+  request.set_term(term);
+  request.mutable_vote()->set_is_handover(true);
+  receive_message(std::move(request));
+  EPOCHSTORE_CHECK(state_.term == term && state_.voted_for == 0 && raft_->state == RAFT_FOLLOWER);
+  output_.messages.resize(message_count);
+  if (was_leader) expire_election_timeout();
+}
+
+// A restarted voter's new term deposes a healthy leader, which then campaigns at once.
+void RaftCore::expire_election_timeout() { raft_->follower_state.randomized_election_timeout = 0; }
 
 // On an overloaded host each election adds load, and the next leader stalls too.
 void RaftCore::adapt_election_timeout(const VoterMessage& heartbeat) {

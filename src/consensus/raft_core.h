@@ -14,6 +14,9 @@ struct raft_message;
 
 namespace epochstore::consensus {
 
+// The library's id of a voter, as in LogState::voted_for. It reserves 0 for none.
+constexpr uint64_t get_raft_id(uint32_t voter) { return uint64_t{voter} + 1; }
+
 struct OutgoingMessage {
   uint32_t voter = 0;
   wire::VoterMessage message;
@@ -38,6 +41,8 @@ class RaftCore {
   ~RaftCore();
 
   void receive_message(wire::VoterMessage message);
+  // Becomes a follower without a vote in `term`, a higher term that `sender` has.
+  void raise_term(uint64_t term, uint32_t sender);
   void submit_entry(std::string command);
   void handle_timeout();
   void confirm_entries(uint64_t durable_index);
@@ -69,6 +74,7 @@ class RaftCore {
   bool should_accept_rejection(raft_message& message) const;
   void adapt_election_timeout(const wire::VoterMessage& heartbeat);
   bool has_lost_leader(uint32_t candidate) const;
+  void expire_election_timeout();
   void add_output_message(const raft_message& message, bool answers_stale_request);
 
   Runtime& runtime_;

@@ -38,7 +38,9 @@ class RaftLog final : public ReplicatedLog {
         state_(std::move(state)),
         file_(disk),
         snapshot_receiver_(options.election_timeout),
-        recovery_(std::in_place, options.voter, options.voter_count, runtime.generate_random()) {
+        confirmation_(options.voter_count),
+        recovery_(std::in_place, options.voter, options.voter_count, state_.get_position(),
+                  runtime.generate_random()) {
     start_writing();
     schedule_tick(Duration::zero());
   }
@@ -58,11 +60,9 @@ class RaftLog final : public ReplicatedLog {
       runtime_.get_metrics().increment("raft_invalid_messages_total");
       return;
     }
-    if (message.has_probe()) {
-      answer_probe(message);
-    } else if (message.has_probe_result()) {
-      if (recovery_) recovery_->add_answer(message, runtime_.generate_random());
-      advance_recovery();
+    if (message.has_append()) confirmation_.record_leader_term(message.term());
+    if (message.has_probe() || message.has_probe_result()) {
+      receive_probe_or_answer(message);
     } else if (!core_ || is_installing_) {
       return;
     } else if (message.has_snapshot_request()) {
@@ -89,14 +89,12 @@ class RaftLog final : public ReplicatedLog {
 
   std::optional<std::string> describe_recovery() const override {
     if (!recovery_) return std::nullopt;
-    if (const auto& required = recovery_->get_required_position()) {
+    if (const auto& required = recovery_->get_required_position(); required && has_new_term_) {
       return fmt::format("recovering: waits for log index {} from a leader; has index {}",
                          required->index, state_.get_last_index());
     }
-    return fmt::format(
-        "recovering: waits for an answer from coordinators {}; start each of them, on an empty "
-        "data directory if its disk is lost",
-        recovery_->get_missing_voters());
+    return fmt::format("recovering: waits for answers from {} of coordinators {}",
+                       recovery_->get_missing_answer_count(), recovery_->get_missing_voters());
   }
 
  private:
@@ -113,6 +111,8 @@ class RaftLog final : public ReplicatedLog {
   bool is_vote_durable() const {
     return durable_.term == state_.term && durable_.voted_for == state_.voted_for;
   }
+
+  bool is_term_confirmed() const { return confirmation_.is_confirmed(state_.term); }
 
   bool is_vote_for_incomplete_log(const VoterMessage& message) const {
     if (!recovery_ || !message.has_vote() ||
@@ -157,6 +157,44 @@ class RaftLog final : public ReplicatedLog {
     }
   }
 
+  void receive_probe_or_answer(const VoterMessage& message) {
+    const bool has_higher_term = message.term() > state_.term;
+    if (has_higher_term) {
+      if (is_installing_) return;  // The core accepts no event, and the sender probes again.
+      raise_term(message.term(), message.sender());
+    }
+    const bool was_confirmed = is_term_confirmed();
+    confirmation_.record_stored_term(message.sender(), message.term());
+    if (message.has_probe()) {
+      answer_probe(message);
+    } else if (recovery_) {
+      recovery_->add_answer(message, runtime_.generate_random());
+    }
+    advance_recovery();
+    // The tick probes with the new term, or handles a timeout that awaited the confirmation.
+    if (has_higher_term || (!was_confirmed && is_term_confirmed())) schedule_tick(Duration::zero());
+  }
+
+  void raise_term(uint64_t term, uint32_t sender) {
+    if (core_) {
+      core_->raise_term(term, sender);
+      handle_core_output();
+      return;
+    }
+    state_.term = term;
+    state_.voted_for = 0;
+    start_writing();
+  }
+
+  void send_probes() {
+    VoterMessage probe;
+    probe.set_term(state_.term);
+    probe.mutable_probe()->set_nonce(recovery_ ? recovery_->get_nonce() : 0);
+    for (uint32_t voter = 0; voter < options_.voter_count; ++voter) {
+      if (voter != options_.voter) enqueue_message({voter, probe});
+    }
+  }
+
   void answer_probe(const VoterMessage& probe) {
     VoterMessage answer;
     answer.set_term(state_.term);
@@ -166,15 +204,24 @@ class RaftLog final : public ReplicatedLog {
     enqueue_message({probe.sender(), std::move(answer)});
   }
 
+  // A vote that this voter has lost is at most in the new term, where the vote for itself prevents
+  // a second one. A lost acknowledgement is in a lower term. The voters that answer the next round
+  // refuse that term's leader from then on, so their positions cover all that it can commit.
+  void enter_new_term() {
+    has_new_term_ = true;
+    ++state_.term;
+    state_.voted_for = get_raft_id(options_.voter);
+    recovery_.emplace(options_.voter, options_.voter_count, state_.get_position(),
+                      runtime_.generate_random());
+    start_writing();
+    send_probes();
+  }
+
   void advance_recovery() {
     if (!recovery_ || !recovery_->get_required_position()) return;
     if (!has_new_term_) {
-      // No vote that this voter has forgotten is in the new term, and the election that it forces
-      // resets what the leader believes this voter has acknowledged.
-      has_new_term_ = true;
-      state_.term = std::max(state_.term, recovery_->get_highest_term()) + 1;
-      state_.voted_for = 0;
-      start_writing();
+      if (is_term_confirmed()) enter_new_term();
+      return;
     }
     if (!core_) {
       if (!is_vote_durable()) return;
@@ -196,14 +243,11 @@ class RaftLog final : public ReplicatedLog {
     if (has_failed_) return;
     advance_recovery();
     Duration delay = options_.election_timeout / kTicksPerElectionTimeout;
-    if (recovery_) {
-      for (const uint32_t voter : recovery_->get_missing_voters()) {
-        VoterMessage probe;
-        probe.mutable_probe()->set_nonce(recovery_->get_nonce());
-        enqueue_message({voter, std::move(probe)});
-      }
+    const bool is_timeout_due = core_ && core_->get_time_to_timeout() <= Duration::zero();
+    if (recovery_ || (is_timeout_due && !is_term_confirmed())) {
+      send_probes();
     } else if (!is_installing_) {
-      if (core_->get_time_to_timeout() <= Duration::zero()) {
+      if (is_timeout_due) {
         core_->handle_timeout();
         handle_core_output();
       }
@@ -216,6 +260,7 @@ class RaftLog final : public ReplicatedLog {
     if (core_->is_leader() && leader_term_ != state_.term) {
       // Entries of earlier terms commit only behind an entry of this one.
       leader_term_ = state_.term;
+      confirmation_.record_leader_term(state_.term);
       core_->submit_entry({});
       first_leader_index_ = state_.get_last_index();
       runtime_.get_metrics().increment("raft_elections_total");
@@ -355,9 +400,10 @@ class RaftLog final : public ReplicatedLog {
   LogFile file_;
   SnapshotReceiver snapshot_receiver_;
   Time transfer_end_time_ = Time::min();  // Until then, a follower is reading the snapshot.
-  std::optional<Recovery> recovery_;
+  TermConfirmation confirmation_;
+  std::optional<ProbeRounds> recovery_;  // Empty once recovery has ended.
   bool has_new_term_ = false;
-  std::optional<RaftCore> core_;  // Starts once the new term is durable.
+  std::optional<RaftCore> core_;  // Starts after the first round in the new term.
 
   DurableState durable_;
   uint64_t unwritten_index_ = kNoIndex;

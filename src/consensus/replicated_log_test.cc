@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "consensus/test_term_checker.h"
 #include "consensus/test_voter_group.h"
 
 namespace epochstore::consensus {
@@ -24,7 +25,8 @@ class FaultSchedule {
  public:
   explicit FaultSchedule(VoterGroup& group)
       : group_(group), random_(group.simulation.get_random()), old_images_(group.voters.size()) {
-    group.should_drop = [this](uint32_t sender, uint32_t receiver, const VoterMessage&) {
+    group.should_drop = [this](uint32_t sender, uint32_t receiver, const VoterMessage& message) {
+      checker_.check_message(sender, receiver, message);
       return blocked_links_.contains({sender, receiver});
     };
   }
@@ -99,6 +101,7 @@ class FaultSchedule {
 
   VoterGroup& group_;
   Random& random_;
+  TermChecker checker_{group_.voters.size()};
   std::set<std::pair<uint32_t, uint32_t>> blocked_links_;
   std::vector<DiskImage> old_images_;
   Voter* rolled_back_voter_ = nullptr;
@@ -157,10 +160,9 @@ TEST(ReplicatedLogTest, VotersAgreeAndRecoverUnderRandomFaults) {
   }
 }
 
-// The leader commits with an acknowledgement that a follower has lost since. If answers from the
-// three other followers ended that follower's recovery, it would help elect a leader without the
-// command.
-TEST(ReplicatedLogTest, RecoveryWaitsForALeaderThatCountsALostAcknowledgement) {
+// The leader counts an acknowledgement that a follower has lost since. The three other followers
+// end that follower's recovery, so none of them may complete the leader's majority afterwards.
+TEST(ReplicatedLogTest, RecoveryDeposesALeaderThatCountsALostAcknowledgement) {
   for (uint64_t seed = 1; seed <= 50 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     VoterGroup group(seed, {.voter_count = 5});
@@ -170,7 +172,7 @@ TEST(ReplicatedLogTest, RecoveryWaitsForALeaderThatCountsALostAcknowledgement) {
     Voter& wiped = group.get_voter(leader + 1);
     const uint32_t second_follower = group.get_voter(leader + 2).get_index();
 
-    uint32_t entry_receiver = wiped.get_index();
+    const uint32_t entry_receiver = wiped.get_index();
     std::set<uint32_t> hidden_from_wiped;
     group.should_drop = [&](uint32_t sender, uint32_t receiver, const VoterMessage& message) {
       if (sender == wiped.get_index() && hidden_from_wiped.contains(receiver)) return true;
@@ -187,17 +189,14 @@ TEST(ReplicatedLogTest, RecoveryWaitsForALeaderThatCountsALostAcknowledgement) {
     wiped.start();
     group.simulation.run_for(60ms);
     ASSERT_EQ(group.get_committed_index(), initial_index);
-    entry_receiver = second_follower;
-    ASSERT_TRUE(group.simulation.run_until(
-        [&] { return group.get_committed_index() > initial_index; }, 1s));
 
     group.should_drop = [&](uint32_t sender, uint32_t receiver, const VoterMessage&) {
       return (sender == leader || sender == second_follower) !=
              (receiver == leader || receiver == second_follower);
     };
-    EXPECT_FALSE(group.commit_command(3s));
-    EXPECT_THAT(wiped.get_log().describe_recovery().value_or(""),
-                testing::HasSubstr(fmt::format("coordinators [{}]", leader)));
+    group.simulation.run_for(1s);
+    EXPECT_EQ(group.get_committed_index(), initial_index);
+    EXPECT_TRUE(group.commit_command(3s));
     group.should_drop = nullptr;
     EXPECT_TRUE(group.wait_for_convergence() && group.commit_command());
   }

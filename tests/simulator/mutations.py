@@ -10,8 +10,12 @@ class Edit:
     replacement: str
 
 
+_RECOVERY = "src/consensus/recovery.h"
+_REPLICATED_LOG = "src/consensus/replicated_log.cc"
 _ACCEPT_ANY_INCARNATION = Edit(
-    "src/coordinator/state/membership.cc", "processes_[server].incarnation() == incarnation;", "true;"
+    "src/coordinator/state/membership.cc",
+    "processes_[server].incarnation() == incarnation;",
+    "true;",
 )
 _SKIP_REMOVAL_WITNESSES = Edit(
     "src/coordinator/state/membership.cc",
@@ -43,7 +47,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "digest_comparison_at_commit": [
         Edit("src/coordinator/commit/certifier.cc", "tally_->get_sum() != expected_ ||", ""),
-        Edit("src/coordinator/state/container.cc", "if (sum == expected) return", "if (true) return"),
+        Edit(
+            "src/coordinator/state/container.cc", "if (sum == expected) return", "if (true) return"
+        ),
     ],
     "digest_comparison_at_install": [
         Edit(
@@ -54,7 +60,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     # The commit still reports two copies, so only their absence can reveal this.
     "two_copy_rule": [
-        Edit("src/coordinator/commit/seal_tally.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
+        Edit(
+            "src/coordinator/commit/seal_tally.cc", "copy_count < kMinCopyCount", "copy_count < 1"
+        ),
         Edit("src/coordinator/state/container.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
         Edit(
             "src/coordinator/state/container.cc",
@@ -82,19 +90,35 @@ MUTATIONS: dict[str, list[Edit]] = {
             " context_.store.get_durable_digest({id, group}, epoch));",
         )
     ],
-    "recovery_rule": [
+    "recovery_quorum": [
+        Edit(_RECOVERY, "get_recovery_quorum(voter_count_) -", "size_t{voter_count_ / 2} -")
+    ],
+    "recovery_nonce": [Edit(_RECOVERY, "result.nonce() != nonce_ ||", "")],
+    "recovery_with_two_empty_logs": [
+        Edit(_RECOVERY, "position != kInitialPosition", "position >= kInitialPosition")
+    ],
+    "recovery_second_round": [
         Edit(
-            "src/consensus/recovery.h",
-            "if (voter != voter_) missing_voters_.push_back(voter);",
-            "",
+            _REPLICATED_LOG,
+            "(options_.voter); recovery_.emplace(",
+            "(options_.voter); if (false) recovery_.emplace(",
         )
     ],
-    "recovery_asks_all_voters": [
+    "recovery_self_vote": [Edit(_REPLICATED_LOG, "get_raft_id(options_.voter);", "0;")],
+    "recovery_vote_filter": [
+        Edit(_REPLICATED_LOG, "if (!recovery_ || !message.has_vote() ||", "if (true ||")
+    ],
+    "confirmed_term_for_recovery": [
+        Edit(_REPLICATED_LOG, "if (is_term_confirmed()) enter_new_term();", "enter_new_term();")
+    ],
+    "confirmed_term_for_election": [
+        Edit(_REPLICATED_LOG, "(is_timeout_due && !is_term_confirmed())", "false")
+    ],
+    "durable_term_before_sending": [
         Edit(
-            "src/consensus/recovery.h",
-            "if (!missing_voters_.empty()) return;",
-            "if (missing_voters_.size() > (voter_count_ > 3 ? 1U : 0U)) return;"
-            " missing_voters_.clear();",
+            _REPLICATED_LOG,
+            "void send_messages() { if (!is_vote_durable()) return;",
+            "void send_messages() {",
         )
     ],
     "removal_rule_at_apply": [_SKIP_REMOVAL_WITNESSES],
@@ -162,7 +186,11 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("src/storage/read/version_cursor.h", "segment.info.holes().empty() ||", "true ||")
     ],
     "key_tombstone_dropped_early": [
-        Edit("src/storage/aggregation/liveness.cc", "hides_older_version(entry, runs), key", "false, key")
+        Edit(
+            "src/storage/aggregation/liveness.cc",
+            "hides_older_version(entry, runs), key",
+            "false, key",
+        )
     ],
     "object_tombstone_dropped_early": [
         Edit("src/storage/aggregation/liveness.cc", "is_eraser_needed_[index], key", "false, key")

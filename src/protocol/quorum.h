@@ -1,0 +1,14 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+namespace epochstore {
+
+// How many other coordinators a starting coordinator has to hear from: the smallest count that
+// includes a member of every majority. It is 2 for 3 coordinators, 3 for 5, and 4 for 7.
+constexpr size_t get_recovery_quorum(size_t coordinator_count) {
+  return std::min((coordinator_count + 1) / 2, coordinator_count - 1);
+}
+
+}  // namespace epochstore
