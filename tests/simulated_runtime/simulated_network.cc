@@ -176,6 +176,10 @@ void SimulatedNetwork::attempt_handshake(const EndpointPointer& client, const st
     fail_endpoint(client, {}, fmt::format("connection to {} refused", address));
     return;
   }
+  if (host->has_wrong_key != client->host->has_wrong_key) {
+    fail_endpoint(client, {}, "wrong key", ErrorCode::kPermissionDenied);
+    return;
+  }
   const EndpointPointer server = create_endpoint(*host);
   server->peer = client;
   server->peer_host = client->host;
@@ -287,13 +291,13 @@ void SimulatedNetwork::close_endpoint(Endpoint& endpoint) {
 }
 
 void SimulatedNetwork::fail_endpoint(const EndpointPointer& endpoint, Duration delay,
-                                     std::string reason) {
+                                     std::string reason, ErrorCode code) {
   if (std::exchange(endpoint->is_broken, true)) return;
-  queue_.schedule(endpoint->process, delay, [this, endpoint, reason = std::move(reason)] {
+  queue_.schedule(endpoint->process, delay, [this, endpoint, code, reason = std::move(reason)] {
     if (!endpoint->is_open) return;
     close_endpoint(*endpoint);
     const auto handlers = endpoint->handlers;
-    if (handlers && handlers->on_close) handlers->on_close({ErrorCode::kUnavailable, reason});
+    if (handlers && handlers->on_close) handlers->on_close({code, reason});
   });
 }
 

@@ -33,6 +33,7 @@ struct Host {
   Principal principal;
   std::shared_ptr<Process> process = std::make_shared<Process>();
   bool has_power = true;
+  bool has_wrong_key = false;
 };
 
 // Ordered frame streams between hosts. Any string is an address.
@@ -101,7 +102,8 @@ class SimulatedNetwork {
   void schedule_delivery(const EndpointPointer& receiver);
   void deliver_frame(const EndpointPointer& receiver);
   void close_endpoint(Endpoint& endpoint);
-  void fail_endpoint(const EndpointPointer& endpoint, Duration delay, std::string reason);
+  void fail_endpoint(const EndpointPointer& endpoint, Duration delay, std::string reason,
+                     ErrorCode code = ErrorCode::kUnavailable);
   void reset_if_peer_is_gone(const EndpointPointer& endpoint);
   bool is_blocked(const Host& source, const Host& target) const;
   Duration generate_latency();

@@ -50,6 +50,8 @@ class SimulatedNode final : public Runtime, private Network {
   void restart();
   void pause();
   void resume();
+  // New connections between this node and one with the right key are refused.
+  void set_wrong_key(bool has_wrong_key) { host_.has_wrong_key = has_wrong_key; }
   // `amount` is not negative: the clock is monotonic.
   void advance_monotonic_clock(Duration amount);
   void shift_wall_clock(Duration amount) { wall_clock_offset_ += amount; }

@@ -45,7 +45,10 @@ void ServerLink::handle_close(Status reason) {
   channel_.reset();
   if (calls_.empty()) return;
   runtime_.get_metrics().increment("client_connection_failures_total");
-  const Status error = make_error(reason.code(), "server {}: {}", server_, reason.message());
+  // The coordinators have accepted this client, so a server that refuses the handshake has the
+  // wrong key or version itself, and counts as down.
+  const Status error =
+      make_error(ErrorCode::kUnavailable, "server {}: {}", server_, reason.message());
   last_error_ = error;
   const Duration delay =
       settings_.heartbeat_interval * std::min(failure_count_, kMaxProbeIntervals);

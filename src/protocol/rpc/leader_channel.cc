@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "runtime/network/refusal.h"
 
 namespace epochstore {
 
@@ -19,7 +20,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   };
 
   Runtime& runtime;
-  const std::vector<std::string> addresses;
+  std::vector<std::string> addresses;
+  std::vector<uint64_t> generations;  // Of the addresses that coordinators announced; else 0.
   const Settings settings;
   Handlers handlers;
   bool is_destroyed = false;
@@ -35,6 +37,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   size_t probe_index = 0;
   uint32_t failure_count = 0;  // Since the last answer from a leader.
   Status last_failure;
+  std::map<size_t, Status> refusals_by_index;  // Of handshakes, since a leader last answered.
   std::unique_ptr<Timer> connect_timer;
   std::unique_ptr<Timer> disconnect_timer;
   std::unique_ptr<Timer> check_timer;
@@ -42,6 +45,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   State(Runtime& loop, const ClusterDefinition& cluster, Handlers callbacks)
       : runtime(loop),
         addresses(cluster.coordinator_addresses),
+        generations(addresses.size()),
         settings(cluster.settings),
         handlers(std::move(callbacks)),
         target(loop.generate_random() % addresses.size()),
@@ -60,7 +64,22 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
 
   void receive(Envelope envelope) {
     const auto self = shared_from_this();
-    if (handlers.on_message) handlers.on_message(std::move(envelope));
+    if (envelope.message.has_coordinator_replacements()) {
+      update_addresses(envelope.message.coordinator_replacements());
+    } else if (handlers.on_message) {
+      handlers.on_message(std::move(envelope));
+    }
+  }
+
+  void update_addresses(const wire::CoordinatorReplacements& replacements) {
+    for (const auto& entry : replacements.entries()) {
+      const size_t index = entry.coordinator();
+      if (index >= addresses.size() || entry.generation() <= generations[index]) continue;
+      addresses[index] = entry.address();
+      generations[index] = entry.generation();
+      avoid_until[index] = Time::min();
+      refusals_by_index.erase(index);
+    }
   }
 
   void send_call(CallId id, const Call& call) {
@@ -71,11 +90,17 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   void handle_response(CallId id, Response response) {
     const auto self = shared_from_this();
     if (!response.is_ok() && response.status().code() == ErrorCode::kNotLeader) {
+      refusals_by_index.erase(target);
       follow_hint(response.status().message());
       return;
     }
-    failure_count = 0;
+    forget_failures();
     if (auto call = calls.extract(id)) call.mapped().on_response(std::move(response));
+  }
+
+  void forget_failures() {
+    failure_count = 0;
+    refusals_by_index.clear();
   }
 
   // Returns addresses.size() for an unknown address.
@@ -108,9 +133,11 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     } while (probe_index == target);
     std::unique_ptr<Channel>& probe = probes_by_index[probe_index];
     if (!probe || probe->is_closed()) {
-      probe =
-          std::make_unique<Channel>(runtime, runtime.get_network().connect(addresses[probe_index]),
-                                    settings, Channel::Handlers{});
+      probe = std::make_unique<Channel>(
+          runtime, runtime.get_network().connect(addresses[probe_index]), settings,
+          Channel::Handlers{.on_message = [this](const Envelope& envelope) {
+            update_addresses(envelope.message.coordinator_replacements());
+          }});
     }
     runtime.get_metrics().increment("leader_probes_total");
     wire::Message request;
@@ -136,13 +163,30 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     switch_target(has_hint ? hint : find_next_target());
   }
 
+  // A refused handshake does not show which side has the wrong key or version. A minority of the
+  // coordinators that refuses counts as down, since the others can still elect a leader.
   void handle_close(const Status& reason) {
     const auto self = shared_from_this();
-    abandon_target(reason);
-    if (reason.code() == ErrorCode::kPermissionDenied ||
-        reason.code() == ErrorCode::kVersionMismatch) {
-      fail_calls(std::exchange(calls, {}), reason);
+    if (!is_handshake_refusal(reason)) {
+      refusals_by_index.erase(target);
+      abandon_target(reason);
+      return;
     }
+    const Status refusal =
+        make_error(reason.code(), "coordinator {}: {}", target, reason.message());
+    refusals_by_index[target] = refusal;
+    abandon_target(refusal);
+    if (2 * refusals_by_index.size() <= addresses.size()) return;
+    refusals_by_index.clear();
+    fail_calls(std::exchange(calls, {}), refusal);
+  }
+
+  std::string describe_failure() const {
+    std::string text = last_failure.is_ok() ? "no answer" : last_failure.message();
+    for (const auto& [index, refusal] : refusals_by_index) {
+      if (refusal.message() != last_failure.message()) text += "; " + refusal.message();
+    }
+    return text;
   }
 
   void abandon_target(const Status& reason, std::optional<size_t> next_target = {}) {
@@ -205,7 +249,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     const bool has_leader = channel &&
                             runtime.get_time() - connect_time > settings.suspect_timeout &&
                             channel->get_silence() <= settings.heartbeat_interval;
-    if (has_leader) failure_count = 0;
+    if (has_leader) forget_failures();
 
     std::map<CallId, Call> expired_calls;
     for (auto position = calls.begin(); position != calls.end();) {
@@ -220,7 +264,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     if (expired_calls.empty()) return;
     fail_calls(std::move(expired_calls),
                make_error(ErrorCode::kTimeout, "no coordinator leader is reachable: {}",
-                          last_failure.is_ok() ? "no answer" : last_failure.message()));
+                          describe_failure()));
   }
 
   void fail_calls(std::map<CallId, Call> failed_calls, const Status& error) {
@@ -271,6 +315,8 @@ void LeaderChannel::send(const wire::Message& message) {
 }
 
 void LeaderChannel::report_silence(Duration silence) { state_->handle_silence(silence); }
+
+const std::vector<std::string>& LeaderChannel::get_addresses() const { return state_->addresses; }
 
 void LeaderChannel::reconnect() {
   state_->abandon_target(make_error(ErrorCode::kUnavailable, "coordinator {} is stale",

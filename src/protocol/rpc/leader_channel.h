@@ -25,7 +25,8 @@ class LeaderChannel {
   ~LeaderChannel();
 
   // Fails with kTimeout once no leader has been reachable for `unreachable_timeout`, and at once
-  // if the handshake is refused. A call that a live leader holds never times out.
+  // if a majority of the coordinators refuses the handshake. A call that a live leader holds never
+  // times out.
   CallId call(wire::Message request, std::optional<Duration> unreachable_timeout,
               Callback<Response> on_response);
   // Drops the call's callback. The request may still take effect.
@@ -37,6 +38,8 @@ class LeaderChannel {
   void report_silence(Duration silence);
   // Abandons the current connection, for a caller that finds the leader stale.
   void reconnect();
+  // By coordinator: the configured address, or the one that was announced after a replacement.
+  const std::vector<std::string>& get_addresses() const;
 
  private:
   struct State;

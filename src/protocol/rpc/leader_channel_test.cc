@@ -118,6 +118,19 @@ TEST_P(LeaderChannelTest, TimesOutWithoutALeaderAndBoundsItsConnectionRate) {
   EXPECT_LT(channels_.size(), 130);
 }
 
+TEST_P(LeaderChannelTest, TreatsAMinorityWithAWrongKeyAsDown) {
+  const int next_leader = 1 + GetParam() % 4;
+  simulation_.get_nodes()[1 + next_leader % 4]->set_wrong_key(true);
+  check_failover([](SimulatedNode& node) { node.crash(simulation::CrashKind::kProcess); });
+}
+
+TEST_P(LeaderChannelTest, FailsAtOnceIfItsOwnKeyIsWrong) {
+  simulation_.get_nodes().back()->set_wrong_key(true);
+  call_leader("refused", 1min);
+  ASSERT_TRUE(wait_for_results(1, 50ms));
+  EXPECT_THAT(results_, ElementsAre("permission_denied"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaderChannelTest, ::testing::Range(0, 8));
 
 }  // namespace
