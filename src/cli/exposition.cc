@@ -31,6 +31,10 @@ void add_problem_samples(const std::vector<wire::Problem>& problems, Exposition&
   std::map<std::string, std::vector<const wire::Problem*>> problems_by_kind;
   for (const wire::Problem& problem : problems)
     problems_by_kind[problem.kind()].push_back(&problem);
+  if (problems.empty()) {
+    exposition.add_sample("cluster_problems", {}, 0);
+    exposition.add_sample("cluster_problem_info", {}, 0);
+  }
   for (const auto& [kind, list] : problems_by_kind) {
     const std::string label = format_label("kind", kind);
     exposition.add_sample("cluster_problems", label, static_cast<double>(list.size()));
