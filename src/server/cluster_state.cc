@@ -72,6 +72,7 @@ void ClusterState::apply_directive(const wire::Directive& directive) {
     containers_.erase(ContainerId(container));
     deleted_since_complete_directive_.insert(container);
   }
+  min_credential_ = directive.min_credential();
   revoked_.insert(directive.revoked_credentials().begin(), directive.revoked_credentials().end());
   suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
 }

@@ -62,7 +62,9 @@ class ClusterState {
   bool is_assigned(ReplicaId replica) const {
     return is_member(replica.group) && !is_deleted(replica.container);
   }
-  bool is_revoked(uint64_t credential_id) const { return revoked_.contains(credential_id); }
+  bool is_revoked(uint64_t credential_id) const {
+    return credential_id < min_credential_ || revoked_.contains(credential_id);
+  }
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
 
  private:
@@ -77,6 +79,7 @@ class ClusterState {
   // Deletion drops data, so it is inferred from absence only in a complete directive.
   uint64_t next_container_at_complete_directive_ = 0;
   std::set<uint64_t> deleted_since_complete_directive_;
+  uint64_t min_credential_ = 0;
   std::set<uint64_t> revoked_;
   std::set<uint32_t> suspected_;
 };

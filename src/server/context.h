@@ -6,6 +6,7 @@
 #include "protocol/settings.h"
 #include "runtime/runtime.h"
 #include "server/cluster_state.h"
+#include "server/state_recorder.h"
 #include "storage/store.h"
 
 namespace epochstore::server {
@@ -35,6 +36,7 @@ struct ServerContext {
   const ServerId id;
   const Limits limits{settings};
   ClusterState cluster{id};
+  StateRecorder recorder{store, cluster, id};
 
   // Notified after each directive, and every heartbeat_interval so that waiters see timeouts.
   Notifier state_changed;

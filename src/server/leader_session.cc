@@ -1,6 +1,7 @@
 #include "server/leader_session.h"
 
 #include "protocol/map_delta.h"
+#include "protocol/problem.h"
 
 namespace epochstore::server {
 
@@ -28,6 +29,18 @@ void LeaderSession::handle_tick() {
   send_report(true);
 }
 
+void LeaderSession::describe_registration(wire::NodeStatus& status) const {
+  if (registration_status_.is_ok()) return;
+  status.set_detail("registration failed: " + registration_status_.to_string());
+  if (registration_status_.code() != ErrorCode::kVersionMismatch) return;
+  status.set_is_ready(false);
+  *status.add_problems() = make_problem(
+      "log_mismatch", registration_status_.message(),
+      "restart the coordinators on their current data directories; if those are lost, start them "
+      "on empty ones and run `epochstore cluster rebuild-log`; if all other servers accept the "
+      "log, give this one an empty data directory instead");
+}
+
 void LeaderSession::register_server() {
   phase_ = Phase::kRegistering;
   wire::Message message;
@@ -37,6 +50,8 @@ void LeaderSession::register_server() {
   request.set_map_version(context_.cluster.get_map().version());
   request.set_pid(pid_);
   request.set_previous_incarnation(incarnation_);
+  *request.mutable_revision() = context_.recorder.get_revision();
+  request.set_has_state(context_.recorder.has_state());
   channel_.call(std::move(message), std::nullopt,
                 [this](const Response& response) { handle_registration(response); });
 }
@@ -49,12 +64,8 @@ void LeaderSession::handle_registration(const Response& response) {
     context_.runtime.stop_with_error(status);
     return;
   }
-  if (!status.is_ok() && status.code() != registration_status_.code()) {
-    context_.runtime.log(LogLevel::kWarning, "registration failed: {}", status.to_string());
-  }
-  registration_status_ = status;
   if (!status.is_ok()) {
-    phase_ = Phase::kDisconnected;
+    fail_registration(status);
     return;
   }
 
@@ -65,6 +76,11 @@ void LeaderSession::handle_registration(const Response& response) {
     abandon_stale_session();
     return;
   }
+  if (const Status verdict = context_.recorder.check_directive(directive); !verdict.is_ok()) {
+    fail_registration(verdict);
+    return;
+  }
+  registration_status_ = {};
   context_.increment_metric("leader_sessions_total");
   context_.runtime.log(LogLevel::kInfo, "registered as incarnation {} at log index {}",
                        directive.incarnation(), directive.log_index());
@@ -74,6 +90,14 @@ void LeaderSession::handle_registration(const Response& response) {
   is_first_report_ = true;
   handlers_.on_directive(directive);
   schedule_report();
+}
+
+void LeaderSession::fail_registration(const Status& error) {
+  if (error.code() != registration_status_.code()) {
+    context_.runtime.log(LogLevel::kWarning, "registration failed: {}", error.to_string());
+  }
+  registration_status_ = error;
+  phase_ = Phase::kDisconnected;
 }
 
 void LeaderSession::handle_message(const Envelope& envelope) {

@@ -26,14 +26,15 @@ class LeaderSession {
   // Called every heartbeat_interval.
   void handle_tick();
 
-  // Why the last registration failed, or success.
-  const Status& get_registration_status() const { return registration_status_; }
+  // Adds the reason to `status` if the last registration failed.
+  void describe_registration(wire::NodeStatus& status) const;
 
  private:
   enum class Phase : uint8_t { kDisconnected, kRegistering, kRegistered, kReplaced };
 
   void register_server();
   void handle_registration(const Response& response);
+  void fail_registration(const Status& error);
   void handle_message(const Envelope& envelope);
   void handle_disconnect();
   void abandon_stale_session();

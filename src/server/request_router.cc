@@ -78,7 +78,8 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
                                                    Envelope& request) {
   const wire::Message& message = request.message;
   // Before the first directive, memberships, decisions and revocations are all unknown.
-  if (!context_.cluster.is_synchronized() && !message.has_get_node_status()) {
+  if (!context_.cluster.is_synchronized() && !message.has_get_node_status() &&
+      !message.has_get_inventory()) {
     if (!co_await context_.wait_until([this] { return context_.cluster.is_synchronized(); },
                                       context_.settings.suspect_timeout)) {
       co_return make_error(ErrorCode::kUnavailable,
@@ -108,6 +109,12 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
       co_return replication_.handle_open_transfer(connection, message.open_transfer());
     case wire::Message::kReadTransfer:
       co_return co_await replication_.handle_read_transfer(connection, message.read_transfer());
+    case wire::Message::kGetInventory: {
+      Reply reply;
+      *reply.message.mutable_inventory() =
+          context_.recorder.build_inventory(message.get_inventory().first_container());
+      co_return reply;
+    }
     case wire::Message::kGetNodeStatus: {
       Reply reply;
       *reply.message.mutable_node_status() = get_node_status_();

@@ -80,6 +80,7 @@ class ServerCore {
     }
     // Before the waiting reads resume, so that they find the new epoch installed.
     update_containers();
+    context_.recorder.record_directive(directive);
     context_.state_changed.notify_all();
   }
 
@@ -156,11 +157,8 @@ class ServerCore {
 
     wire::NodeStatus status = options_.identity;
     status.set_is_ready(context_.cluster.is_synchronized());
-    if (session_ && !session_->get_registration_status().is_ok()) {
-      status.set_detail("registration failed: " + session_->get_registration_status().to_string());
-    } else if (!status.is_ready()) {
-      status.set_detail("waiting for the coordinator leader");
-    }
+    if (!status.is_ready()) status.set_detail("waiting for the coordinator leader");
+    if (session_) session_->describe_registration(status);
     for (const auto& [name, value] : metrics.get_values()) {
       auto& metric = *status.add_metrics();
       metric.set_name(name);

@@ -129,6 +129,11 @@ class SegmentStore final : public Store {
             !aggregator_.is_idle() || !table_.is_idle() || context_.spare_pool.is_expiring()};
   }
 
+  void set_metadata(const std::string& key, std::string value) override {
+    table_.set_metadata(key, std::move(value));
+  }
+  const Metadata& get_metadata() const override { return table_.get_metadata(); }
+
   Task<Status> flush_all() override {
     const Status batch_status = co_await pending_.flush_all();
     const Status manifest_status = co_await table_.persist_changes();

@@ -47,6 +47,8 @@ struct StoreOptions {
   Callback<> on_drain;
 };
 
+using Metadata = std::map<std::string, std::string>;
+
 struct StoreUsage {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;      // For new batches, after the reserve for aggregation.
@@ -187,6 +189,12 @@ class Store {
   // Per retained epoch, the bytes visible at it and at no later one, as aggregation last found.
   virtual std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const = 0;
   virtual StoreUsage get_usage() const = 0;
+
+  // Small values that the manifest holds for the caller. A change becomes durable no later than any
+  // change to a replica that follows it or is made in the same loop step, and otherwise within
+  // about a second. An empty `value` erases the key.
+  virtual void set_metadata(const std::string& key, std::string value) = 0;
+  virtual const Metadata& get_metadata() const = 0;
 
   // For a graceful shutdown: makes all pending batches and replica states durable.
   virtual Task<Status> flush_all() = 0;

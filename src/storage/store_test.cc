@@ -149,6 +149,25 @@ TEST_F(StoreTest, CorruptPendingBatchIsForgotten) {
   EXPECT_EQ(get_value(store_, 1), "pending value");
 }
 
+TEST_F(StoreTest, MetadataIsAsDurableAsTheNextInstallation) {
+  store_->set_metadata("erased", "value");
+  store_->set_metadata("erased", "");
+  store_->set_metadata("key", "first");
+  commit_value(1, "value");
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return store_->get_replica_state(kReplica).durable_through == 1; },
+      std::chrono::milliseconds(500)));
+  store_.crash_node();
+  store_.restart_node();
+  EXPECT_EQ(store_->get_metadata(), (Metadata{{"key", "first"}}));
+
+  store_->set_metadata("key", "second");
+  simulation_.run_for(std::chrono::seconds(2));
+  store_.crash_node();
+  store_.restart_node();
+  EXPECT_EQ(store_->get_metadata(), (Metadata{{"key", "second"}}));
+}
+
 TEST_F(StoreTest, ImportRefusesCorruptPartAndDroppedReplica) {
   commit_value(1, "value");
   TestStore target(simulation_, "target");

@@ -11,7 +11,7 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr uint32_t kStorageVersion = 4;
+constexpr uint32_t kStorageVersion = 5;
 constexpr uint32_t kMinStorageVersion = 3;
 constexpr size_t kSequenceBytes = 8;
 constexpr size_t kHeaderBytes = kDiskFrameHeaderBytes + kSequenceBytes;

@@ -10,9 +10,33 @@ namespace {
 
 // A restart scans the files that a power loss brings back, which matters only for large ones.
 constexpr uint64_t kMinSyncedDeletionBytes = uint64_t{1} << 20;
+// A commit changes the metadata of every server, and must not cost a sync where it wrote nothing.
+constexpr auto kMetadataDelay = std::chrono::seconds(1);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
+
+Task<Result<disk::Manifest>> ReplicaTable::load_manifest(const std::vector<FileInfo>& files) {
+  Result<disk::Manifest> manifest = co_await manifest_file_.load_manifest(files);
+  CO_RETURN_IF_ERROR(manifest);
+  for (const auto& entry : manifest->metadata()) metadata_[entry.key()] = entry.value();
+  co_return manifest;
+}
+
+void ReplicaTable::set_metadata(const std::string& key, std::string value) {
+  if (value.empty()) {
+    if (metadata_.erase(key) == 0) return;
+  } else {
+    std::string& stored_value = metadata_[key];
+    if (stored_value == value) return;
+    stored_value = std::move(value);
+  }
+  if (metadata_timer_) return;
+  metadata_timer_ = context_.runtime.start_timer(kMetadataDelay, [this] {
+    is_dirty_ = true;
+    start_persisting();
+  });
+}
 
 const Replica& ReplicaTable::get_replica(ReplicaId id) const {
   static const Replica kEmptyReplica;
@@ -92,6 +116,7 @@ void ReplicaTable::report_change(ContainerId container) {
 }
 
 Task<Status> ReplicaTable::persist_changes() {
+  if (metadata_timer_) is_dirty_ = true;
   Completion<Status> completion;
   waiters_.emplace_back(completion.make_callback());
   start_persisting();
@@ -131,6 +156,11 @@ Task<> ReplicaTable::run_persistence() {
 disk::Manifest ReplicaTable::make_manifest() const {
   disk::Manifest manifest;
   manifest.set_next_segment_id(context_.next_segment_id);
+  for (const auto& [key, value] : metadata_) {
+    disk::Manifest::Metadata& stored = *manifest.add_metadata();
+    stored.set_key(key);
+    stored.set_value(value);
+  }
   std::map<uint64_t, const Segment*> segments;
   for (const std::weak_ptr<Segment>& pending : pending_segments_) {
     if (const auto segment = pending.lock()) segments.emplace(segment->info.id(), segment.get());
@@ -162,6 +192,7 @@ Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& relea
   });
   const uint64_t generation_limit = next_generation_;
   disk::Manifest manifest = make_manifest();
+  metadata_timer_.reset();
   for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
   for (const ReleasedFile& file : deletable_files_) manifest.add_released_segments(file.segment_id);
   CO_RETURN_IF_ERROR(co_await manifest_file_.write_manifest(manifest));

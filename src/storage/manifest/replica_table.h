@@ -22,9 +22,8 @@ class ReplicaTable {
  public:
   explicit ReplicaTable(StoreContext& context) : context_(context) {}
 
-  Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files) {
-    return manifest_file_.load_manifest(files);
-  }
+  // Also restores the metadata.
+  Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files);
 
   // Nothing is written or deleted before this call.
   void start();
@@ -43,6 +42,9 @@ class ReplicaTable {
   void clear_damage(ReplicaId id, uint64_t generation);
   // Records in the manifest that a segment is durable, for as long as it has pending batches.
   void list_pending_segment(const std::shared_ptr<Segment>& segment);
+
+  void set_metadata(const std::string& key, std::string value);
+  const Metadata& get_metadata() const { return metadata_; }
 
   // Replaces `segment` in all replicas by one with the holes of `hole_map`.
   void add_holes(const Segment& segment, std::string hole_map);
@@ -66,6 +68,8 @@ class ReplicaTable {
   StoreContext& context_;
   ManifestFile manifest_file_{context_};
   std::map<ReplicaId, Replica> replicas_;
+  Metadata metadata_;
+  std::unique_ptr<Timer> metadata_timer_;  // Runs while no manifest write covers `metadata_`.
   std::vector<std::weak_ptr<Segment>> pending_segments_;
   uint64_t next_generation_ = 1;
   bool is_dirty_ = false;

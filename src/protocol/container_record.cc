@@ -1,0 +1,69 @@
+#include "protocol/container_record.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/digest.h"
+
+namespace epochstore {
+namespace {
+
+bool has_newest_commit(const wire::ContainerDirective& stored,
+                       const wire::ContainerDirective& successor) {
+  const EpochNumber epoch = stored.highest_committed_epoch();
+  if (epoch >= successor.highest_committed_epoch()) {
+    return epoch == successor.highest_committed_epoch() &&
+           decode_digest(stored.total()) == decode_digest(successor.total());
+  }
+  const auto& ranges = successor.committed_epochs();
+  return ranges.empty() || epoch < ranges[0].first() || contains_epoch(ranges, epoch);
+}
+
+}  // namespace
+
+bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& ranges,
+                    EpochNumber epoch) {
+  return std::ranges::any_of(ranges, [epoch](const wire::EpochRange& range) {
+    return range.first() <= epoch && epoch <= range.last();
+  });
+}
+
+void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history) {
+  int drop_count = 0;
+  for (const wire::GroupHistory::Commit& commit : history.digests()) {
+    if (commit.epoch() > epoch) break;
+    history.set_digest_floor(commit.epoch());
+    ++drop_count;
+  }
+  history.mutable_digests()->DeleteSubrange(0, drop_count);
+}
+
+void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history) {
+  wire::GroupHistory::Commit& commit = *history.add_digests();
+  commit.set_epoch(epoch);
+  *commit.mutable_digest() = digest;
+  Digest total = decode_digest(history.total());
+  *history.mutable_total() = encode_digest(total += decode_digest(digest));
+}
+
+Status check_container_successor(const wire::ContainerDirective& stored,
+                                 const wire::ContainerDirective& successor) {
+  if (!has_newest_commit(stored, successor)) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "it lacks the commit of epoch {} of container {}, and has "
+                      "highest_committed_epoch {}",
+                      stored.highest_committed_epoch(), quote_text(stored.info().name()),
+                      successor.highest_committed_epoch());
+  }
+  for (const EpochNumber epoch : successor.retained_epochs()) {
+    if (epoch >= stored.highest_committed_epoch()) break;
+    if (std::ranges::binary_search(stored.retained_epochs(), epoch)) continue;
+    return make_error(ErrorCode::kVersionMismatch,
+                      "it retains epoch {} of container {}, which was released to aggregation",
+                      epoch, quote_text(stored.info().name()));
+  }
+  return {};
+}
+
+}  // namespace epochstore

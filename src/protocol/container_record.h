@@ -1,0 +1,23 @@
+// Operations on the container state that coordinators send and servers store.
+#pragma once
+
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "protocol/schema/control_service.pb.h"
+
+namespace epochstore {
+
+bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& ranges,
+                    EpochNumber epoch);
+
+// Moves the digests of `epoch` and of lower epochs below the floor.
+void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history);
+// `epoch` is above every epoch of `history`.
+void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history);
+
+// Fails with kVersionMismatch if no sequence of commits and releases turns `stored`, which a server
+// holds, into `successor`.
+Status check_container_successor(const wire::ContainerDirective& stored,
+                                 const wire::ContainerDirective& successor);
+
+}  // namespace epochstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/schema/inventory.pb.h"
+#include "server/cluster_state.h"
+
+namespace epochstore::server {
+
+// Keeps this server's part of the coordinators' state in the store's metadata. The store makes that
+// durable together with every installation and aggregation, so after any crash the recorded state
+// is at least as new as the data on disk.
+class StateRecorder {
+ public:
+  StateRecorder(storage::Store& store, const ClusterState& cluster, ServerId self);
+
+  const wire::LogRevision& get_revision() const { return record_.revision(); }
+  // False only on a disk that has never been part of a cluster.
+  bool has_state() const;
+
+  // Fails with kVersionMismatch if the complete `directive` contradicts the record or the data, and
+  // must then not be applied.
+  Status check_directive(const wire::Directive& directive) const;
+  // Runs in the loop step that applied `directive`.
+  void record_directive(const wire::Directive& directive);
+
+  // Returns one page, which starts at `first_container`.
+  wire::Inventory build_inventory(uint64_t first_container) const;
+
+ private:
+  Status find_contradiction(const wire::Directive& directive) const;
+  void record_map();
+  void record_container(wire::ContainerDirective container);
+  void erase_container(uint64_t container);
+  std::vector<uint64_t> list_containers() const;
+  std::optional<wire::ContainerDirective> load_container(uint64_t container) const;
+
+  storage::Store& store_;
+  const ClusterState& cluster_;
+  const ServerId self_;
+  wire::ClusterRecord record_;
+};
+
+}  // namespace epochstore::server
