@@ -69,7 +69,10 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
   CO_RETURN_IF_ERROR(response);
   const wire::ContainerInfo& info = response->message.container_info();
   std::shared_ptr<ContainerState>& state = context.containers[ContainerId(info.id())];
-  if (!state) state = std::make_shared<ContainerState>(ContainerId(info.id()), info.name());
+  if (!state) {
+    state = std::make_shared<ContainerState>(ContainerId(info.id()), info.name(),
+                                             info.last_legacy_epoch());
+  }
   state->observe_epoch(info.highest_committed_epoch());
   co_return ContainerClient(context, state);
 }
@@ -118,7 +121,7 @@ Task<> run_pin_request(Context& context, std::shared_ptr<ContainerState> contain
     on_result(response.status());
     co_return;
   }
-  auto snapshot = std::make_shared<SnapshotReader>(context, container->id, pin);
+  auto snapshot = std::make_shared<SnapshotReader>(context, container, pin);
   if (!response.is_ok()) {
     on_result(response.status());
     co_return;
@@ -196,6 +199,20 @@ Task<Status> wait_until_cleaned_up(Context& context, Duration timeout) {
                        timeout / std::chrono::milliseconds(1));
 }
 
+// Runs on the caller's side. Every epoch has a rank 0, so the first one to commit after an upgrade
+// contains the migrated attributes.
+Task<Status> migrate_if_needed(Context& context, ContainerState& container, RankWriter& writer) {
+  const auto is_migrated = [&] { return container.observed_epoch > container.last_legacy_epoch; };
+  if (!container.is_upgraded() || is_migrated() || writer.get_session()->rank != 0) {
+    co_return Status();
+  }
+  const Status status = co_await writer.migrate_attributes();
+  if (status.code() != ErrorCode::kSnapshotReleased) co_return status;
+  // The migration holds no pin, since only a commit, which makes it redundant, releases its source.
+  CO_RETURN_IF_ERROR(co_await context.dispatcher.call(fetch_container_info(context, container)));
+  co_return is_migrated() ? Status() : status;
+}
+
 }  // namespace
 
 const std::string& ContainerClient::get_name() const { return state_->name; }
@@ -213,7 +230,13 @@ Task<Result<Writers>> ContainerClient::open_epochs(EpochNumber epoch,
                                                    std::span<const EpochOptions> options) const {
   if (options.empty()) co_return Writers();
   CO_RETURN_IF_ERROR(validate_join(epoch, options));
-  co_return co_await context_->dispatcher.call(join_ranks(*context_, state_, epoch, options));
+  Result<Writers> writers =
+      co_await context_->dispatcher.call(join_ranks(*context_, state_, epoch, options));
+  CO_RETURN_IF_ERROR(writers);
+  for (const auto& writer : *writers) {
+    CO_RETURN_IF_ERROR(co_await migrate_if_needed(*context_, *state_, *writer));
+  }
+  co_return writers;
 }
 
 Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions options) const {
@@ -234,7 +257,7 @@ Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch
                          "epoch {} is not retained: highest_committed_epoch is {}", epoch,
                          info->highest_committed_epoch());
   }
-  const auto snapshot = std::make_shared<SnapshotReader>(*context_, state_->id, /*pin=*/0);
+  const auto snapshot = std::make_shared<SnapshotReader>(*context_, state_, /*pin=*/0);
   snapshot->set_epoch(epoch);
   co_return snapshot;
 }

@@ -16,6 +16,7 @@
 namespace epochstore::client {
 
 struct Context;
+class LegacyView;
 struct RankSession;
 class RankBuffer;
 
@@ -58,6 +59,9 @@ class RankWriter {
   Task<Status> put(WritableObject& object, std::string_view key, std::string_view value);
   Task<Status> put_many(WritableObject& object, std::span<const KeyValuePair> pairs);
   Task<Status> delete_keys(WritableObject& object, std::span<const std::string> keys);
+
+  // Adds the attributes of the container's last_legacy_epoch under their current object ids.
+  Task<Status> migrate_attributes();
 
   // Sends the remaining records and starts the commit, without waiting. Idempotent.
   void finish();
@@ -107,6 +111,7 @@ class RankWriter {
   void add_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> update_attribute(std::string_view object_name, Record record);
+  Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);
   Task<Status> update_chunks(WritableObject& array, const Selection& selection,
                              const MemoryView* source);
   void add_key_record(WritableObject& object, RecordKind kind, std::string_view key,

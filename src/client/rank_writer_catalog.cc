@@ -7,6 +7,7 @@
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
+#include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
 #include "client/write/rank_buffer.h"
 #include "common/coding.h"
@@ -81,8 +82,10 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
   co_return state;
 }
 
-RankWriter::Object make_object(std::string_view name, std::optional<ArraySpec> array) {
-  return std::make_shared<WritableObject>(std::string(name), get_object_id(name), std::move(array));
+RankWriter::Object make_object(const RankSession& rank, std::string_view name,
+                               std::optional<ArraySpec> array) {
+  return std::make_shared<WritableObject>(
+      std::string(name), rank.epoch->container->get_data_id(name), std::move(array));
 }
 
 Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
@@ -101,7 +104,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
   Result<ObjectState> state = co_await look_up_object(context_, *session_, name);
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(state);
-  co_return state->exists ? make_object(name, std::move(state->array)) : nullptr;
+  co_return state->exists ? make_object(*session_, name, std::move(state->array)) : nullptr;
 }
 
 void RankWriter::declare_object(const Object& object) {
@@ -128,7 +131,7 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   if (*object) {
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else {
-    *object = make_object(name, std::move(completed));
+    *object = make_object(*session_, name, std::move(completed));
   }
   declare_object(*object);
   co_return object;
@@ -199,13 +202,18 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   if (!*found && catalog_.contains(name)) co_return Status();
   // An earlier epoch that is still undecided can create the object, with any chunk grid. The
   // tombstones of a key-value object go to every group.
-  const Object object = *found ? *found : make_object(name, std::nullopt);
+  const Object object = *found ? *found : make_object(*session_, name, std::nullopt);
 
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(
       co_await add_tombstones(*object, {.kind = RecordKind::kEraseObject, .object = object->id}));
-  buffer_->add_record(get_catalog_group(name, group_count_),
-                      {.kind = RecordKind::kEraseObject, .object = get_attribute_object_id(name)});
+  const GroupId group = get_catalog_group(name, group_count_);
+  const ObjectId attributes = get_attribute_object_id(name);
+  buffer_->add_record(group, {.kind = RecordKind::kEraseObject, .object = attributes});
+  if (session_->epoch->container->is_upgraded()) {
+    buffer_->add_record(group,
+                        {.kind = RecordKind::kPut, .object = attributes, .key = kDeletedObjectKey});
+  }
   const auto [position, is_first_use] = catalog_.try_emplace(
       object->name, CatalogEntry{.base = object->array, .replaces_any_base = !*found});
   position->second.object = nullptr;
@@ -266,6 +274,10 @@ Task<Status> RankWriter::set_attribute(std::string_view object_name, std::string
 }
 
 Task<Status> RankWriter::delete_attribute(std::string_view object_name, std::string_view name) {
+  if (session_->epoch->container->is_upgraded()) {
+    return update_attribute(
+        object_name, {.kind = RecordKind::kPut, .key = name, .payload = kDeletedAttributeValue});
+  }
   return update_attribute(object_name, {.kind = RecordKind::kDeleteKey, .key = name});
 }
 

@@ -22,16 +22,13 @@ Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession
                           .epoch = min_epoch,
                           .is_lower_bound = true,
                           .object = kCatalogObject};
-  for (std::optional<std::string> start_key = ""; start_key;) {
-    auto page = co_await context.dispatcher.call(list_key_page(
-        context, target, std::nullopt, {.start_key = *start_key, .include_values = true}));
-    CO_RETURN_IF_ERROR(page);
-    for (const KeyValuePair& entry : page->entries) {
-      auto spec = decode_catalog_entry(entry.key, entry.value);
-      CO_RETURN_IF_ERROR(spec);
-      states[entry.key] = {true, *std::move(spec)};
-    }
-    start_key = std::move(page->next_start_key);
+  const auto entries =
+      co_await context.dispatcher.call(list_all_keys(context, target, list_all_groups(context)));
+  CO_RETURN_IF_ERROR(entries);
+  for (const auto& [name, value] : *entries) {
+    auto spec = decode_catalog_entry(name, value);
+    CO_RETURN_IF_ERROR(spec);
+    states[name] = {true, *std::move(spec)};
   }
   co_return states;
 }

@@ -5,6 +5,8 @@
 #include "client/array/object_metadata.h"
 #include "client/array/selection.h"
 #include "client/context.h"
+#include "client/legacy/legacy_view.h"
+#include "client/legacy/migrated_attributes.h"
 #include "client/read/key_lister.h"
 #include "client/session/validation.h"
 #include "protocol/data/catalog.h"
@@ -36,18 +38,28 @@ Task<> release_abandoned_pin(Context& context, ContainerId container, uint64_t p
 
 }  // namespace
 
+SnapshotReader::SnapshotReader(Context& context, std::shared_ptr<const ContainerState> container,
+                               uint64_t pin)
+    : context_(context), container_(std::move(container)), pin_(pin) {}
+
 SnapshotReader::~SnapshotReader() {
   if (pin_ == 0 || is_release_confirmed_) return;
-  context_.dispatcher.post([&context = context_, container = container_, pin = pin_] {
+  context_.dispatcher.post([&context = context_, container = container_->id, pin = pin_] {
     context.cleanup.spawn(release_abandoned_pin(context, container, pin));
   });
+}
+
+void SnapshotReader::set_epoch(EpochNumber epoch) {
+  epoch_ = epoch;
+  if (epoch == 0 || epoch > container_->last_legacy_epoch) return;
+  legacy_view_ = std::make_unique<LegacyView>(context_, container_->id, epoch);
 }
 
 Task<Status> SnapshotReader::release() {
   is_released_ = true;
   if (pin_ == 0 || is_release_confirmed_) co_return Status();
   CO_RETURN_IF_ERROR(co_await context_.dispatcher.call(
-      release_pin(context_, container_, pin_, context_.options.unreachable_timeout)));
+      release_pin(context_, container_->id, pin_, context_.options.unreachable_timeout)));
   is_release_confirmed_ = true;
   co_return Status();
 }
@@ -58,7 +70,7 @@ Status SnapshotReader::check_held() const {
 }
 
 ReadTarget SnapshotReader::make_target(const ObjectId& object) const {
-  return {.container = container_, .epoch = epoch_, .object = object};
+  return {.container = container_->id, .epoch = epoch_, .object = object};
 }
 
 Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) const {
@@ -71,7 +83,7 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
     if (*value) {
       auto spec = decode_catalog_entry(name, **value);
       CO_RETURN_IF_ERROR(spec);
-      co_return ReadableObject{get_object_id(name), *std::move(spec)};
+      co_return ReadableObject{container_->get_data_id(name), *std::move(spec)};
     }
   }
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
@@ -93,20 +105,23 @@ Task<Result<ReadableObject>> SnapshotReader::open_key_value(std::string_view nam
 }
 
 Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ObjectId object,
-                                                           std::optional<GroupId> group,
                                                            ListOptions options) const {
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_size("prefix", options.prefix, kMaxKeyBytes));
   CO_RETURN_IF_ERROR(validate_size("start_key", options.start_key, kMaxKeyBytes));
   if (options.limit == 0) co_return make_error(ErrorCode::kInvalidArgument, "limit is 0");
   if (epoch_ == 0) co_return Page<KeyValuePair>();
+  if (legacy_view_ && object != kCatalogObject) {
+    co_return co_await context_.dispatcher.call(
+        legacy_view_->list_keys(object, std::move(options)));
+  }
   co_return co_await context_.dispatcher.call(
-      list_key_page(context_, make_target(object), group, std::move(options)));
+      list_key_page(context_, make_target(object), list_all_groups(context_), std::move(options)));
 }
 
 Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options) const {
   options.include_values = true;
-  auto entries = co_await list_page(kCatalogObject, std::nullopt, std::move(options));
+  auto entries = co_await list_page(kCatalogObject, std::move(options));
   CO_RETURN_IF_ERROR(entries);
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
   for (KeyValuePair& entry : entries->entries) {
@@ -117,20 +132,35 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options)
   co_return page;
 }
 
-Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name) const {
-  if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
+Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes(
+    std::string_view object_name) const {
+  std::map<std::string, std::string> values;
+  if (epoch_ == 0) co_return values;
+  if (legacy_view_) {
+    auto attributes =
+        co_await context_.dispatcher.call(legacy_view_->read_attributes(std::string(object_name)));
+    CO_RETURN_IF_ERROR(attributes);
+    for (LegacyAttribute& attribute : *attributes)
+      values[attribute.name] = std::move(attribute.value);
+    co_return values;
+  }
   const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
+  auto records = co_await context_.dispatcher.call(list_all_keys(
+      context_, make_target(get_attribute_object_id(object_name)), std::vector{group}));
+  CO_RETURN_IF_ERROR(records);
+  co_return resolve_migrated_attributes(*std::move(records));
+}
+
+Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name) const {
+  CO_RETURN_IF_ERROR(check_held());
+  if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
+  const auto values = co_await read_attributes(object_name);
+  CO_RETURN_IF_ERROR(values);
   Attributes attributes;
-  for (std::optional<std::string> start_key = ""; start_key;) {
-    auto page = co_await list_page(get_attribute_object_id(object_name), group,
-                                   {.start_key = *start_key, .include_values = true});
-    CO_RETURN_IF_ERROR(page);
-    for (KeyValuePair& entry : page->entries) {
-      Result<Attribute> attribute = decode_attribute(entry.key, entry.value);
-      CO_RETURN_IF_ERROR(attribute);
-      attributes.emplace(std::move(entry.key), *std::move(attribute));
-    }
-    start_key = std::move(page->next_start_key);
+  for (const auto& [name, value] : *values) {
+    Result<Attribute> attribute = decode_attribute(name, value);
+    CO_RETURN_IF_ERROR(attribute);
+    attributes.emplace(name, *std::move(attribute));
   }
   co_return attributes;
 }
@@ -191,12 +221,16 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
   if (keys.size() <= kMaxSpreadKeyCount) target.policy = ReplicaPolicy::kSpread;
   CO_RETURN_IF_ERROR(
       co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
+  if (legacy_view_) {
+    CO_RETURN_IF_ERROR(co_await context_.dispatcher.call(
+        legacy_view_->remove_attributes(object.id, keys, values)));
+  }
   co_return values;
 }
 
 Task<Result<Page<KeyValuePair>>> SnapshotReader::list_keys(const ReadableObject& object,
                                                            ListOptions options) const {
-  return list_page(object.id, std::nullopt, std::move(options));
+  return list_page(object.id, std::move(options));
 }
 
 }  // namespace epochstore::client

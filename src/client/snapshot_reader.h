@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,7 +17,9 @@
 
 namespace epochstore::client {
 
+struct ContainerState;
 struct Context;
+class LegacyView;
 struct ReadTarget;
 
 struct ReadableObject {
@@ -31,14 +34,13 @@ class SnapshotReader {
   using Values = std::vector<std::optional<std::string>>;
 
   // A `pin` of 0 means a borrowed snapshot.
-  SnapshotReader(Context& context, ContainerId container, uint64_t pin)
-      : context_(context), container_(container), pin_(pin) {}
+  SnapshotReader(Context& context, std::shared_ptr<const ContainerState> container, uint64_t pin);
   SnapshotReader(const SnapshotReader&) = delete;
   SnapshotReader& operator=(const SnapshotReader&) = delete;
   ~SnapshotReader();
 
   // Called once, before the first read.
-  void set_epoch(EpochNumber epoch) { epoch_ = epoch; }
+  void set_epoch(EpochNumber epoch);
   EpochNumber get_epoch() const { return epoch_; }
 
   Task<Result<ReadableObject>> open_array(std::string_view name) const;
@@ -59,14 +61,16 @@ class SnapshotReader {
   Status check_held() const;
   ReadTarget make_target(const ObjectId& object) const;
   Task<Result<ReadableObject>> open_object(std::string_view name) const;
-  // An empty `group` means all groups.
-  Task<Result<Page<KeyValuePair>>> list_page(ObjectId object, std::optional<GroupId> group,
-                                             ListOptions options) const;
+  Task<Result<Page<KeyValuePair>>> list_page(ObjectId object, ListOptions options) const;
+  // Returns the encoded values by attribute name.
+  Task<Result<std::map<std::string, std::string>>> read_attributes(
+      std::string_view object_name) const;
 
   Context& context_;
-  ContainerId container_;
+  std::shared_ptr<const ContainerState> container_;
   uint64_t pin_;
   EpochNumber epoch_ = 0;
+  std::unique_ptr<LegacyView> legacy_view_;  // Null unless a release before 0.3.0 wrote the epoch.
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_release_confirmed_ = false;
 };

@@ -6,6 +6,7 @@
 
 #include "common/radix_sort.h"
 #include "epochstore/limits.h"
+#include "protocol/data/key_page.h"
 
 namespace epochstore::server {
 namespace {
@@ -92,22 +93,6 @@ Result<Buffer> convert_value(storage::View::ValueResult value) {
   if (!value.is_ok()) return convert_store_error(value.status());
   if (!value->has_value()) return Status(ErrorCode::kNotFound, "");
   return **std::move(value);
-}
-
-// Returns the entries of `pages` in order, below the first key that a page omitted.
-Page<KeyValuePair> merge_pages(std::vector<Result<Page<KeyValuePair>>> pages) {
-  Page<KeyValuePair> merged;
-  std::optional<std::string>& end_key = merged.next_start_key;
-  for (auto& page : pages) {
-    if (page->next_start_key && (!end_key || page->next_start_key < end_key)) {
-      end_key = page->next_start_key;
-    }
-    std::ranges::move(page->entries, std::back_inserter(merged.entries));
-  }
-  if (end_key)
-    std::erase_if(merged.entries, [&](const auto& entry) { return entry.key >= *end_key; });
-  std::ranges::sort(merged.entries, {}, &KeyValuePair::key);
-  return merged;
 }
 
 Reply encode_page(const Page<KeyValuePair>& page, size_t limit) {
@@ -303,7 +288,7 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
   for (const auto& page : pages) {
     if (!page.is_ok()) co_return convert_store_error(page.status());
   }
-  co_return encode_page(merge_pages(std::move(pages)), limit);
+  co_return encode_page(merge_key_pages(std::move(pages)), limit);
 }
 
 Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,

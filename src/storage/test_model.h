@@ -76,7 +76,8 @@ class GroupModel {
   bool is_erased(const OwnedRecord& record, EpochNumber epoch) const {
     return std::ranges::any_of(get_records(record.object), [&](const OwnedRecord& eraser) {
       return (eraser.kind == RecordKind::kEraseObject ||
-              (eraser.kind == RecordKind::kEraseKey && eraser.key == record.key)) &&
+              (eraser.kind == RecordKind::kEraseKey && eraser.key == record.key &&
+               is_within_epoch_limit(eraser.region, record.order.epoch))) &&
              does_apply(eraser, record, epoch);
     });
   }

@@ -40,6 +40,9 @@ class Workload {
                         ? random_.pick_value({RecordKind::kDeleteKey, RecordKind::kEraseKey})
                         : RecordKind::kPut;
       record.key = get_value_key(random_.generate_below(kKeyCount));
+      if (record.kind == RecordKind::kEraseKey && random_.generate_bool(0.5)) {
+        record.region = encode_epoch_limit(random_.generate_below(20));
+      }
       if (record.kind != RecordKind::kDeleteKey) {
         record.payload = generate_bytes(random_, random_.pick_value<size_t>({0, 9, 300, 20'000}));
       }

@@ -236,15 +236,34 @@ class KeyLister {
 
 }  // namespace
 
-Task<Result<Page<KeyValuePair>>> list_key_page(Context& context, ReadTarget target,
-                                               std::optional<GroupId> group, ListOptions options) {
+std::vector<GroupId> list_all_groups(const Context& context) {
   std::vector<GroupId> groups;
-  if (group) groups.push_back(*group);
-  for (uint32_t index = 0; !group && index < context.monitor.get_group_count(); ++index) {
+  groups.reserve(context.monitor.get_group_count());
+  for (uint32_t index = 0; index < context.monitor.get_group_count(); ++index) {
     groups.emplace_back(index);
   }
+  return groups;
+}
+
+Task<Result<Page<KeyValuePair>>> list_key_page(Context& context, ReadTarget target,
+                                               std::vector<GroupId> groups, ListOptions options) {
+  if (groups.empty()) co_return Page<KeyValuePair>();
   KeyLister lister(context, std::move(target), std::move(groups), std::move(options));
   co_return co_await lister.list_page();
+}
+
+Task<Result<std::vector<KeyValuePair>>> list_all_keys(Context& context, ReadTarget target,
+                                                      std::vector<GroupId> groups) {
+  std::vector<KeyValuePair> entries;
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    auto page = co_await list_key_page(
+        context, target, groups,
+        {.start_key = *start_key, .limit = kMaxPageEntryCount, .include_values = true});
+    CO_RETURN_IF_ERROR(page);
+    std::ranges::move(page->entries, std::back_inserter(entries));
+    start_key = std::move(page->next_start_key);
+  }
+  co_return entries;
 }
 
 }  // namespace epochstore::client

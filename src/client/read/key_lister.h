@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "client/read/read_target.h"
 #include "common/task.h"
@@ -10,10 +10,14 @@ namespace epochstore::client {
 
 struct Context;
 
-// Returns one page of the keys in `group`, or in all groups if it is empty. Each server is asked
-// for about its share of the page, so the cost does not grow with limit times server count. Runs on
-// the loop.
+std::vector<GroupId> list_all_groups(const Context& context);
+
+// Returns one page of the keys in `groups`. Each server is asked for about its share of the page,
+// so the cost does not grow with limit times server count. Runs on the loop.
 Task<Result<Page<KeyValuePair>>> list_key_page(Context& context, ReadTarget target,
-                                               std::optional<GroupId> group, ListOptions options);
+                                               std::vector<GroupId> groups, ListOptions options);
+// Returns all pages, with values. Runs on the loop.
+Task<Result<std::vector<KeyValuePair>>> list_all_keys(Context& context, ReadTarget target,
+                                                      std::vector<GroupId> groups);
 
 }  // namespace epochstore::client

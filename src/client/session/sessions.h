@@ -12,6 +12,7 @@
 #include "common/identifiers.h"
 #include "common/task.h"
 #include "protocol/data/digest.h"
+#include "protocol/data/placement.h"
 #include "protocol/schema/coordinator_service.pb.h"
 #include "runtime/runtime.h"
 
@@ -21,10 +22,16 @@ namespace epochstore::client {
 struct ContainerState {
   const ContainerId id;
   const std::string name;
+  const EpochNumber last_legacy_epoch;  // See wire::ContainerInfo.
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
+
+  bool is_upgraded() const { return last_legacy_epoch != 0; }
+  ObjectId get_data_id(std::string_view object_name) const {
+    return is_upgraded() ? get_legacy_object_id(object_name) : get_object_id(object_name);
+  }
 
   EpochNumber observe_epoch(EpochNumber epoch) {
     if (epoch > observed_epoch) observed_epoch = epoch;

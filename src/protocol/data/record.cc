@@ -43,8 +43,9 @@ bool is_valid_record(const Record& record) {
              record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
     }
     case RecordKind::kPut:
-    case RecordKind::kEraseKey:
       return record.region.empty();
+    case RecordKind::kEraseKey:
+      return record.region.empty() || record.region.size() == sizeof(EpochNumber);
     case RecordKind::kDeleteKey:
     case RecordKind::kLostValue:
       return record.region.empty() && record.payload.empty();
@@ -57,6 +58,16 @@ bool is_valid_record(const Record& record) {
              record.region.size() <= 2 * (kMaxVarintBytes + kMaxKeyBytes);
   }
   return false;
+}
+
+std::string encode_epoch_limit(EpochNumber last_epoch) {
+  std::string encoded;
+  append_fixed(encoded, last_epoch);
+  return encoded;
+}
+
+bool is_within_epoch_limit(std::string_view epoch_limit, EpochNumber epoch) {
+  return epoch_limit.empty() || epoch <= ByteReader(epoch_limit).read_fixed<EpochNumber>();
 }
 
 std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates) {

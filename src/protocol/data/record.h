@@ -31,7 +31,7 @@ enum class RecordKind : uint8_t {
   kDeleteKey = 4,  // `key` is absent.
   // The erasing kinds do not compete by order key. They are filters that apply first, to the
   // records selected by is_erased_by().
-  kEraseKey = 5,     // Removes records of `key`. The payload is a CatalogValue.
+  kEraseKey = 5,     // Removes records of `key`; see CatalogValue and encode_epoch_limit().
   kEraseObject = 6,  // Removes records of every key of the object. `key` is empty.
   kTruncate = 7,     // Removes what lies outside a shape. `key` is empty; see encode_truncation().
   // These replace data of which no copy is left. They hide older records like kPunch, kDeleteKey
@@ -61,6 +61,11 @@ inline bool is_erased_by(const OrderKey& record, const OrderKey& eraser) {
          (record.epoch == eraser.epoch && record.rank == eraser.rank &&
           record.sequence < eraser.sequence);
 }
+
+// The optional region of a kEraseKey, which then spares the records of epochs above `last_epoch`.
+std::string encode_epoch_limit(EpochNumber last_epoch);
+// An empty `epoch_limit` includes every epoch.
+bool is_within_epoch_limit(std::string_view epoch_limit, EpochNumber epoch);
 
 std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates);
 

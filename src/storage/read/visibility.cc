@@ -15,7 +15,9 @@ bool is_erased(const Entry& entry, const KeyVersions& erasers, RecordKind kind, 
   for (const Entry& eraser : erasers.entries) {
     if (eraser.order.epoch < entry.order.epoch) break;
     if (eraser.kind == kind && eraser.order.epoch <= epoch &&
-        is_erased_by(entry.order, eraser.order)) {
+        is_erased_by(entry.order, eraser.order) &&
+        (kind != RecordKind::kEraseKey ||
+         is_within_epoch_limit(eraser.region, entry.order.epoch))) {
       return true;
     }
   }
@@ -36,7 +38,9 @@ RunList get_runs(const Entry& entry) {
 
 bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key) {
   if (!is_erased_by(entry.order, eraser.order)) return false;
-  if (eraser.kind == RecordKind::kEraseKey) return is_key_update(entry);
+  if (eraser.kind == RecordKind::kEraseKey) {
+    return is_key_update(entry) && is_within_epoch_limit(eraser.region, entry.order.epoch);
+  }
   if (eraser.kind == RecordKind::kEraseObject)
     return is_key_update(entry) || is_chunk_update(entry);
   return eraser.kind == RecordKind::kTruncate && is_chunk_update(entry) &&

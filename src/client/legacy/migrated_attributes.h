@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "epochstore/types.h"
+
+// How an upgraded container stores attributes after its last_legacy_epoch.
+//
+// Every epoch that opens before the first commit after the upgrade copies the attributes to their
+// new object ids. A copy can therefore commit with, or after, a change of the same attribute. The
+// copies have keys of their own, and each change leaves a record that takes precedence over them.
+// An attribute name is never empty and has no NUL, so the keys cannot collide.
+namespace epochstore::client {
+
+// Followed by an attribute name: its value at last_legacy_epoch.
+inline constexpr std::string_view kMigratedKeyPrefix("\0", 1);
+// The object has been deleted since the upgrade, so its migrated values do not count.
+inline constexpr std::string_view kDeletedObjectKey = kMigratedKeyPrefix;
+// The value of a deleted attribute. It is not a valid AttributeValue.
+inline constexpr std::string_view kDeletedAttributeValue("\0", 1);
+
+// `records` are all entries of an attribute object, ascending. Returns the attributes' values.
+inline std::map<std::string, std::string> resolve_migrated_attributes(
+    std::vector<KeyValuePair> records) {
+  const bool was_deleted = !records.empty() && records.front().key == kDeletedObjectKey;
+  std::map<std::string, std::string> values;
+  for (auto& [key, value] : records) {
+    if (key.starts_with(kMigratedKeyPrefix)) {
+      if (!was_deleted) values[key.substr(kMigratedKeyPrefix.size())] = std::move(value);
+    } else if (value == kDeletedAttributeValue) {
+      values.erase(key);
+    } else {
+      values[key] = std::move(value);
+    }
+  }
+  return values;
+}
+
+}  // namespace epochstore::client
