@@ -59,9 +59,7 @@ wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t 
   for (const auto& [id, credential] : context_.state.get_credentials()) {
     if (credential.is_revoked()) everything.revoked_credentials.push_back(id);
   }
-  wire::Message message = make_directive(server, everything);
-  message.mutable_directive()->set_is_complete(true);
-  return message;
+  return make_directive(server, everything, /*is_complete=*/true);
 }
 
 wire::Message ServerSessions::make_map_response(uint64_t known_version) {
@@ -135,21 +133,23 @@ void ServerSessions::send_directives() {
       context_.increment_metric("deferred_directives_total");
       continue;
     }
-    channel->send(make_directive(server, *session));
+    channel->send(make_directive(server, *session, /*is_complete=*/false));
     session->map_version = context_.get_membership().get_map().version();
     session->changed_containers.clear();
     session->revoked_credentials.clear();
   }
 }
 
-wire::Message ServerSessions::make_directive(uint32_t server, const Session& session) {
+wire::Message ServerSessions::make_directive(uint32_t server, const Session& session,
+                                             bool is_complete) {
   wire::Message message;
   wire::Directive& directive = *message.mutable_directive();
   directive.set_log_index(context_.applied_index);
+  directive.set_is_complete(is_complete);
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
   if (session.map_version != context_.get_membership().get_map().version()) {
-    if (map_changes_.can_make_delta(session.map_version)) {
+    if (!is_complete && map_changes_.can_make_delta(session.map_version)) {
       add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
                         encode_map_delta(session.map_version));
     } else {

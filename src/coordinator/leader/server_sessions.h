@@ -51,7 +51,7 @@ class ServerSessions {
   };
 
   void send_directives();
-  wire::Message make_directive(uint32_t server, const Session& session);
+  wire::Message make_directive(uint32_t server, const Session& session, bool is_complete);
   void add_container(uint32_t server, const Container& container, wire::Directive& directive);
   const std::string& encode_map();
   const std::string& encode_map_delta(uint64_t base_version);
