@@ -11,6 +11,7 @@ struct ContainerArguments {
   uint64_t writer_timeout_ms = 0;
   uint64_t stall_timeout_ms = 0;
   uint64_t epoch_timeout_ms = 0;
+  bool force = false;
 };
 
 wire::ContainerSettings encode_settings(const ContainerArguments& arguments) {
@@ -91,6 +92,7 @@ Status run_delete(Session& session, const ContainerArguments& arguments) {
   RETURN_IF_ERROR(container);
   wire::Message request;
   request.mutable_delete_container()->set_container(container->id());
+  request.mutable_delete_container()->set_force(arguments.force);
   request.mutable_delete_container()->set_token(session.generate_token());
   RETURN_IF_ERROR(session.call_leader(std::move(request)));
   print_result({{"name", arguments.name}}, session.use_json(),
@@ -123,7 +125,11 @@ void add_container_commands(CommandTable& table) {
   table.add_json_command(group, "list", "List the containers", run_list);
   add_name(table.add_json_command(group, "show", "Show a container", run_show));
   add_name_and_settings(table.add_json_command(group, "set", "Change settings", run_set));
-  add_name(table.add_json_command(group, "delete", "Delete a container and its data", run_delete));
+  const auto remove =
+      table.add_json_command(group, "delete", "Delete a container and its data", run_delete);
+  add_name(remove);
+  remove.parser.add_flag("--force", remove.options.force,
+                         "Also delete its named snapshots and open epochs");
 }
 
 }  // namespace epochstore::cli

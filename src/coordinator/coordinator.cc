@@ -162,6 +162,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                      entry.format_version(), kFormatVersion));
       return;
     }
+    upgrade_entry(entry);
+    state_.advance_uptime(entry.uptime_ms());
     Changes changes;
     state_.begin_entry(entry.format_version(), entry.unix_ms(), changes);
     std::vector<Reply> replies;

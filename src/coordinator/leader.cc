@@ -21,7 +21,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                state,
                applied_index,
                connections,
-               Proposer(runtime, log),
+               Proposer(runtime, log, [this] { return context_.get_uptime_ms(); }),
                ActiveClock(runtime, Duration(cluster.settings.heartbeat_interval) / 2)},
       map_version_(state.get_membership().get_map().version()),
       monitor_(context_),
@@ -33,8 +33,9 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
       commits_(context_, monitor_, sessions_),
       pruner_(context_, monitor_),
       leases_(context_),
+      pins_(context_),
       membership_(context_, monitor_),
-      queries_(context_, monitor_, sessions_, commits_, leases_) {
+      queries_(context_, monitor_, sessions_, commits_, leases_, pins_) {
   if (map_version_ == 0) propose_format(cluster);
   handle_tick();
 }
@@ -85,13 +86,17 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     id.epoch = request.finish_epoch().epoch();
     commits_.anticipate_finish(request.finish_epoch());
   }
+  const auto space_limit = monitor_.get_space().find_request_limit(request);
+  stored::Command command = make_request_command(requester.principal, std::move(request));
+  if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
-      make_request_command(requester.principal, std::move(request)),
-      [this, requester, id, joining_client](Reply reply) {
+      std::move(command), [this, requester, id, joining_client](Reply reply) {
         if (reply.is_ok()) {
           if (joining_client) leases_.record_contact(requester.principal, *joining_client);
           if (id.epoch != 0) leases_.record_progress(id);
-          if (reply->has_pin_info()) leases_.record_pin(id.container, reply->pin_info());
+          if (reply->has_pin_info()) pins_.record_pin(id.container, reply->pin_info().pin());
+        } else if (reply.status().code() == ErrorCode::kNoSpace) {
+          context_.increment_metric("no_space_refusals_total");
         }
         context_.connections.send_response(requester, std::move(reply));
       });
@@ -227,6 +232,7 @@ void Leader::handle_tick() {
   leases_.handle_tick(monitor_.is_every_server_silent());
   if (map_version_ != 0) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());
+  pins_.handle_tick();
   pruner_.propose_drops();
   tick_timer_ =
       context_.runtime.start_timer(context_.clock.get_tick_interval(), [this] { handle_tick(); });

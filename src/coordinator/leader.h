@@ -6,6 +6,7 @@
 #include "coordinator/commit/commit_driver.h"
 #include "coordinator/commit/digest_pruner.h"
 #include "coordinator/leader/lease_monitor.h"
+#include "coordinator/leader/pin_monitor.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
 
@@ -49,6 +50,7 @@ class Leader {
   CommitDriver commits_;
   DigestPruner pruner_;
   LeaseMonitor leases_;
+  PinMonitor pins_;
   MembershipDriver membership_;
   QueryService queries_;
   std::unique_ptr<Timer> tick_timer_;

@@ -55,6 +55,9 @@ void QueryService::handle_request(const Requester& requester, Message request) {
   if (request.get_container().name().size() > kMaxNameBytes) {
     request.mutable_get_container()->mutable_name()->resize(kMaxNameBytes + 1);  // Still invalid.
   }
+  if (request.get_container().process().ByteSizeLong() > 4 * kMaxNameBytes) {
+    request.mutable_get_container()->clear_process();  // No pin has such a holder.
+  }
   request.DiscardUnknownFields();
   context_.proposer.order_read([this, requester, request = std::move(request)](Status status) {
     if (status.is_ok()) status = context_.state.authorize_request(requester.principal, request);
@@ -101,6 +104,10 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
     return std::nullopt;
   } else {
     *response.mutable_container_info() = container.describe_container();
+    if (request.get_container().has_process()) {
+      pins_.add_pins_to_check(requester.principal, request.get_container().process(), container,
+                              *response.mutable_container_info());
+    }
   }
   return response;
 }
@@ -207,10 +214,11 @@ wire::PinList QueryService::list_pins(const Principal& principal,
   for (const auto& [id, pin] : container.get_retention().get_pins()) {
     wire::PinInfo& info = *list.add_pins() = pin.info();
     info.set_last_contact_unix_ms(leases_.get_last_contact_unix_ms(pin));
+    info.set_can_prune(can_prune_pin(principal, pin));
     // Holders that share a credential tell their pins apart by client_id.
     if (principal.access != Access::kCluster) info.mutable_holder()->clear_client_id();
   }
-  const auto retained_bytes = monitor_.sum_retained_bytes(container.get_id());
+  const auto retained_bytes = monitor_.get_space().sum_retained_bytes(container.get_id());
   for (wire::PinInfo& info : *list.mutable_pins()) {
     if (const uint64_t* bytes = find_or_null(retained_bytes, info.epoch())) {
       info.set_held_bytes(*bytes);

@@ -5,6 +5,7 @@
 
 #include "coordinator/commit/commit_driver.h"
 #include "coordinator/leader/lease_monitor.h"
+#include "coordinator/leader/pin_monitor.h"
 
 namespace epochstore::coordinator {
 
@@ -12,12 +13,13 @@ namespace epochstore::coordinator {
 class QueryService {
  public:
   QueryService(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
-               const CommitDriver& commits, const LeaseMonitor& leases)
+               const CommitDriver& commits, const LeaseMonitor& leases, PinMonitor& pins)
       : context_(context),
         monitor_(monitor),
         sessions_(sessions),
         commits_(commits),
-        leases_(leases) {}
+        leases_(leases),
+        pins_(pins) {}
 
   void handle_request(const Requester& requester, wire::Message request);
   void handle_changes(const Changes& changes);
@@ -55,6 +57,7 @@ class QueryService {
   ServerSessions& sessions_;
   const CommitDriver& commits_;
   const LeaseMonitor& leases_;
+  PinMonitor& pins_;
   HeldRequests decision_requests_;
   HeldRequests commit_requests_;
 };

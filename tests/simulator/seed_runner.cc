@@ -146,12 +146,17 @@ class SeedRun {
     co_return Status();
   }
 
+  Task<Response> delete_container(ContainerId container) {
+    wire::Message request;
+    request.mutable_delete_container()->set_container(container.value);
+    request.mutable_delete_container()->set_force(true);
+    request.mutable_delete_container()->set_token(environment_.random.generate());
+    co_return co_await environment_.administrator.call_leader(std::move(request));
+  }
+
   Task<> write_temporary_container() {
     co_await temporary_job_.value().write_epochs(3, environment_.scenario.workload);
-    wire::Message request;
-    request.mutable_delete_container()->set_container(temporary_container_.value);
-    request.mutable_delete_container()->set_token(environment_.random.generate());
-    const Response response = co_await environment_.administrator.call_leader(std::move(request));
+    const Response response = co_await delete_container(temporary_container_);
     if (response.is_ok()) co_return;
     environment_.history.report_violation("delete_container: {}", response.status().to_string());
   }
@@ -243,8 +248,7 @@ class SeedRun {
 
   Task<Status> delete_containers() {
     for (const ContainerHandle& container : environment_.containers) {
-      CO_RETURN_IF_ERROR(
-          co_await environment_.writers.front()->get_core().delete_container(container.name));
+      CO_RETURN_IF_ERROR(co_await delete_container(container.id));
     }
     co_await wait_for_freed_space(environment_, kMaxMetadataBytes);
     co_return Status();

@@ -50,6 +50,7 @@ class StoreDeployment final : public Deployment {
     if (cluster_ || options_.should_keep_data) return {};
     wire::Message request;
     request.mutable_delete_container()->set_container(container_id_);
+    request.mutable_delete_container()->set_force(true);
     request.mutable_delete_container()->set_token(admin_->generate_token());
     return admin_->call_leader(std::move(request), timeout_).status();
   }

@@ -136,9 +136,8 @@ Task<> ClusterMonitor::send_heartbeat() {
     suspected_servers_.clear();
     for (const uint32_t server : heartbeat.suspected_servers()) suspected_servers_.emplace(server);
     observe_map_version(heartbeat.map_version());
-  } else if (const Status error = response.status();
-             error.code() == ErrorCode::kTimeout || error.code() == ErrorCode::kPermissionDenied) {
-    handlers_.on_unreachable(error);
+  } else if (response.status().code() == ErrorCode::kTimeout) {
+    handlers_.on_unreachable(response.status());
   }
   is_heartbeat_outstanding_ = false;
   schedule_heartbeat();

@@ -17,7 +17,7 @@ class ClusterMonitor {
   struct Handlers {
     Callback<> on_map_change;
     Callback<wire::HeartbeatRequest&> fill_heartbeat;
-    Callback<Status> on_unreachable;  // A heartbeat failed with kTimeout or kPermissionDenied.
+    Callback<Status> on_unreachable;  // A heartbeat failed with kTimeout.
   };
 
   ClusterMonitor(Runtime& runtime, const ClusterDefinition& cluster, const CoreOptions& options,

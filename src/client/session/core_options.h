@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <functional>
 
 #include "protocol/schema/common.pb.h"
 #include "runtime/runtime.h"
@@ -13,6 +14,8 @@ struct CoreOptions {
   size_t write_buffer_bytes = size_t{128} << 20;
   Duration unreachable_timeout = std::chrono::minutes(5);
   wire::ProcessIdentity process;  // A `client_id` of 0 is replaced by a random one.
+  // Whether a pin's holder has certainly exited. If empty, the client prunes no pins.
+  std::function<bool(const wire::ProcessIdentity&)> is_proven_dead;
 };
 
 }  // namespace epochstore::client

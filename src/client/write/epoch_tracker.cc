@@ -13,10 +13,18 @@ namespace {
 
 // How long a finish waits to share a request with those of this client's other ranks.
 constexpr Duration kFinishDelay = std::chrono::milliseconds(10);
+constexpr Duration kRefusalRetryDelay = std::chrono::seconds(1);
 constexpr size_t kMaxReasonBytes = 1024;
 
 bool is_committed(const EpochSession& session) {
   return session.outcome && session.outcome->is_ok();
+}
+
+void report_unknown_outcome(EpochSession& session, const Status& cause) {
+  session.last_unreachable_error =
+      make_error(ErrorCode::kTimeout, "the outcome of epoch {} is unknown: {}", session.epoch,
+                 cause.message());
+  session.on_change.notify_all();
 }
 
 std::string describe_ranks(const wire::EpochInfo& info) {
@@ -258,9 +266,19 @@ void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
 
 Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
                                       wire::Message request) {
-  const Response response =
-      co_await monitor_.call(std::move(request), wire::Message::kEpochInfo, std::nullopt);
-  if (!session->outcome) record_outcome(*session, decode_outcome(session->epoch, response));
+  while (!session->outcome) {
+    const Response response =
+        co_await monitor_.call(request, wire::Message::kEpochInfo, std::nullopt);
+    if (session->outcome) co_return;
+    // A refused connection says nothing about the epoch, which may have committed.
+    const ErrorCode code = response.status().code();
+    if (code == ErrorCode::kPermissionDenied || code == ErrorCode::kVersionMismatch) {
+      report_unknown_outcome(*session, response.status());
+      co_await runtime_.sleep_for(kRefusalRetryDelay);
+    } else {
+      record_outcome(*session, decode_outcome(session->epoch, response));
+    }
+  }
 }
 
 void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> outcome) {
@@ -303,9 +321,7 @@ void EpochTracker::fill_heartbeat(wire::HeartbeatRequest& heartbeat) {
 
 void EpochTracker::handle_unreachable(const Status& error) {
   for (const auto& [key, open_epoch] : open_epochs_) {
-    open_epoch.session->last_unreachable_error = make_error(
-        error.code(), "the outcome of epoch {} is unknown: {}", key.second, error.message());
-    open_epoch.session->on_change.notify_all();
+    report_unknown_outcome(*open_epoch.session, error);
   }
 }
 

@@ -42,9 +42,14 @@ struct LeaderContext {
   ConnectionTable& connections;
   Proposer proposer;
   ActiveClock clock;
+  const uint64_t election_uptime_ms = state.get_uptime_ms();
 
   const Membership& get_membership() const { return state.get_membership(); }
   Duration get_time() const { return clock.get_time(); }
+  // See stored::LogEntry. Unlike get_time(), it continues across leader changes.
+  uint64_t get_uptime_ms() const {
+    return election_uptime_ms + get_time() / std::chrono::milliseconds(1);
+  }
   void increment_metric(std::string_view name, double amount = 1) const {
     runtime.get_metrics().increment(name, amount);
   }

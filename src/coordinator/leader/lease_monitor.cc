@@ -20,20 +20,6 @@ stored::AbortEpoch make_abort(std::string reason) {
 
 }  // namespace
 
-LeaseMonitor::LeaseMonitor(LeaderContext& context) : context_(context) {
-  // Only the wall clock tells how old an earlier leader's pins are.
-  const uint64_t now_ms = context.runtime.get_unix_milliseconds();
-  for (const auto& [id, container] : context.state.get_containers()) {
-    for (const auto& [pin_id, pin] : container.get_retention().get_pins()) {
-      const uint64_t time_to_live_ms = pin.info().time_to_live_ms();
-      if (time_to_live_ms == 0) continue;
-      const uint64_t age_ms = now_ms - std::min(now_ms, pin.info().acquire_unix_ms());
-      schedule_expiry({id, pin_id},
-                      milliseconds(time_to_live_ms - std::min(age_ms, time_to_live_ms)));
-    }
-  }
-}
-
 void LeaseMonitor::record_contact(const Principal& principal, uint64_t client_id) {
   const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
   contacts_[{credential, client_id}] = {get_time(), context_.runtime.get_unix_milliseconds()};
@@ -66,16 +52,6 @@ void LeaseMonitor::record_heartbeat(const Principal& principal,
   }
 }
 
-void LeaseMonitor::record_pin(uint64_t container, const wire::PinInfo& pin) {
-  if (pin.time_to_live_ms() == 0) return;
-  schedule_expiry({container, pin.pin()}, milliseconds(pin.time_to_live_ms()));
-}
-
-void LeaseMonitor::schedule_expiry(PinKey pin, Duration delay) {
-  const auto [entry, is_new] = expiry_times_.try_emplace(pin, context_.runtime.get_time() + delay);
-  if (is_new) expiry_queue_.emplace(entry->second, pin);
-}
-
 void LeaseMonitor::handle_changes(const Changes& changes) {
   for (const EpochId& id : changes.decided_epochs) watches_.erase(id);
 }
@@ -84,8 +60,7 @@ void LeaseMonitor::handle_tick(bool is_isolated) {
   const Duration previous_tick_time = std::exchange(tick_time_, context_.get_time());
   if (is_isolated) isolated_duration_ += tick_time_ - previous_tick_time;
   for (const auto& [id, container] : context_.state.get_containers()) check_epochs(container);
-  expire_pins();
-  if (contacts_.size() + expiry_times_.size() > cleanup_entry_count_) erase_unused_entries();
+  if (contacts_.size() > cleanup_entry_count_) erase_unused_entries();
 }
 
 void LeaseMonitor::check_epochs(const Container& container) {
@@ -166,29 +141,14 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_timeout(
                                 settings.epoch_timeout_ms()));
 }
 
-void LeaseMonitor::expire_pins() {
-  while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= context_.runtime.get_time()) {
-    const PinKey pin = expiry_queue_.extract(expiry_queue_.begin()).value().second;
-    expiry_times_.erase(pin);
-    stored::Command command;
-    command.mutable_expire_pin()->set_container(pin.first);
-    command.mutable_expire_pin()->set_pin(pin.second);
-    context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {
-      if (reply.is_ok()) context_.increment_metric("expired_pins_total");
-    });
-  }
-}
-
 // Runs when the entry count has doubled, so its cost per entry is constant.
 void LeaseMonitor::erase_unused_entries() {
   auto previous_contacts = std::exchange(contacts_, {});
-  auto previous_expiry_times = std::exchange(expiry_times_, {});
   size_t visited_count = 0;
   for (const auto& [id, container] : context_.state.get_containers()) {
     for (const auto& [pin_id, pin] : container.get_retention().get_pins()) {
       contacts_.insert(
           previous_contacts.extract({pin.credential(), pin.info().holder().client_id()}));
-      expiry_times_.insert(previous_expiry_times.extract({id, pin_id}));
       ++visited_count;
     }
     for (const auto& [number, epoch] : container.get_open_epochs()) {
@@ -198,7 +158,6 @@ void LeaseMonitor::erase_unused_entries() {
       }
     }
   }
-  for (const auto& [pin, time] : previous_expiry_times) expiry_queue_.erase({time, pin});
   cleanup_entry_count_ = 4 * visited_count + kMinCleanupEntryCount;
 }
 

@@ -2,24 +2,20 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "coordinator/leader/leader_context.h"
 
 namespace epochstore::coordinator {
 
-// The timeouts of writers and pins. They live in the leader's memory, and a new leader restarts
-// those of writers.
+// The timeouts of writers. They live in the leader's memory, and a new leader restarts them.
 class LeaseMonitor {
  public:
-  explicit LeaseMonitor(LeaderContext& context);
+  explicit LeaseMonitor(LeaderContext& context) : context_(context) {}
 
   void record_contact(const Principal& principal, uint64_t client_id);
   void record_progress(EpochId id);
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
-  // Starts the pin's time_to_live, if it has one.
-  void record_pin(uint64_t container, const wire::PinInfo& pin);
   void handle_changes(const Changes& changes);
   // While the leader `is_isolated`, the writers' silence proves nothing and their timeouts pause.
   void handle_tick(bool is_isolated);
@@ -29,7 +25,6 @@ class LeaseMonitor {
  private:
   // The credential is part of the key, so that no client renews another credential's leases.
   using ClientKey = std::pair<uint64_t /*credential*/, uint64_t /*client_id*/>;
-  using PinKey = std::pair<uint64_t /*container*/, uint64_t /*pin*/>;
   struct Contact {
     Duration time{};
     uint64_t unix_ms = 0;
@@ -47,8 +42,6 @@ class LeaseMonitor {
   std::optional<stored::AbortEpoch> find_silent_writers(const OpenEpoch& epoch, Watch& watch) const;
   std::optional<stored::AbortEpoch> find_timeout(const wire::ContainerSettings& settings,
                                                  const Watch& watch) const;
-  void schedule_expiry(PinKey pin, Duration delay);
-  void expire_pins();
   void erase_unused_entries();
 
   LeaderContext& context_;
@@ -56,8 +49,6 @@ class LeaseMonitor {
   Duration isolated_duration_{};
   std::map<ClientKey, Contact> contacts_;
   std::map<EpochId, Watch> watches_;
-  std::map<PinKey, Time> expiry_times_;
-  std::set<std::pair<Time, PinKey>> expiry_queue_;
   size_t cleanup_entry_count_ = 0;
 };
 

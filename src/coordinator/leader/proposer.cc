@@ -10,6 +10,7 @@ constexpr size_t kMaxInFlightCount = 2;
 constexpr size_t kTargetBatchBytes = size_t{4} << 20;
 constexpr size_t kMaxBatchCount = 64;
 constexpr size_t kRequestOverheadBytes = 256;
+constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
 
 }  // namespace
 
@@ -21,6 +22,10 @@ void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply
 
 void Proposer::order_read(Callback<Status> on_ready) {
   add_to_batch(0).read_callbacks.push_back(std::move(on_ready));
+}
+
+void Proposer::replicate_uptime() {
+  if (batches_.empty() && get_uptime_ms_() >= next_replication_uptime_ms_) add_to_batch(0);
 }
 
 Proposer::Batch& Proposer::add_to_batch(size_t byte_count) {
@@ -44,6 +49,8 @@ void Proposer::submit_batches() {
   while (in_flight_count_ < std::min(batches_.size(), kMaxInFlightCount)) {
     stored::LogEntry entry = std::move(batches_[in_flight_count_++].entry);
     entry.set_format_version(kFormatVersion);
+    entry.set_uptime_ms(get_uptime_ms_());
+    next_replication_uptime_ms_ = entry.uptime_ms() + kUptimeReplicationIntervalMs;
     entry.set_unix_ms(runtime_.get_unix_milliseconds());
     runtime_.get_metrics().increment("log_entries_total");
     runtime_.get_metrics().increment("log_commands_total", entry.commands_size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -12,13 +13,17 @@ namespace epochstore::coordinator {
 // Batches the leader's commands into log entries, and routes their results.
 class Proposer {
  public:
-  Proposer(Runtime& runtime, consensus::ReplicatedLog& log) : runtime_(runtime), log_(log) {}
+  Proposer(Runtime& runtime, consensus::ReplicatedLog& log, std::function<uint64_t()> get_uptime_ms)
+      : runtime_(runtime), log_(log), get_uptime_ms_(std::move(get_uptime_ms)) {}
 
   // Commands apply in the order of these calls. `on_reply` may be empty.
   void propose_command(stored::Command command, Callback<Reply> on_reply = {});
   // Runs `on_ready` once an entry proposed after this call has applied, which proves that the state
   // is at least as new as anything acknowledged before the call.
   void order_read(Callback<Status> on_ready);
+  // Proposes an entry unless one was submitted within the last second. Call it on each tick while a
+  // timeout runs on the uptime, so that a leader change loses little of it.
+  void replicate_uptime();
 
   // `replies` are those of the oldest entry in flight.
   void complete_entry(std::vector<Reply> replies);
@@ -39,6 +44,8 @@ class Proposer {
 
   Runtime& runtime_;
   consensus::ReplicatedLog& log_;
+  std::function<uint64_t()> get_uptime_ms_;
+  uint64_t next_replication_uptime_ms_ = 0;
   std::deque<Batch> batches_;  // The first `in_flight_count_` are submitted.
   size_t in_flight_count_ = 0;
   std::unique_ptr<Timer> timer_;

@@ -22,6 +22,7 @@ void ServerMonitor::handle_map_change() {
 }
 
 void ServerMonitor::handle_container_deletion(uint64_t container) {
+  space_.handle_container_deletion(container);
   for (Server& server : servers_) {
     if (server.session) server.session->containers.erase(container);
   }
@@ -79,6 +80,7 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
   if (session.has_report && report.transferred_bytes() > session.transferred_bytes) {
     window_transferred_bytes_ += report.transferred_bytes() - session.transferred_bytes;
   }
+  space_.record_report(id, report);
   session.has_report = true;
   session.map_version = report.map_version();
   session.used_bytes = report.used_bytes();
@@ -111,10 +113,6 @@ void ServerMonitor::record_container(
         group.durable_through()) {
       on_progress(report.container(), group.group());
     }
-  }
-  progress.retained_bytes.clear();
-  for (const auto& entry : report.retained_bytes()) {
-    progress.retained_bytes[entry.epoch()] = entry.byte_count();
   }
 }
 
@@ -235,17 +233,6 @@ stored::Witness ServerMonitor::make_witness(uint32_t group, const wire::Member& 
     witness.add_durable_through(durable_through);
   }
   return witness;
-}
-
-std::map<EpochNumber, uint64_t> ServerMonitor::sum_retained_bytes(uint64_t container) const {
-  std::map<EpochNumber, uint64_t> sums;
-  for (const Server& server : servers_) {
-    if (!server.session) continue;
-    if (const auto* progress = find_or_null(server.session->containers, container)) {
-      for (const auto& [epoch, byte_count] : progress->retained_bytes) sums[epoch] += byte_count;
-    }
-  }
-  return sums;
 }
 
 wire::ClusterStatus ServerMonitor::describe_cluster() const {

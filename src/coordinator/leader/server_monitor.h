@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/space_monitor.h"
 #include "protocol/rpc/adaptive_timeout.h"
 
 namespace epochstore::coordinator {
@@ -71,8 +72,7 @@ class ServerMonitor {
   std::vector<MemberMask> find_lagging_members() const;
   stored::Witness make_witness(uint32_t group, const wire::Member& member) const;
 
-  // By retained epoch, summed over servers.
-  std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
+  const SpaceMonitor& get_space() const { return space_; }
   wire::ClusterStatus describe_cluster() const;
 
  private:
@@ -84,7 +84,6 @@ class ServerMonitor {
   };
   struct ContainerProgress {
     std::unordered_map<uint32_t, Replica> replicas;  // By group; never iterated.
-    std::map<EpochNumber, uint64_t> retained_bytes;
   };
   struct Session {
     uint64_t incarnation = 0;
@@ -111,6 +110,7 @@ class ServerMonitor {
   const Replica* find_replica(uint64_t container, uint32_t group, const wire::Member& member) const;
 
   LeaderContext& context_;
+  SpaceMonitor space_{context_, *this};
   std::vector<Server> servers_;
   std::vector<uint32_t> suspected_servers_;
   Duration first_contact_time_{};  // The latest first contact of any server.

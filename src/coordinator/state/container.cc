@@ -1,5 +1,7 @@
 #include "coordinator/state/container.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -88,6 +90,7 @@ stored::Container Container::save_state() const {
 
 Status Container::update_settings(const wire::ContainerSettings& settings, ApplyContext& context) {
   RETURN_IF_ERROR(validate_settings(settings));
+  RETURN_IF_ERROR(admit_retain_count(settings.retain_count(), context));
   info_.mutable_settings()->MergeFrom(settings);  // Copies the fields that are not 0.
   retention_.trim_newest_epochs(get_settings().retain_count());
   context.changes.containers.insert(get_id());
@@ -325,111 +328,25 @@ Status Container::drop_digests(const stored::DropDigests& command) {
   return {};
 }
 
-Status Container::check_epoch_is_retained(EpochNumber epoch) const {
-  if (retention_.is_retained(epoch)) return {};
-  if (epoch > get_committed_epoch()) {
-    return make_error(ErrorCode::kNotFound,
-                      "epoch {} is not committed: highest_committed_epoch is {}", epoch,
-                      get_committed_epoch());
+Status Container::check_deletion(bool force) const {
+  if (const size_t pin_count = retention_.get_pins().size(); pin_count > 0) {
+    return make_error(ErrorCode::kConflict, "container {} has {} pins; release them first",
+                      quote_text(get_name()), pin_count);
   }
-  if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) {
-    return make_error(ErrorCode::kNotFound, "epoch {} is not committed: it was aborted", epoch);
-  }
-  return make_error(
-      ErrorCode::kSnapshotReleased,
-      "epoch {} is not retained: highest_committed_epoch is {} and retain_count is {}", epoch,
-      get_committed_epoch(), get_settings().retain_count());
-}
-
-Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& request,
-                                             ApplyContext& context) {
-  RETURN_IF_ERROR(validate_acquire(request));
-  if (const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin())) {
-    if (held->credential() == context.principal.credential_id &&
-        held->info().holder().client_id() == request.holder().client_id()) {
-      return held->info();
-    }
-    return make_error(ErrorCode::kConflict, "pin {:016x} has another holder", request.pin());
-  }
-  if (retention_.is_released(request.pin())) {
-    return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} was released", request.pin());
-  }
-  if (retention_.get_pins().size() >= Retention::kMaxPinCount) {
-    return make_error(ErrorCode::kLimitExceeded, "container {} has {} pins, the limit",
-                      quote_text(get_name()), Retention::kMaxPinCount);
-  }
-  EpochNumber epoch = request.has_epoch() ? request.epoch() : get_committed_epoch();
-  if (request.has_name()) {
-    const wire::PinInfo* snapshot = find_or_null(retention_.get_named_snapshots(), request.name());
-    if (!snapshot) {
-      return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
-                        quote_text(request.name()));
-    }
-    epoch = snapshot->epoch();
-  }
-  RETURN_IF_ERROR(check_epoch_is_retained(epoch));
-  stored::Pin pin;
-  pin.set_credential(context.principal.credential_id);
-  wire::PinInfo& info = *pin.mutable_info();
-  info.set_pin(request.pin());
-  info.set_epoch(epoch);
-  *info.mutable_holder() = request.holder();
-  info.set_acquire_unix_ms(context.unix_ms);
-  info.set_last_contact_unix_ms(context.unix_ms);
-  info.set_time_to_live_ms(request.time_to_live_ms());
-  retention_.add_pin(pin);
-  return info;
-}
-
-Status Container::release_pin(const wire::ReleasePinRequest& request, ApplyContext& context) {
-  const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin());
-  if (held && context.principal.access != Access::kCluster &&
-      (held->credential() != context.principal.credential_id ||
-       held->info().holder().client_id() != request.client_id())) {
-    return make_error(ErrorCode::kPermissionDenied, "pin {:016x} has another holder",
-                      request.pin());
-  }
-  const size_t retained_count = retention_.get_retained_count();
-  retention_.release_pin(request.pin());
-  note_retention_change(retained_count, context);
-  return {};
-}
-
-Result<wire::PinInfo> Container::create_named_snapshot(
-    const wire::CreateNamedSnapshotRequest& request, ApplyContext& context) {
-  RETURN_IF_ERROR(validate_name("snapshot name", request.name()));
   const auto& snapshots = retention_.get_named_snapshots();
-  if (const wire::PinInfo* existing = find_or_null(snapshots, request.name())) {
-    return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists, at epoch {}",
-                      quote_text(request.name()), existing->epoch());
+  if (force || (snapshots.empty() && open_epochs_.empty())) return {};
+  std::vector<std::string> uses;
+  if (!snapshots.empty()) {
+    uses.push_back(fmt::format("{} named snapshots (first: {})", snapshots.size(),
+                               quote_text(snapshots.begin()->first)));
   }
-  if (snapshots.size() >= Retention::kMaxNamedSnapshotCount) {
-    return make_error(ErrorCode::kLimitExceeded, "container {} has {} named snapshots, the limit",
-                      quote_text(get_name()), Retention::kMaxNamedSnapshotCount);
+  if (!open_epochs_.empty()) {
+    uses.push_back(fmt::format("{} open epochs (first: {})", open_epochs_.size(),
+                               open_epochs_.begin()->first));
   }
-  wire::PinInfo snapshot;
-  snapshot.set_name(request.name());
-  snapshot.set_epoch(request.has_epoch() ? request.epoch() : get_committed_epoch());
-  snapshot.set_acquire_unix_ms(context.unix_ms);
-  RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
-  retention_.add_named_snapshot(snapshot);
-  return snapshot;
-}
-
-Status Container::delete_named_snapshot(const std::string& name, ApplyContext& context) {
-  RETURN_IF_ERROR(validate_name("snapshot name", name));
-  const size_t retained_count = retention_.get_retained_count();
-  if (!retention_.delete_named_snapshot(name)) {
-    return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
-  }
-  note_retention_change(retained_count, context);
-  return {};
-}
-
-void Container::note_retention_change(size_t previous_retained_count, ApplyContext& context) const {
-  if (retention_.get_retained_count() != previous_retained_count) {
-    context.changes.containers.insert(get_id());
-  }
+  return make_error(ErrorCode::kConflict,
+                    "container {} has {}; to delete them too, set force (--force)",
+                    quote_text(get_name()), fmt::join(uses, " and "));
 }
 
 wire::ContainerInfo Container::describe_container() const {

@@ -31,13 +31,17 @@ struct Changes {
 
 struct ApplyContext {
   uint64_t unix_ms = 0;
+  uint64_t uptime_ms = 0;  // See stored::LogEntry.
   Principal principal;
+  const stored::SpaceLimit* space_limit = nullptr;
   const Membership& membership;
   Changes& changes;
 };
 
 // The last committed epoch that wrote to the group, or 0.
 EpochNumber get_last_written(const wire::GroupHistory& history);
+
+bool can_prune_pin(const Principal& principal, const stored::Pin& pin);
 
 // The replicated state of one container. A method that returns an error changes nothing, except
 // that a join or commit whose dependency has not committed aborts its epoch.
@@ -60,12 +64,18 @@ class Container {
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
 
-  Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context);
+  Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
+                                    bool may_refuse_for_space = false);
+  Status renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context);
+  Status prune_pins(const wire::PrunePinsRequest& request, ApplyContext& context);
+  Status expire_pin(const stored::ExpirePin& command, ApplyContext& context);
   Status release_pin(const wire::ReleasePinRequest& request, ApplyContext& context);
   Result<wire::PinInfo> create_named_snapshot(const wire::CreateNamedSnapshotRequest& request,
                                               ApplyContext& context);
   Status delete_named_snapshot(const std::string& name, ApplyContext& context);
 
+  // Pins always prevent a deletion; named snapshots and open epochs do so without `force`.
+  Status check_deletion(bool force) const;
   wire::ContainerInfo describe_container() const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
 
@@ -74,6 +84,7 @@ class Container {
   const wire::ContainerSettings& get_settings() const { return info_.settings(); }
   EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
   const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }
+  uint64_t get_commit_unix_ms() const { return info_.commit_unix_ms(); }
   const Outcomes& get_outcomes() const { return outcomes_; }
   const Retention& get_retention() const { return retention_; }
   // By group; only groups that were ever written.
@@ -88,6 +99,9 @@ class Container {
   void abort_with_dependents(wire::EpochInfo info, ApplyContext& context);
   void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
   Status check_epoch_is_retained(EpochNumber epoch) const;
+  // These two fail with kNoSpace if the request exceeds the leader's space limit.
+  Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
+  Status admit_retain_count(uint32_t retain_count, const ApplyContext& context) const;
   void note_retention_change(size_t previous_retained_count, ApplyContext& context) const;
 
   wire::ContainerInfo info_;

@@ -40,6 +40,10 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
       return describe_write(kReadOnly, request.acquire_pin().container());
     case Message::kReleasePin:
       return describe_write(kReadOnly, request.release_pin().container());
+    case Message::kRenewPin:
+      return describe_write(kReadOnly, request.renew_pin().container());
+    case Message::kPrunePins:
+      return describe_write(kReadOnly, request.prune_pins().container());
     case Message::kJoinEpoch:
       return describe_write(kReadWrite, request.join_epoch().container());
     case Message::kFinishEpoch:

@@ -1,5 +1,13 @@
 #include "coordinator/state/retention.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/lookup.h"
+#include "protocol/data/catalog.h"
+
 namespace epochstore::coordinator {
 
 Retention::Retention() : reference_counts_{{0, 1}}, newest_epochs_{0} {}
@@ -10,6 +18,7 @@ Retention::Retention(const stored::Retention& saved)
   for (const auto& pin : saved.pins()) add_pin(pin);
   for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
   for (const uint64_t pin : saved.released_pins()) released_pins_.insert_entry(pin, true);
+  if (saved.has_held_epoch_limit()) held_epoch_limit_ = saved.held_epoch_limit();
 }
 
 stored::Retention Retention::save_state() const {
@@ -18,6 +27,7 @@ stored::Retention Retention::save_state() const {
   for (const auto& [id, pin] : pins_) *saved.add_pins() = pin;
   for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
   for (const uint64_t pin : released_pins_.get_keys()) saved.add_released_pins(pin);
+  if (held_epoch_limit_) *saved.mutable_held_epoch_limit() = *held_epoch_limit_;
   return saved;
 }
 
@@ -35,25 +45,39 @@ void Retention::trim_newest_epochs(uint32_t retain_count) {
 }
 
 void Retention::add_pin(stored::Pin pin) {
-  ++reference_counts_[pin.info().epoch()];
+  add_holder(pin.info().epoch());
   const uint64_t id = pin.info().pin();
+  // A pin from before log format 3 has no expiry; its time_to_live counts from the upgrade.
+  pin.set_expiry_uptime_ms(std::max(pin.expiry_uptime_ms(), pin.info().time_to_live_ms()));
+  if (pin.expiry_uptime_ms() != 0) expiries_.emplace(pin.expiry_uptime_ms(), id);
   pins_.emplace(id, std::move(pin));
 }
 
+void Retention::extend_pin(uint64_t pin, uint64_t expiry_uptime_ms) {
+  stored::Pin& held = pins_.at(pin);
+  if (held.expiry_uptime_ms() == 0 || held.expiry_uptime_ms() >= expiry_uptime_ms) return;
+  expiries_.erase({held.expiry_uptime_ms(), pin});
+  expiries_.emplace(expiry_uptime_ms, pin);
+  held.set_expiry_uptime_ms(expiry_uptime_ms);
+}
+
 void Retention::add_named_snapshot(wire::PinInfo snapshot) {
-  ++reference_counts_[snapshot.epoch()];
+  add_holder(snapshot.epoch());
   std::string name = snapshot.name();
   snapshots_.emplace(std::move(name), std::move(snapshot));
 }
 
 void Retention::release_pin(uint64_t pin) {
-  if (const auto held = pins_.extract(pin)) drop_reference(held.mapped().info().epoch());
+  if (const auto held = pins_.extract(pin)) {
+    expiries_.erase({held.mapped().expiry_uptime_ms(), pin});
+    drop_holder(held.mapped().info().epoch());
+  }
   released_pins_.insert_entry(pin, true);
 }
 
 bool Retention::delete_named_snapshot(const std::string& name) {
   const auto snapshot = snapshots_.extract(name);
-  if (snapshot) drop_reference(snapshot.mapped().epoch());
+  if (snapshot) drop_holder(snapshot.mapped().epoch());
   return !snapshot.empty();
 }
 
@@ -61,6 +85,43 @@ std::vector<EpochNumber> Retention::list_retained_epochs() const {
   std::vector<EpochNumber> epochs;
   for (const auto& [epoch, count] : reference_counts_) epochs.push_back(epoch);
   return epochs;
+}
+
+std::string Retention::describe_holders() const {
+  constexpr size_t kListedOldEpochCount = 7;
+  if (holder_counts_.empty()) return "no epoch is held";
+  std::map<EpochNumber, std::string> holders = {{holder_counts_.rbegin()->first, ""}};
+  for (const auto& [epoch, count] : holder_counts_ | std::views::take(kListedOldEpochCount)) {
+    holders.try_emplace(epoch);
+  }
+  for (const auto& [name, snapshot] : snapshots_) {
+    std::string* holder = find_or_null(holders, snapshot.epoch());
+    if (holder && holder->empty()) *holder = "snapshot " + quote_text(name);
+  }
+  for (const auto& [id, pin] : pins_) {
+    std::string* holder = find_or_null(holders, pin.info().epoch());
+    if (!holder || !holder->empty()) continue;
+    *holder = fmt::format("pin {:016x} of pid {} on host {}", id, pin.info().holder().pid(),
+                          quote_text(pin.info().holder().host()));
+  }
+  std::vector<std::string> entries;
+  for (const auto& [epoch, holder] : holders) {
+    const size_t other_count = holder_counts_.at(epoch) - 1;
+    entries.push_back(fmt::format("epoch {} by {}", epoch, holder));
+    if (other_count != 0) entries.back() += fmt::format(" and {} more", other_count);
+  }
+  return fmt::format("held epochs ({} of {}): {}", entries.size(), holder_counts_.size(),
+                     fmt::join(entries, ", "));
+}
+
+void Retention::add_holder(EpochNumber epoch) {
+  ++reference_counts_[epoch];
+  if (epoch != 0) ++holder_counts_[epoch];
+}
+
+void Retention::drop_holder(EpochNumber epoch) {
+  drop_reference(epoch);
+  if (epoch != 0 && --holder_counts_.at(epoch) == 0) holder_counts_.erase(epoch);
 }
 
 void Retention::drop_reference(EpochNumber epoch) {

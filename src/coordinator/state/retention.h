@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +31,8 @@ class Retention {
   // The epoch must be retained, and the pin id or the name unused.
   void add_pin(stored::Pin pin);
   void add_named_snapshot(wire::PinInfo snapshot);
+  // Moves the expiry of a held pin, if it has one, but never backward.
+  void extend_pin(uint64_t pin, uint64_t expiry_uptime_ms);
   // Also records an id that is not held, since its acquire may still be in transit.
   void release_pin(uint64_t pin);
   // Returns false if there is no such snapshot.
@@ -40,18 +44,37 @@ class Retention {
   std::vector<EpochNumber> list_retained_epochs() const;
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
+  // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
+  const std::set<std::pair<uint64_t, uint64_t>>& get_expiries() const { return expiries_; }
+  const std::deque<EpochNumber>& get_newest_epochs() const { return newest_epochs_; }
+
+  // A committed epoch is held while it has a pin or a name.
+  bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
+  size_t get_held_count() const { return holder_counts_.size(); }
+  // Names the oldest held epochs and the newest, with one holder of each.
+  std::string describe_holders() const;
+  // The last limit, which applies until a new leader has the servers' reports.
+  const stored::SpaceLimit* find_held_epoch_limit() const {
+    return held_epoch_limit_ ? &*held_epoch_limit_ : nullptr;
+  }
+  void set_held_epoch_limit(stored::SpaceLimit limit) { held_epoch_limit_ = std::move(limit); }
 
  private:
   // A duplicate acquire that is delayed past this many releases leaks a pin.
   static constexpr size_t kReleasedPinCount = 8192;
 
   void drop_reference(EpochNumber epoch);
+  void add_holder(EpochNumber epoch);
+  void drop_holder(EpochNumber epoch);
 
   std::map<EpochNumber, size_t> reference_counts_;
   std::deque<EpochNumber> newest_epochs_;
   std::map<uint64_t, stored::Pin> pins_;
   std::map<std::string, wire::PinInfo> snapshots_;
   BoundedMap<bool, kReleasedPinCount> released_pins_;
+  std::map<EpochNumber, size_t> holder_counts_;
+  std::set<std::pair<uint64_t, uint64_t>> expiries_;
+  std::optional<stored::SpaceLimit> held_epoch_limit_;
 };
 
 }  // namespace epochstore::coordinator

@@ -33,11 +33,29 @@ Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
 }
 
 // Covers the whole request, so that a reused token never returns another request's response.
-uint64_t get_token_key(const stored::Request& request) {
+uint64_t get_token_key(stored::Request request) {
+  request.clear_space_limit();  // It differs between the retries of one call.
   return compute_hash64(request.SerializeAsString());
 }
 
+// An epoch can commit after its writer's credential is revoked, so the writer may still learn the
+// decision, or abort the epoch if it cannot finish.
+bool is_permitted_after_revocation(const wire::CredentialInfo& credential, const Message& request) {
+  if (!credential.can_write()) return false;
+  if (request.has_abort_epoch())
+    return request.abort_epoch().epoch() < credential.revocation_epoch();
+  return request.has_get_epoch() && request.get_epoch().epoch() < credential.revocation_epoch();
+}
+
 }  // namespace
+
+void upgrade_entry(stored::LogEntry& entry) {
+  if (entry.format_version() > kLastLegacyFormatVersion) return;
+  for (stored::Command& command : *entry.mutable_commands()) {
+    if (!command.request().message().has_delete_container()) continue;
+    command.mutable_request()->mutable_message()->mutable_delete_container()->set_force(true);
+  }
+}
 
 stored::Command make_request_command(const Principal& principal, Message request) {
   request.clear_request_id();
@@ -72,6 +90,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   state.next_container_ = saved.next_container();
   for (const auto& credential : saved.credentials())
     state.credentials_[credential.id()] = credential;
+  state.uptime_ms_ = saved.uptime_ms();
   state.next_credential_ = saved.next_credential();
   for (const auto& result : saved.token_results()) {
     state.token_results_.insert_entry(result.key(), result.response());
@@ -86,6 +105,7 @@ std::string StateMachine::save_snapshot() const {
   for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
   saved.set_next_container(next_container_);
   for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
+  saved.set_uptime_ms(uptime_ms_);
   saved.set_next_credential(next_credential_);
   for (const uint64_t key : token_results_.get_keys()) {
     stored::TokenResult& result = *saved.add_token_results();
@@ -106,7 +126,8 @@ void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Change
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
                                   Changes& changes) {
-  ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
+  ApplyContext context{
+      .unix_ms = unix_ms, .uptime_ms = uptime_ms_, .membership = membership_, .changes = changes};
   if (command.has_request()) return apply_request(command.request(), context);
   return make_reply(apply_leader_command(command, context));
 }
@@ -141,13 +162,7 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       });
     case stored::Command::kExpirePin:
       return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
-        const stored::Pin* pin = find_or_null(target.get_retention().get_pins(), body.pin());
-        if (!pin || pin->info().time_to_live_ms() == 0) {
-          return make_error(ErrorCode::kNotFound, "pin {:016x} has no time_to_live", body.pin());
-        }
-        wire::ReleasePinRequest release;
-        release.set_pin(body.pin());
-        return target.release_pin(release, context);
+        return target.expire_pin(body, context);
       });
     default:
       return {ErrorCode::kInvalidArgument, "the command has no known body"};
@@ -166,7 +181,10 @@ Status StateMachine::authorize_request(const Principal& principal, const Message
                       reason);
   };
   const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
-  if (credential && credential->is_revoked()) return refuse_request("is revoked");
+  if (credential && credential->is_revoked() &&
+      !is_permitted_after_revocation(*credential, request)) {
+    return refuse_request("is revoked");
+  }
   if (traits->required_access == Access::kCluster) {
     return refuse_request("does not permit this request, which needs the cluster key");
   }
@@ -192,6 +210,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
     context.principal = {can_write ? Access::kReadWrite : Access::kReadOnly,
                          ContainerId(request.container()), request.credential()};
   }
+  if (request.has_space_limit()) context.space_limit = &request.space_limit();
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
   const RequestTraits traits = *get_request_traits(request.message());
   if (traits.token != 0) {
@@ -239,8 +258,13 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(container.abort_epoch(request.abort_epoch(), context),
                         &Message::mutable_epoch_info);
     case Message::kAcquirePin:
-      return make_reply(container.acquire_pin(request.acquire_pin(), context),
-                        &Message::mutable_pin_info);
+      return make_reply(
+          container.acquire_pin(request.acquire_pin(), context, /*may_refuse_for_space=*/true),
+          &Message::mutable_pin_info);
+    case Message::kRenewPin:
+      return make_reply(container.renew_pin(request.renew_pin(), context));
+    case Message::kPrunePins:
+      return make_reply(container.prune_pins(request.prune_pins(), context));
     case Message::kReleasePin:
       return make_reply(container.release_pin(request.release_pin(), context));
     case Message::kCreateNamedSnapshot:
@@ -253,6 +277,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       RETURN_IF_ERROR(container.update_settings(request.update_container().settings(), context));
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
+      RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));
       return make_reply(delete_container(container, context));
     case Message::kIssueCredential:
       return make_reply(issue_credential(request.issue_credential()),
@@ -281,10 +306,6 @@ Result<wire::ContainerInfo> StateMachine::create_container(
 }
 
 Status StateMachine::delete_container(const Container& container, ApplyContext& context) {
-  if (const size_t pin_count = container.get_retention().get_pins().size(); pin_count > 0) {
-    return make_error(ErrorCode::kConflict, "container {} has {} pins; release them first",
-                      quote_text(container.get_name()), pin_count);
-  }
   const uint64_t id = container.get_id();
   for (const auto& [number, epoch] : container.get_open_epochs()) {
     context.changes.decided_epochs.push_back({id, number});
@@ -314,7 +335,10 @@ Result<wire::CredentialInfo> StateMachine::issue_credential(
 Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
   wire::CredentialInfo* credential = find_or_null(credentials_, id);
   if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
-  if (!credential->is_revoked()) context.changes.revoked_credentials.push_back(id);
+  if (credential->is_revoked()) return {};
+  context.changes.revoked_credentials.push_back(id);
+  credential->set_revocation_epoch(
+      containers_.at(credential->container()).describe_container().next_epoch());
   credential->set_is_revoked(true);
   return {};
 }

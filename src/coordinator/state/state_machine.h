@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -20,6 +21,9 @@ using Reply = Result<wire::Message>;
 
 stored::Command make_request_command(const Principal& principal, wire::Message request);
 
+// Rewrites an entry of an earlier format so that it applies as it did then.
+void upgrade_entry(stored::LogEntry& entry);
+
 // The state that the Raft log replicates. It is a pure function of the commands applied: each is
 // validated here, whatever the leader believed when it proposed it, and time enters only as an
 // argument that is in the log too.
@@ -30,6 +34,9 @@ class StateMachine {
 
   // Precedes the commands of each log entry. The first entry of a newer format upgrades the state.
   void begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes);
+  // Call with each entry's uptime_ms, before its commands.
+  void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
+  uint64_t get_uptime_ms() const { return uptime_ms_; }
   Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes);
 
   // Checks that `principal` may send `request`.
@@ -68,6 +75,7 @@ class StateMachine {
   uint64_t next_container_ = 1;
   std::map<uint64_t, wire::CredentialInfo> credentials_;  // Of the existing containers.
   uint64_t next_credential_ = 1;
+  uint64_t uptime_ms_ = 0;
   BoundedMap<wire::Message, kTokenResultCount> token_results_;
 };
 

@@ -296,6 +296,57 @@ TEST_F(StateMachineTest, PinsAreIdempotent) {
   expect_refusal(make_acquire(12), kSnapshotReleased);
 }
 
+TEST_F(StateMachineTest, RenewalOvertakesAProposedExpiry) {
+  expect_success(make_acquire(11, "time_to_live_ms: 100"));
+  state_.advance_uptime(99);
+  expect_success(parse_text("renew_pin <container: 1 pin: 11>"));
+  expect_refusal(
+      parse_text<stored::Command>("expire_pin <container: 1 pin: 11 expiry_uptime_ms: 100>"),
+      kConflict);
+}
+
+TEST_F(StateMachineTest, DeletingNamedSnapshotsOrOpenEpochsNeedsForce) {
+  const wire::Message deletion = parse_text("delete_container <container: 1>");
+  commit_epoch(1);
+  expect_success(make_join(2));
+  expect_refusal(deletion, kConflict);
+  expect_success(make_abort(2));
+  expect_success(parse_text("create_named_snapshot <container: 1 name: 'spin-up'>"));
+  expect_refusal(deletion, kConflict);
+  EXPECT_THAT(apply_request(deletion).status().message(), HasSubstr("spin-up"));
+  const wire::Message forced_deletion = parse_text("delete_container <container: 1 force: true>");
+  expect_success(make_acquire(11));
+  expect_refusal(forced_deletion, kConflict);
+  expect_success(make_release(11));
+  expect_success(forced_deletion);
+}
+
+TEST_F(StateMachineTest, DeletionInLogFormat2IsForced) {
+  expect_success(make_join(1));
+  stored::LogEntry entry;
+  entry.set_format_version(2);
+  *entry.add_commands() = make_request_command({}, parse_text("delete_container <container: 1>"));
+  upgrade_entry(entry);
+  EXPECT_THAT(apply_command(entry.commands(0)), is_ok());
+}
+
+TEST_F(StateMachineTest, RevokedWriterLearnsOnlyTheDecisionsOfEarlierEpochs) {
+  const Principal writer{Access::kReadWrite, ContainerId(1), 1};
+  expect_success(parse_text("issue_credential <container: 1 can_write: true>"));
+  EXPECT_THAT(apply_request(make_join(1), writer), is_ok());
+  expect_success(parse_text("revoke_credential <credential: 1>"));
+  EXPECT_THAT(state_.authorize_request(writer, parse_text("get_epoch <container: 1 epoch: 1>")),
+              is_ok());
+  for (const char* text : {"get_epoch <container: 1 epoch: 2>", "get_epoch <container: 2 epoch: 1>",
+                           "abort_epoch <container: 1 epoch: 1>"}) {
+    expect_refusal(parse_text("{}", text), kPermissionDenied, writer);
+  }
+  expect_refusal(make_finish(1), kPermissionDenied, writer);
+  EXPECT_THAT(
+      apply_request(parse_text("abort_epoch <container: 1 epoch: 1 rank: 0 session: 100>"), writer),
+      is_ok());
+}
+
 TEST_F(StateMachineTest, TokensMakeRetriesIdempotentAndIdsAreNotReused) {
   const wire::Message first = parse_text("create_container <name: 'ocean' token: 1>");
   EXPECT_EQ(apply_request(first)->container_info().id(), 1);
@@ -347,7 +398,7 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
   expect_success(parse_text("revoke_credential <credential: 1>"));
   expect_refusal(make_acquire(13), kPermissionDenied, analyst);
   expect_success(make_release(11, 0));
-  expect_success(parse_text("delete_container <container: 1>"));
+  expect_success(parse_text("delete_container <container: 1 force: true>"));
   EXPECT_THAT(state_.authorize_request(analyst, parse_text("get_cluster_map <>")),
               has_code(kNotFound));
 }

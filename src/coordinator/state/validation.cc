@@ -62,6 +62,10 @@ Status validate_join(const wire::JoinEpochRequest& request) {
   return {};
 }
 
+Status validate_renewal(const wire::RenewPinRequest& request) {
+  return check_limit("time_to_live_ms", request.time_to_live_ms(), kMaxDurationMs);
+}
+
 Status validate_acquire(const wire::AcquirePinRequest& request) {
   if (request.pin() == 0) return {ErrorCode::kInvalidArgument, "pin id 0 is reserved"};
   if (request.has_epoch() && request.has_name()) {

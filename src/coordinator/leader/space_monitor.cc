@@ -1,0 +1,214 @@
+#include "coordinator/leader/space_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/lookup.h"
+#include "coordinator/leader/server_monitor.h"
+#include "coordinator/state/request_traits.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// Compaction leaves this much dead space on a nearly full disk.
+constexpr double kSpaceAmplification = 1.1;
+// A container without a commit for this long is not expected to write another checkpoint.
+constexpr uint64_t kActivityPeriodMs = uint64_t{48} * 3'600'000;
+constexpr double kUnlimitedCount = 1 << 30;
+
+// How many items of `item_bytes` fit into `free_bytes`; negative if that is.
+double count_fitting_items(double free_bytes, double item_bytes) {
+  return item_bytes > 0 ? std::floor(free_bytes / item_bytes) : kUnlimitedCount;
+}
+
+int clamp_count(double count) { return static_cast<int>(std::clamp(count, 0.0, kUnlimitedCount)); }
+
+}  // namespace
+
+void SpaceMonitor::record_report(uint32_t server, const wire::ServerReport& report) {
+  if (server >= spaces_.size()) spaces_.resize(server + 1);
+  ServerSpace& space = spaces_[server];
+  if (std::exchange(space.capacity_bytes, report.capacity_bytes()) == 0) {
+    forecast_log_index_.reset();
+  }
+  for (const wire::ContainerReport& container : report.containers()) {
+    if (!context_.state.get_containers().contains(container.container())) continue;
+    ContainerSpace& entry = space.containers[container.container()] = {
+        .checkpoint_bytes = container.checkpoint_bytes()};
+    for (const auto& epoch : container.retained_bytes()) {
+      entry.retained_bytes[epoch.epoch()] = epoch.byte_count();
+    }
+  }
+}
+
+void SpaceMonitor::handle_container_deletion(uint64_t container) {
+  for (ServerSpace& space : spaces_) space.containers.erase(container);
+}
+
+std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t container) const {
+  std::map<EpochNumber, uint64_t> sums;
+  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+    const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
+    if (!space || !servers_.is_up(server)) continue;
+    for (const auto& [epoch, byte_count] : space->retained_bytes) sums[epoch] += byte_count;
+  }
+  return sums;
+}
+
+// A server's last analysis can predate commits and releases. Its newest epoch has all bytes that
+// are visible there; the next retained epoch inherits them if that one is released.
+double SpaceMonitor::estimate_stored_bytes(const ContainerSpace& space,
+                                           const std::vector<EpochNumber>& retained_epochs) {
+  const auto& sizes = space.retained_bytes;
+  const EpochNumber analyzed_epoch = sizes.empty() ? 0 : sizes.rbegin()->first;
+  uint64_t byte_count = 0;
+  for (const auto& [epoch, size] : sizes) {
+    if (epoch == analyzed_epoch || std::ranges::binary_search(retained_epochs, epoch)) {
+      byte_count += size;
+    }
+  }
+  auto later_count =
+      retained_epochs.end() - std::ranges::lower_bound(retained_epochs, analyzed_epoch);
+  if (!sizes.empty() && later_count > 0) --later_count;
+  return static_cast<double>(byte_count + later_count * space.checkpoint_bytes);
+}
+
+bool SpaceMonitor::is_active(const Container& container) const {
+  return !container.get_open_epochs().empty() ||
+         context_.runtime.get_unix_milliseconds() <
+             container.get_commit_unix_ms() + kActivityPeriodMs;
+}
+
+void SpaceMonitor::add_to_forecasts(const Container& container) const {
+  const Retention& retention = container.get_retention();
+  const std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
+  const auto& newest_epochs = retention.get_newest_epochs();
+  const auto held_count = static_cast<double>(std::ranges::count_if(
+      newest_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));
+  const auto unfilled_count =
+      static_cast<double>(container.get_settings().retain_count() - newest_epochs.size());
+  const bool has_next_checkpoint = is_active(container);
+  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+    const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
+    if (!space) continue;
+    const double checkpoint_bytes =
+        has_next_checkpoint ? static_cast<double>(space->checkpoint_bytes) : 0;
+    Forecast& forecast = forecasts_[server];
+    forecast.checkpoint_bytes += checkpoint_bytes;
+    forecast.required_bytes +=
+        checkpoint_bytes + kSpaceAmplification * (estimate_stored_bytes(*space, retained_epochs) +
+                                                  held_count * checkpoint_bytes);
+    forecast.unfilled_bytes += kSpaceAmplification * unfilled_count * checkpoint_bytes;
+  }
+}
+
+const std::vector<SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
+  if (forecast_log_index_ == context_.applied_index &&
+      context_.get_time() < forecast_time_ + context_.clock.get_tick_interval()) {
+    return forecasts_;
+  }
+  forecast_log_index_ = context_.applied_index;
+  forecast_time_ = context_.get_time();
+  const Membership& membership = context_.get_membership();
+  forecasts_.assign(membership.get_server_count(), {});
+  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+    if (servers_.is_up(server) &&
+        membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
+      forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
+    }
+  }
+  for (const auto& [id, container] : context_.state.get_containers()) add_to_forecasts(container);
+  return forecasts_;
+}
+
+// Returns `epoch_count` plus the container's further checkpoints that fit on the fullest server,
+// after it has taken its share of a lost server's replicas.
+std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& container,
+                                                           int64_t epoch_count,
+                                                           bool is_retention_change) const {
+  const std::vector<Forecast>& forecasts = get_forecasts();
+  const auto server_count = static_cast<double>(std::ranges::count_if(
+      forecasts, [](const Forecast& forecast) { return forecast.capacity_bytes > 0; }));
+  const double usable_fraction = server_count > kReplicaCount ? 1 - 1 / server_count : 1;
+  const bool can_grow = is_retention_change || is_active(container);
+  std::optional<stored::SpaceLimit> limit;
+  for (uint32_t server = 0; server < forecasts.size(); ++server) {
+    const Forecast& forecast = forecasts[server];
+    if (forecast.capacity_bytes == 0) continue;
+    double free_bytes = usable_fraction * forecast.capacity_bytes - forecast.required_bytes;
+    // A retain_count that can never be reached fills the disk with or without pins.
+    if (is_retention_change || forecast.unfilled_bytes <= forecast.capacity_bytes) {
+      free_bytes -= forecast.unfilled_bytes;
+    }
+    const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
+    const double epoch_bytes =
+        space && can_grow ? kSpaceAmplification * static_cast<double>(space->checkpoint_bytes) : 0;
+    const auto count = static_cast<uint32_t>(clamp_count(
+        static_cast<double>(epoch_count) + count_fitting_items(free_bytes, epoch_bytes)));
+    if (limit && limit->max_epoch_count() <= count) continue;
+    limit.emplace().set_max_epoch_count(count);
+    limit->set_server(server);
+  }
+  return limit;
+}
+
+std::optional<stored::SpaceLimit> SpaceMonitor::find_held_epoch_limit(
+    const Container& container) const {
+  return find_limit(container, static_cast<int64_t>(container.get_retention().get_held_count()),
+                    /*is_retention_change=*/false);
+}
+
+std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
+    const wire::Message& request) const {
+  if (!request.has_acquire_pin() && !request.has_create_named_snapshot() &&
+      !request.has_update_container()) {
+    return std::nullopt;
+  }
+  const Container* container = find_or_null(context_.state.get_containers(),
+                                            get_request_traits(request)->container.value_or(0));
+  if (!container) return std::nullopt;
+  const Retention& retention = container->get_retention();
+  if (request.has_update_container()) {
+    // The first pin is never refused, so it needs room too.
+    const int64_t reserved_count = retention.get_pins().empty() ? 1 : 0;
+    return find_limit(*container, container->get_settings().retain_count() - reserved_count,
+                      /*is_retention_change=*/true);
+  }
+  if (request.has_acquire_pin()) {
+    const wire::AcquirePinRequest& pin = request.acquire_pin();
+    const EpochNumber epoch = pin.has_epoch() ? pin.epoch() : container->get_committed_epoch();
+    if (pin.has_name() || retention.is_held(epoch)) return std::nullopt;
+  }
+  return find_held_epoch_limit(*container);
+}
+
+// Groups differ little in size, so each further one counts with the mean.
+std::vector<int> SpaceMonitor::list_max_group_counts() const {
+  const std::vector<Forecast>& forecasts = get_forecasts();
+  std::vector<double> replica_counts(forecasts.size());
+  for (const wire::GroupEntry& group : context_.get_membership().get_map().groups()) {
+    for (const wire::Member& member : group.members()) {
+      if (!member.is_learner()) ++replica_counts[member.server()];
+    }
+  }
+  double total_bytes = 0;
+  double total_count = 0;
+  for (size_t server = 0; server < forecasts.size(); ++server) {
+    if (forecasts[server].capacity_bytes == 0) continue;
+    total_bytes += forecasts[server].required_bytes;
+    total_count += replica_counts[server];
+  }
+  const double replica_bytes = total_bytes / std::max(total_count, 1.0);
+  std::vector<int> counts;
+  for (size_t server = 0; server < forecasts.size(); ++server) {
+    const Forecast& forecast = forecasts[server];
+    const double free_bytes = forecast.capacity_bytes - forecast.required_bytes;
+    counts.push_back(
+        clamp_count(forecast.capacity_bytes == 0
+                        ? kUnlimitedCount
+                        : replica_counts[server] + count_fitting_items(free_bytes, replica_bytes)));
+  }
+  return counts;
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/leader/leader_context.h"
+
+namespace epochstore::coordinator {
+
+class ServerMonitor;
+
+// Forecasts from the servers' reports how much space each needs for the next checkpoint, and from
+// that, how many further epochs and replicas fit. No safety property depends on the estimates.
+class SpaceMonitor {
+ public:
+  struct Forecast {
+    double capacity_bytes = 0;  // 0 if the server is down, leaving or has not reported.
+    // The retained epochs, the successors of held ones that retain_count would have freed, and the
+    // next checkpoint.
+    double required_bytes = 0;
+    double checkpoint_bytes = 0;
+    double unfilled_bytes = 0;  // What containers add until they have retain_count epochs.
+  };
+
+  SpaceMonitor(const LeaderContext& context, const ServerMonitor& servers)
+      : context_(context), servers_(servers) {}
+
+  void record_report(uint32_t server, const wire::ServerReport& report);
+  void handle_container_deletion(uint64_t container);
+
+  // By retained epoch, summed over the servers that are up.
+  std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
+  // Indexed by server id.
+  const std::vector<Forecast>& get_forecasts() const;
+  // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
+  // until a server has reported.
+  std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
+  // Empty also if `request` cannot retain a further epoch.
+  std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
+  // For each server, the number of groups with which it still has room for the next checkpoint.
+  std::vector<int> list_max_group_counts() const;
+
+ private:
+  struct ContainerSpace {
+    std::map<EpochNumber, uint64_t> retained_bytes;
+    uint64_t checkpoint_bytes = 0;
+  };
+  struct ServerSpace {
+    uint64_t capacity_bytes = 0;
+    std::map<uint64_t, ContainerSpace> containers;
+  };
+
+  static double estimate_stored_bytes(const ContainerSpace& space,
+                                      const std::vector<EpochNumber>& retained_epochs);
+  bool is_active(const Container& container) const;
+  void add_to_forecasts(const Container& container) const;
+  std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,
+                                               bool is_retention_change) const;
+
+  const LeaderContext& context_;
+  const ServerMonitor& servers_;
+  std::vector<ServerSpace> spaces_;
+  // Requests that arrive together share one computation.
+  mutable std::vector<Forecast> forecasts_;
+  mutable std::optional<uint64_t> forecast_log_index_;
+  mutable Duration forecast_time_{};
+};
+
+}  // namespace epochstore::coordinator
