@@ -7,6 +7,7 @@
 
 #include "coordinator/state/container.h"
 #include "coordinator/test_messages.h"
+#include "protocol/map_delta.h"
 #include "protocol/rpc/leader_channel.h"
 #include "simulated_runtime/simulation.h"
 
@@ -73,8 +74,10 @@ class TestServer {
     const wire::Directive& directive = envelope.message.directive();
     silent_count_ = 0;
     if (directive.has_map()) map = directive.map();
+    if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
     if (!directive.containers().empty()) container = directive.containers(0);
-    if (directive.has_map() || !directive.containers().empty()) send_report(false);
+    if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty())
+      send_report(false);
   }
 
   void send_heartbeat() {
