@@ -1,4 +1,3 @@
 epochstore_add_module(cli DEPENDS epochstore_cluster)
 epochstore_add_executable(epochstore epochstore_cli epochstore_client epochstore_coordinator
                           epochstore_server)
-target_compile_definitions(epochstore PRIVATE EPOCHSTORE_VERSION="${PROJECT_VERSION}")

@@ -44,11 +44,13 @@ Json describe_node(const Config& config, const ClusterHealth& health, const Node
               {"id", node.id.index},
               {"address", node.address},
               {"state", get_node_state(node)},
+              {"version", nullptr},
               {"pid", nullptr},
               {"data_directory", nullptr}};
   if (node.status.is_ok()) {
     record["pid"] = node.status->pid();
     record["data_directory"] = node.status->data_directory();
+    record["version"] = node.status->version();
     record["host"] = node.status->host();
     record["detail"] = node.status->detail();
   } else {
@@ -123,8 +125,8 @@ std::string format_node_table(const Json& nodes, bool include_all_nodes) {
     node["incomplete"] = node["incomplete_group_count"];
     rows.push_back(std::move(node));
   }
-  std::string table = format_table(rows, {"name", "address", "state", "pid", "groups", "incomplete",
-                                          "used_bytes", "available_bytes"});
+  std::string table = format_table(rows, {"name", "address", "state", "version", "pid", "groups",
+                                          "incomplete", "used_bytes", "available_bytes"});
   if (rows.size() < nodes.size()) {
     table += fmt::format("{} more servers are up; --all lists them\n", nodes.size() - rows.size());
   }

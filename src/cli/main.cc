@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "common/version.h"
 
 namespace epochstore::cli {
 namespace {
@@ -33,7 +34,8 @@ int get_exit_code(ErrorCode code) {
 Status run_command_line(int argument_count, char** arguments) {
   CLI::App root("EpochStore: a sharded object store with atomic, numbered epochs", "epochstore");
   root.require_subcommand(1);
-  root.set_version_flag("--version", EPOCHSTORE_VERSION);
+  root.set_version_flag("--version", fmt::format("{} (formats {:08x})", get_build_version(),
+                                                 get_format_fingerprint()));
   CommandTable table(root);
   add_cluster_commands(table);
   add_node_process_commands(table);

@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cluster/process.h"
+#include "common/version.h"
 #include "coordinator/coordinator.h"
 #include "runtime/process_limits.h"
 #include "server/server.h"
@@ -35,6 +36,7 @@ wire::NodeStatus get_identity(const NodeConfig& node) {
   ::gethostname(host.data(), host.size() - 1);
   wire::NodeStatus identity;
   identity.set_pid(static_cast<uint32_t>(::getpid()));
+  identity.set_version(std::string(get_build_version()));
   identity.set_host(host.data());
   identity.set_data_directory(node.data_directory.native());
   return identity;

@@ -11,7 +11,7 @@ namespace epochstore {
 class PingPacer {
  public:
   static constexpr Duration kPingSpacing = std::chrono::microseconds(50);
-  // Peers of release 0.1.0 ignore their delay, and must not postpone the others without limit.
+  // Bounds the time until a waiting peer detects that this node has failed.
   static constexpr Duration kMaxDelay = std::chrono::seconds(2);
 
   // Returns the time before which the peer that just pinged should not ping again.

@@ -4,21 +4,30 @@
 
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/version.h"
 
 namespace epochstore {
 namespace {
 
 constexpr std::string_view kMagic = "EPOCHSTR";
-constexpr size_t kNonceBytes = 32;
+constexpr size_t kNonceBytes = 20;
+constexpr size_t kBuildVersionBytes = 8;
 constexpr size_t kMacBytes = sizeof(Secret);
-constexpr size_t kPreambleBytes = kMagic.size() + sizeof(kWireVersion) + sizeof(ClusterId);
+constexpr size_t kPreambleBytes = kMagic.size() + sizeof(kWireVersion) + sizeof(ClusterId) +
+                                  kBuildVersionBytes + sizeof(uint32_t);
 constexpr size_t kHelloBytes = kPreambleBytes + 17 + kNonceBytes;
 constexpr size_t kChallengeBytes = kPreambleBytes + kNonceBytes + kMacBytes;
+// A peer of any wire version reads this many bytes before it can report a mismatch.
+static_assert(kHelloBytes == 77 && kChallengeBytes == 92);
 
 std::string make_preamble(const ClusterId& cluster_id) {
   std::string preamble(kMagic);
   append_fixed(preamble, kWireVersion);
   append_fixed(preamble, cluster_id);
+  std::string build_version(get_build_version());
+  build_version.resize(kBuildVersionBytes);
+  preamble += build_version;
+  append_fixed(preamble, get_format_fingerprint());
   return preamble;
 }
 
@@ -66,12 +75,24 @@ Status Handshake::check_preamble(std::string_view message) const {
     return make_error(ErrorCode::kUnavailable, "the peer is not an EpochStore node");
   }
   if (const auto version = reader.read_fixed<uint32_t>(); version != kWireVersion) {
-    return make_error(ErrorCode::kVersionMismatch, "the peer has wire version {}; expected {}",
-                      version, kWireVersion);
+    return make_error(
+        ErrorCode::kVersionMismatch, "the peer has wire version {}; expected {}: upgrade {}",
+        version, kWireVersion,
+        version < kWireVersion ? fmt::format("it to version {}", get_build_version())
+                               : fmt::format("this program from version {}", get_build_version()));
   }
   const std::string_view cluster_id = reader.read_bytes(sizeof(ClusterId));
   if (std::memcmp(cluster_id.data(), credentials_.cluster_id.data(), cluster_id.size()) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "the peer has a different cluster id");
+  }
+  const std::string_view build_version = reader.read_bytes(kBuildVersionBytes);
+  if (const auto formats = reader.read_fixed<uint32_t>(); formats != get_format_fingerprint()) {
+    return make_error(
+        ErrorCode::kVersionMismatch,
+        "the peer has version {:?} with formats {:08x}, and this program {:?} with formats {:08x}: "
+        "stop all nodes, and install one version on every node and client",
+        build_version.substr(0, build_version.find('\0')), formats, get_build_version(),
+        get_format_fingerprint());
   }
   return {};
 }

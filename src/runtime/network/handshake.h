@@ -11,9 +11,10 @@ namespace epochstore {
 inline constexpr uint32_t kWireVersion = 2;
 
 // Mutual proof of a secret in three fixed-size messages, without I/O:
-//   initiator: magic, version, cluster id, principal, nonce
-//   acceptor:  magic, version, cluster id, nonce, MAC("acceptor", all that precedes it)
+//   initiator: preamble, principal, nonce
+//   acceptor:  preamble, nonce, MAC("acceptor", all that precedes it)
 //   initiator: MAC("initiator", both messages)
+// A preamble is magic, wire version, cluster id, build version and format fingerprint.
 class Handshake {
  public:
   enum class Role : uint8_t { kInitiator, kAcceptor };

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/version.h"
+
 namespace epochstore {
 namespace {
 
@@ -79,6 +81,22 @@ TEST_F(HandshakeTest, NamesAVersionMismatch) {
   const size_t hello_bytes = Handshake(Role::kInitiator, cluster_).take_output().size();
   const Outcome outcome = run_handshake(cluster_, cluster_, hello_bytes + kVersionOffset);
   EXPECT_EQ(outcome.initiator_status.code(), ErrorCode::kVersionMismatch);
+}
+
+TEST_F(HandshakeTest, RefusesABuildWithOtherFormatsInBothRoles) {
+  constexpr size_t kFingerprintOffset = 36;
+  std::string hello = Handshake(Role::kInitiator, cluster_).take_output();
+  const Outcome outcome = run_handshake(cluster_, cluster_, hello.size() + kFingerprintOffset);
+  EXPECT_FALSE(outcome.is_accepted);
+
+  hello[kFingerprintOffset] ^= 1;
+  std::string_view input = hello;
+  for (const Status& status :
+       {outcome.initiator_status, Handshake(Role::kAcceptor, cluster_).receive_bytes(input)}) {
+    EXPECT_THAT(status.to_string(),
+                HasSubstr("version_mismatch: the peer has version \"" +
+                          std::string(get_build_version()) + "\" with formats"));
+  }
 }
 
 TEST_F(HandshakeTest, FailsAfterTheCorruptionOfAnyByte) {
