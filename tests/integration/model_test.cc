@@ -3,6 +3,7 @@
 #include <random>
 
 #include "integration/cluster_fixture.h"
+#include "simulated_runtime/object_names.h"
 
 namespace epochstore::integration {
 namespace {
@@ -68,7 +69,7 @@ class ModelTest : public ClusterTest, public testing::WithParamInterface<uint64_
 
   // Every rank makes the same catalog change.
   void change_catalog(std::vector<Epoch>& ranks, Model& model) {
-    const std::string name = fmt::format("object{}", generate_below(5));
+    const std::string& name = names_[generate_below(names_.size())];
     if (!model.contains(name)) {
       create_object(ranks, name, model[name]);
     } else if (ModelObject& object = model[name]; object.array && generate_below(3) != 0) {
@@ -138,9 +139,11 @@ class ModelTest : public ClusterTest, public testing::WithParamInterface<uint64_
   // Updates apply in rank order. A catalog change follows updates only where there is one rank,
   // since it does not erase what other ranks write in the same epoch.
   void write_epoch(std::vector<Epoch>& ranks, Model& model) {
-    for (uint64_t count = generate_below(4); count != 0; --count) change_catalog(ranks, model);
+    for (uint64_t count = generate_below(names_.size() / 4 + 3); count != 0; --count) {
+      change_catalog(ranks, model);
+    }
     for (Epoch& rank : ranks) {
-      for (uint64_t count = generate_below(25); count != 0; --count) {
+      for (uint64_t count = generate_below(5 * names_.size()); count != 0; --count) {
         update_object(rank, model);
         if (ranks.size() == 1 && generate_below(5) == 0) change_catalog(ranks, model);
       }
@@ -213,7 +216,14 @@ class ModelTest : public ClusterTest, public testing::WithParamInterface<uint64_
     }
   }
 
+  // Few objects have long histories; many objects include similar names of every length.
+  static std::vector<std::string> generate_names() {
+    simulation::Random random(GetParam());
+    return simulation::generate_object_names(random, GetParam() % 2 == 0 ? 60 : 5);
+  }
+
   std::mt19937_64 random_{GetParam()};
+  const std::vector<std::string> names_ = generate_names();
 };
 
 TEST_P(ModelTest, EveryRetainedEpochMatchesBeforeAndAfterAllNodesAreKilled) {
@@ -256,7 +266,7 @@ TEST_P(ModelTest, EveryRetainedEpochMatchesBeforeAndAfterAllNodesAreKilled) {
   check_epoch(*container_->get_committed_epoch(), model);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(1, 8));
 
 }  // namespace
 }  // namespace epochstore::integration

@@ -193,7 +193,8 @@ class PlanGenerator {
   void update_attribute(uint32_t rank) {
     add_operation(
         rank, {.kind = random_.generate_bool(0.7) ? Kind::kSetAttribute : Kind::kDeleteAttribute,
-               .key = fmt::format("attribute-{}", random_.generate_below(2)),
+               // Attribute names coincide with keys, as generate_key() makes them.
+               .key = fmt::format("{}/0", random_.generate_below(2)),
                .data = format_origin(rank)});
   }
 
@@ -231,9 +232,8 @@ EpochPlan generate_epoch_plan(Random& random, const WorkloadOptions& options, Ep
   EpochPlan plan{.epoch = epoch, .is_independent = random.generate_bool(0.4)};
   plan.operations_by_rank.resize(writer_count);
   PlanGenerator generator(random, options, plan);
-  for (uint32_t index = 0; index < options.object_name_count; ++index) {
+  for (const std::string& name : options.object_names) {
     if (random.generate_bool(0.25)) continue;
-    const std::string name = fmt::format("object-{}", index);
     std::optional<ObjectSpec> spec;
     if (const auto entry = schema.extract(name)) spec = entry.mapped();
     spec = generator.add_object(name, spec);

@@ -198,7 +198,7 @@ Task<> ReaderWorkload::send_late_batches() {
     const EpochNumber epoch = history_.get_observed_epoch(container);
     if (epoch == 0) continue;
     const std::string key = generate_key(random_, environment_.scenario.workload);
-    const ObjectId object = get_object_id("object-0");
+    const ObjectId object = get_object_id(environment_.scenario.workload.object_names.front());
     BatchBuilder builder;
     builder.add_record({.kind = RecordKind::kPut, .object = object, .key = key, .payload = "late"});
     const GroupId group = get_group(object, key, environment_.scenario.cluster.group_count);

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "simulated_runtime/object_names.h"
+
 namespace epochstore::simulation {
 namespace {
 
@@ -59,7 +61,7 @@ WorkloadOptions generate_workload(Random& random) {
   WorkloadOptions workload;
   workload.container_count = random.pick_value({1, 1, 1, 2, 3});
   workload.epoch_count = random.generate_between(8, 30) / workload.container_count;
-  workload.object_name_count = random.generate_between(1, 4);
+  workload.object_names = generate_object_names(random, random.generate_between(1, 4));
   workload.key_count = random.pick_value({3, 12, 40});
   workload.max_writer_count = random.pick_value({1, 3, 6});
   workload.max_operation_count = random.pick_value({1, 3, 8});
@@ -81,6 +83,11 @@ WorkloadOptions generate_workload(Random& random) {
     workload.max_value_bytes = 40;
     workload.max_epoch_interval = 100ms;
     workload.schema_change_probability /= 10;
+  } else if (random.generate_bool(0.05)) {
+    workload.object_names = generate_object_names(random, random.generate_between(20, 80));
+    workload.container_count = 1;
+    workload.epoch_count = 8;
+    workload.max_value_bytes = 40;
   }
   workload.has_temporary_container = random.generate_bool(0.2);
   workload.container.retain_count = random.pick_value({1, 2, 2, 5});

@@ -46,7 +46,7 @@ inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kIsolat
 struct WorkloadOptions {
   uint32_t container_count = 1;
   uint32_t epoch_count = 1;  // Per container.
-  uint32_t object_name_count = 1;
+  std::vector<std::string> object_names;
   uint32_t key_count = 1;
   uint32_t max_writer_count = 1;
   uint32_t max_operation_count = 1;  // Per rank and object.
