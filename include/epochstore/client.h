@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "epochstore/checkpointer.h"
 #include "epochstore/future.h"
 #include "epochstore/limits.h"
 #include "epochstore/reader.h"
@@ -29,6 +30,12 @@ struct ClientOptions {
   std::function<bool()> should_interrupt;
 };
 
+struct Takeover {
+  Snapshot snapshot;  // The epoch to restart from. No epoch of an earlier run commits after it.
+  EpochNumber next_epoch = 0;
+  uint64_t owner_generation = 0;  // For EpochOptions.
+};
+
 // Thread-safe handle. It keeps its client alive, as do epochs and snapshots.
 class Container {
  public:
@@ -36,6 +43,18 @@ class Container {
   // Equal in every process. A container that is created again under the same name, or in another
   // cluster, has a different identity.
   std::string get_identity() const;
+
+  // Collective; call it once per launch. Takes the container over, and returns the checkpointer
+  // that restarts the job and numbers its epochs.
+  Result<Checkpointer> start_checkpointer(Communicator communicator = {},
+                                          const CheckpointerOptions& options = {}) const;
+  // Makes a run the owner; one of its processes calls this. It aborts all undecided epochs, and
+  // fences their runs and the previous owner. While the owner is alive, other runs get kFenced from
+  // open_epoch(), and kConflict from take_over() without `force`. If the owner has just died on
+  // another host, both calls first wait for its writer_timeout.
+  Result<Takeover> take_over(const TakeoverOptions& options) const;
+  // Lets other runs write although this process lives on. Has no effect after a later takeover.
+  Status release_ownership(std::string_view run_id, uint64_t owner_generation) const;
 
   // Joins `epoch` as one rank; the first caller creates it.
   Result<Epoch> open_epoch(EpochNumber epoch, const EpochOptions& options) const;

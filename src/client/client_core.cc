@@ -41,11 +41,20 @@ Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
       return make_error(ErrorCode::kInvalidArgument, "rank {} must be below writer_count {}",
                         rank.rank, rank.writer_count);
     }
+    if (rank.base_epoch && rank.independent) {
+      return {ErrorCode::kInvalidArgument, "base_epoch and independent are mutually exclusive"};
+    }
+    if (rank.base_epoch && *rank.base_epoch >= epoch) {
+      return make_error(ErrorCode::kInvalidArgument, "base_epoch {} must be below epoch {}",
+                        *rank.base_epoch, epoch);
+    }
     if (rank.run_id != first.run_id || rank.writer_count != first.writer_count ||
-        rank.writer_timeout != first.writer_timeout) {
-      return make_error(ErrorCode::kConflict,
-                        "ranks {} and {} differ in run_id, writer_count or writer_timeout",
-                        first.rank, rank.rank);
+        rank.writer_timeout != first.writer_timeout ||
+        rank.owner_generation != first.owner_generation) {
+      return make_error(
+          ErrorCode::kConflict,
+          "ranks {} and {} differ in run_id, writer_count, writer_timeout or owner_generation",
+          first.rank, rank.rank);
     }
     ranks.push_back(rank.rank);
   }
@@ -88,6 +97,18 @@ Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context, Contain
   co_return std::move(info);
 }
 
+Task<Result<EpochNumber>> fetch_next_epoch(Context& context, ContainerState& state) {
+  const auto info = co_await fetch_container_info(context, state);
+  CO_RETURN_IF_ERROR(info);
+  state.queried_epoch = info->highest_committed_epoch();
+  co_return info->next_epoch();
+}
+
+Task<Status> record_borrowed_snapshot(ContainerState& state, EpochNumber epoch) {
+  state.record_snapshot(epoch);
+  co_return Status();
+}
+
 // Sends a request that needs a token to identify its retries.
 Task<Response> call_with_token(Context& context, wire::Message request,
                                wire::Message::BodyCase expected) {
@@ -127,7 +148,7 @@ Task<> run_pin_request(Context& context, std::shared_ptr<ContainerState> contain
     co_return;
   }
   snapshot->set_epoch(response->message.pin_info().epoch());
-  container->observe_epoch(snapshot->get_epoch());
+  container->record_snapshot(snapshot->get_epoch());
   on_result(std::move(snapshot));
 }
 
@@ -257,6 +278,7 @@ Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch
                          "epoch {} is not retained: highest_committed_epoch is {}", epoch,
                          info->highest_committed_epoch());
   }
+  CO_RETURN_IF_ERROR(co_await context_->dispatcher.call(record_borrowed_snapshot(*state_, epoch)));
   const auto snapshot = std::make_shared<SnapshotReader>(*context_, state_, /*pin=*/0);
   snapshot->set_epoch(epoch);
   co_return snapshot;
@@ -292,9 +314,7 @@ Task<Result<EpochNumber>> ContainerClient::get_committed_epoch() const {
 }
 
 Task<Result<EpochNumber>> ContainerClient::get_next_epoch() const {
-  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, *state_));
-  CO_RETURN_IF_ERROR(info);
-  co_return info->next_epoch();
+  co_return co_await context_->dispatcher.call(fetch_next_epoch(*context_, *state_));
 }
 
 Task<Result<EpochNumber>> ContainerClient::wait_for_epoch(

@@ -22,6 +22,12 @@ namespace epochstore::client {
 struct Context;
 struct ContainerState;
 
+struct Takeover {
+  std::shared_ptr<SnapshotReader> snapshot;
+  EpochNumber next_epoch = 0;
+  uint64_t owner_generation = 0;
+};
+
 // A copyable handle.
 class ContainerClient {
  public:
@@ -30,6 +36,11 @@ class ContainerClient {
 
   const std::string& get_name() const;
   ContainerId get_id() const;
+
+  Task<Result<Takeover>> take_over(TakeoverOptions options) const;
+  Task<Status> release_ownership(std::string run_id, uint64_t owner_generation) const;
+  // Starts release_ownership() in the background, for a destructor.
+  void abandon_ownership(std::string run_id, uint64_t owner_generation) const;
 
   Task<Result<std::unique_ptr<RankWriter>>> open_epoch(EpochNumber epoch,
                                                        EpochOptions options) const;

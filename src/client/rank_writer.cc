@@ -28,7 +28,8 @@ RankWriter::RankWriter(Context& context, std::shared_ptr<RankSession> session)
     : context_(context),
       session_(std::move(session)),
       buffer_(std::make_shared<RankBuffer>(context.write_buffer, session_)),
-      group_count_(context.monitor.get_group_count()) {}
+      group_count_(context.monitor.get_group_count()),
+      writes_(session_->writer_count) {}
 
 RankWriter::~RankWriter() { abandon(); }
 
@@ -40,7 +41,9 @@ void RankWriter::abandon() {
 
 EpochNumber RankWriter::get_epoch() const { return session_->epoch->epoch; }
 
-bool RankWriter::is_writable() const { return !is_finished_ && !session_->epoch->is_closed; }
+bool RankWriter::is_writable() const {
+  return !is_finished_ && (is_abort_deferred_ || !session_->epoch->is_closed);
+}
 
 Task<Status> RankWriter::get_closed_error() {
   if (session_->epoch->is_closed) {
@@ -68,6 +71,7 @@ Task<Status> RankWriter::wait_for_space() {
 }
 
 void RankWriter::abort_unfinished(std::string reason) {
+  is_abort_deferred_ = false;
   // Whoever closed the session has a decision, or has requested one.
   if (session_->epoch->is_closed.exchange(true)) return;
   context_.dispatcher.post([&context = context_, session = session_, reason = std::move(reason)] {
@@ -95,6 +99,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
 
   PartialUpdateGuard guard(*this);
   array.has_records = true;
+  writes_.add_elements(array.name);
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     const GroupId group = get_group(array.id, piece.key, group_count_);
@@ -115,6 +120,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
 void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::string_view key,
                                 std::string_view value) {
   object.has_records = true;
+  writes_.add_key(object.name, key);
   buffer_->add_record(get_group(object.id, key, group_count_),
                       {.kind = kind, .object = object.id, .key = key, .payload = value});
 }
@@ -159,8 +165,9 @@ Task<Status> RankWriter::delete_keys(WritableObject& object, std::span<const std
 void RankWriter::finish() {
   if (std::exchange(is_finished_, true) || session_->epoch->is_closed) return;
   add_declarations();
-  context_.dispatcher.post([&context = context_, session = session_, digest = buffer_->flush()] {
-    context.epochs.finish_rank(*session, digest);
+  context_.dispatcher.post([&context = context_, session = session_, digest = buffer_->flush(),
+                            writes = std::exchange(writes_, {})] {
+    context.epochs.finish_rank(*session, digest, writes);
   });
 }
 
@@ -186,7 +193,7 @@ Task<Status> RankWriter::abort(std::string_view reason) {
   }
   const Result<CommitResult> outcome = co_await observe_outcome();
   if (outcome.is_ok()) co_return co_await get_closed_error();
-  co_return outcome.status().code() == ErrorCode::kEpochAborted ? Status() : outcome.status();
+  co_return is_abort(outcome.status()) ? Status() : outcome.status();
 }
 
 }  // namespace epochstore::client

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 #include "epochstore/status.h"
@@ -71,6 +72,8 @@ class RankWriter {
   Task<Status> abort(std::string_view reason);
   // Starts an abort unless the rank has finished, as destruction does.
   void abandon();
+  // After an abort by another rank or the coordinator, updates then succeed without effect.
+  void defer_abort_to_commit() { is_abort_deferred_ = true; }
 
   // For EpochTracker::wait_for_decision(), which leaves the outcome unobserved.
   const std::shared_ptr<RankSession>& get_session() const { return session_; }
@@ -122,7 +125,9 @@ class RankWriter {
   std::shared_ptr<RankBuffer> buffer_;
   uint32_t group_count_;
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
+  RankWrites writes_;
   bool is_finished_ = false;
+  bool is_abort_deferred_ = false;
 };
 
 }  // namespace epochstore::client

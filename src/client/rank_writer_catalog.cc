@@ -191,6 +191,7 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
         array, {.kind = RecordKind::kTruncate, .object = array.id, .region = truncation}));
     guard.dismiss();
   }
+  if (resized.shape != spec.shape) writes_.add_elements(array.name);
   spec.shape = std::move(resized.shape);
   session_->epoch->catalog.update_spec(array.name, array.array);
   co_return Status();
@@ -216,6 +217,7 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   }
   const auto [position, is_first_use] = catalog_.try_emplace(
       object->name, CatalogEntry{.base = object->array, .replaces_any_base = !*found});
+  writes_.add_deletion(name);
   position->second.object = nullptr;
   position->second.was_deleted = true;
   object->is_deleted = true;
@@ -259,6 +261,7 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
   }
   PartialUpdateGuard guard(*this);
   if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+  writes_.add_attribute(object_name, record.key);
   record.object = get_attribute_object_id(object_name);
   buffer_->add_record(get_catalog_group(object_name, group_count_), record);
   guard.dismiss();

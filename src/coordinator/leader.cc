@@ -77,6 +77,10 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
                                       kMaxLoggedRequestBytes)));
     return;
   }
+  if (Status status = active_runs_.add_verdict(request); !status.is_ok()) {
+    context_.connections.send_response(requester, std::move(status));
+    return;
+  }
   EpochId id{get_request_traits(request)->container.value_or(0)};
   std::optional<uint64_t> joining_client;
   if (request.has_join_epoch()) {
@@ -94,6 +98,9 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
         if (reply.is_ok()) {
           if (joining_client) leases_.record_contact(requester.principal, *joining_client);
           if (id.epoch != 0) leases_.record_progress(id);
+          if (reply->has_take_over_response() || reply->join_epoch_response().is_active_process()) {
+            active_runs_.record_activation(id.container);
+          }
           if (reply->has_pin_info()) pins_.record_pin(id.container, reply->pin_info().pin());
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
           context_.increment_metric("no_space_refusals_total");
@@ -104,6 +111,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
   leases_.record_heartbeat(requester.principal, heartbeat);
+  active_runs_.record_heartbeat(requester.principal, heartbeat.client_id());
   wire::Message message;
   wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();
   response.set_map_version(map_version_);

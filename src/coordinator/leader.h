@@ -5,6 +5,7 @@
 
 #include "coordinator/commit/commit_driver.h"
 #include "coordinator/commit/digest_pruner.h"
+#include "coordinator/leader/active_run_monitor.h"
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/pin_monitor.h"
 #include "coordinator/placement/membership_planner.h"
@@ -50,6 +51,7 @@ class Leader {
   CommitDriver commits_;
   DigestPruner pruner_;
   LeaseMonitor leases_;
+  ActiveRunMonitor active_runs_{context_};
   PinMonitor pins_;
   MembershipDriver membership_;
   QueryService queries_;

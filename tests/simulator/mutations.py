@@ -24,6 +24,13 @@ _SKIP_REMOVAL_WITNESSES = Edit(
 )
 
 MUTATIONS: dict[str, list[Edit]] = {
+    "base_rule": [
+        Edit(
+            "src/coordinator/state/container.cc",
+            "RETURN_IF_ERROR(apply_base_rule(epoch, context));",
+            "",
+        )
+    ],
     "flush_at_seal": [
         Edit(
             "src/storage/segment/segment_file.cc",

@@ -3,6 +3,7 @@
 #include "simulator/certificate_checker.h"
 #include "simulator/final_checks.h"
 #include "simulator/reader_workload.h"
+#include "simulator/relaunch_workload.h"
 #include "simulator/writer_workload.h"
 
 namespace epochstore::simulation {
@@ -135,6 +136,9 @@ class SeedRun {
       writing_tasks_->spawn(job.write_epochs(options.epoch_count, options));
     }
     if (options.has_temporary_container) writing_tasks_->spawn(write_temporary_container());
+    if (environment_.random.generate_bool(0.2)) {
+      writing_tasks_->spawn(relaunches_.emplace(environment_).run_launches());
+    }
     const Duration deadline = environment_.simulation.get_elapsed() + kMaxFaultPhaseDuration;
     while (writing_tasks_->get_task_count() != 0 &&
            environment_.simulation.get_elapsed() < deadline) {
@@ -261,6 +265,7 @@ class SeedRun {
   std::deque<WriterWorkload> jobs_;  // One per container.
   ContainerId temporary_container_;
   std::optional<WriterWorkload> temporary_job_;
+  std::optional<RelaunchWorkload> relaunches_;
   std::optional<Status> phase_status_;
   std::unique_ptr<TaskScope> writing_tasks_ = std::make_unique<TaskScope>();
   std::unique_ptr<TaskScope> phase_tasks_ = std::make_unique<TaskScope>();

@@ -28,6 +28,18 @@ std::string Container::get_identity() const {
                      state_->container.get_id().value);
 }
 
+Result<Takeover> Container::take_over(const TakeoverOptions& options) const {
+  const auto takeover = state_->client->run(state_->container.take_over(options));
+  RETURN_IF_ERROR(takeover);
+  return Takeover{*wrap_snapshot(state_->client, takeover->snapshot), takeover->next_epoch,
+                  takeover->owner_generation};
+}
+
+Status Container::release_ownership(std::string_view run_id, uint64_t owner_generation) const {
+  return state_->client->run(
+      state_->container.release_ownership(std::string(run_id), owner_generation));
+}
+
 Result<Epoch> Container::open_epoch(EpochNumber epoch, const EpochOptions& options) const {
   Result<std::vector<Epoch>> epochs = open_epochs(epoch, {&options, 1});
   RETURN_IF_ERROR(epochs);

@@ -1,5 +1,7 @@
 #include "client/session/epoch_catalog.h"
 
+#include "protocol/data/write_set.h"
+
 namespace epochstore::client {
 
 std::optional<ObjectState> EpochCatalog::find_committed(std::string_view name,
@@ -31,6 +33,14 @@ ObjectStates EpochCatalog::list_declared() const {
     states[name] = {declaration.user_count != 0, declaration.array};
   }
   return states;
+}
+
+std::optional<std::string> EpochCatalog::find_name(uint64_t object_hash) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, declaration] : declarations_) {
+    if (WriteSet::hash_object(name) == object_hash) return name;
+  }
+  return std::nullopt;
 }
 
 void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec>& array) {

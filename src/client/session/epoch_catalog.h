@@ -28,6 +28,8 @@ class EpochCatalog {
   // Returns the object's state if this epoch commits; empty if no local rank has used the name.
   std::optional<ObjectState> find_declared(std::string_view name) const;
   ObjectStates list_declared() const;
+  // Returns the name that a local rank has used and that has this WriteSet hash.
+  std::optional<std::string> find_name(uint64_t object_hash) const;
   // A rank starts to use the object, changes its shape, or deletes it.
   void add_user(std::string_view name, const std::optional<ArraySpec>& array);
   void update_spec(std::string_view name, const std::optional<ArraySpec>& array);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <map>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "client/session/epoch_catalog.h"
+#include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 #include "protocol/data/digest.h"
@@ -32,12 +34,30 @@ struct ContainerState {
   ObjectId get_data_id(std::string_view object_name) const {
     return is_upgraded() ? get_legacy_object_id(object_name) : get_object_id(object_name);
   }
+  // See EpochOptions::independent and JoinEpochRequest.Run. These two belong to the loop.
+  std::optional<EpochNumber> base_epoch;
+  EpochNumber queried_epoch = 0;
 
+  // The application has opened a snapshot of `epoch`.
+  void record_snapshot(EpochNumber epoch) {
+    base_epoch = epoch;
+    queried_epoch = observe_epoch(epoch);
+  }
+  // An epoch of this client has committed.
+  void record_commit(EpochNumber epoch) {
+    base_epoch = std::max(base_epoch.value_or(0), epoch);
+    observe_epoch(epoch);
+  }
   EpochNumber observe_epoch(EpochNumber epoch) {
     if (epoch > observed_epoch) observed_epoch = epoch;
     return observed_epoch;
   }
 };
+
+// Whether `status` says that an epoch has not committed and never will.
+inline bool is_abort(const Status& status) {
+  return status.code() == ErrorCode::kEpochAborted || status.code() == ErrorCode::kFenced;
+}
 
 struct RankSession;
 
@@ -58,6 +78,7 @@ struct EpochSession {
   size_t unfinished_rank_count = 0;
   size_t pending_batch_count = 0;
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
+  RankWrites unsent_writes;  // Cover at least `unsent_finishes`.
   bool is_abort_requested = false;
   std::optional<Result<CommitResult>> outcome;
   Status last_unreachable_error;
@@ -68,6 +89,7 @@ struct RankSession {
   const uint32_t rank;
   const uint64_t id;
   const bool is_independent;
+  const uint32_t writer_count = 1;
   // These two are set by the join, before a caller sees the session.
   std::shared_ptr<EpochSession> epoch;
   std::vector<std::shared_ptr<EpochSession>> dependencies;  // Ascending.
@@ -81,9 +103,7 @@ struct RankSession {
 
   // `result` is about to be returned to the application.
   void observe_outcome(const Result<CommitResult>& result) {
-    if (result.is_ok() || result.status().code() == ErrorCode::kEpochAborted) {
-      is_outcome_observed = true;
-    }
+    if (result.is_ok() || is_abort(result.status())) is_outcome_observed = true;
   }
 };
 

@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "client/session/active_run.h"
 #include "common/error.h"
+#include "epochstore/limits.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -40,13 +42,42 @@ std::string describe_ranks(const wire::EpochInfo& info) {
   return ranks.empty() ? "" : fmt::format(" ({})", fmt::join(ranks, "; "));
 }
 
-Result<CommitResult> decode_outcome(EpochNumber epoch, const Response& response) {
+Duration decode_writer_timeout(uint64_t timeout_ms) {
+  return std::chrono::milliseconds(
+      std::clamp<uint64_t>(timeout_ms, 1, std::numeric_limits<uint32_t>::max()));
+}
+
+// The coordinator knows objects only by their hashes.
+std::string describe_conflicting_object(const EpochSession& session, const wire::EpochInfo& info) {
+  if (info.conflicting_object() == 0) return "";
+  const std::optional<std::string> name = session.catalog.find_name(info.conflicting_object());
+  return name ? fmt::format(" (object {})", quote_text(*name)) : "";
+}
+
+wire::JoinEpochRequest::Run encode_run(const ContainerState& container,
+                                       std::span<const EpochOptions> options) {
+  wire::JoinEpochRequest::Run run;
+  run.set_owner_generation(options.front().owner_generation);
+  run.set_queried_epoch(container.queried_epoch);
+  for (const EpochOptions& rank : options) {
+    if (rank.yields_to_active_run) run.set_yields_to_active_run(true);
+    if (rank.independent) continue;
+    const EpochNumber base = rank.base_epoch.value_or(container.base_epoch.value_or(kMaxEpoch));
+    run.set_base_epoch(run.has_base_epoch() ? std::min(run.base_epoch(), base) : base);
+    if (rank.base_epoch) run.set_is_base_explicit(true);
+  }
+  return run;
+}
+
+Result<CommitResult> decode_outcome(const EpochSession& session, const Response& response) {
+  const EpochNumber epoch = session.epoch;
   RETURN_IF_ERROR(response);
   const wire::EpochInfo& info = response->message.epoch_info();
   if (info.state() == wire::EpochInfo::COMMITTED) return CommitResult{epoch, info.min_copy_count()};
   if (info.state() == wire::EpochInfo::ABORTED) {
-    return make_error(ErrorCode::kEpochAborted, "epoch {} was aborted: {}{}", epoch, info.detail(),
-                      describe_ranks(info));
+    return make_error(info.is_fenced() ? ErrorCode::kFenced : ErrorCode::kEpochAborted,
+                      "epoch {} was aborted: {}{}{}", epoch, info.detail(), describe_ranks(info),
+                      describe_conflicting_object(session, info));
   }
   return make_error(ErrorCode::kTimeout, "the outcome of epoch {} is no longer recorded", epoch);
 }
@@ -101,6 +132,12 @@ Task<Result<EpochTracker::Ranks>> EpochTracker::join_epoch(
   co_return join->ranks;
 }
 
+void EpochTracker::start_run(ContainerId container, uint64_t writer_timeout_ms) {
+  std::erase_if(rank_histories_, [&](const auto& entry) { return entry.first.first == container; });
+  active_run_timeouts_[container] = decode_writer_timeout(writer_timeout_ms);
+  update_lease_timeout();
+}
+
 const EpochTracker::Ranks& EpochTracker::prune_history(ContainerId container, uint32_t rank) {
   Ranks& history = rank_histories_[{container, rank}];
   // A committed independent epoch is a new base, whatever happened before it.
@@ -129,13 +166,18 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
     body.set_writer_timeout_ms(static_cast<uint64_t>(timeout->count()));
   }
   *body.mutable_process() = options_.process;
+  *body.mutable_run() = encode_run(*join.container, options);
 
   for (const EpochOptions& rank_options : options) {
-    const auto rank = std::make_shared<RankSession>(
-        rank_options.rank, runtime_.generate_random() | 1, rank_options.independent);
+    const auto rank =
+        std::make_shared<RankSession>(rank_options.rank, runtime_.generate_random() | 1,
+                                      rank_options.independent, rank_options.writer_count);
     wire::JoinEpochRequest::Rank& entry = *body.add_ranks();
     entry.set_rank(rank->rank);
     entry.set_session(rank->id);
+    if (const EpochNumber base = rank_options.base_epoch.value_or(0); base != 0) {
+      entry.add_dependencies(base);
+    }
     for (const auto& earlier : prune_history(join.container->id, rank->rank)) {
       if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
       entry.add_dependencies(earlier->epoch->epoch);
@@ -147,15 +189,20 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
 }
 
 Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request) {
-  const Response response =
-      co_await monitor_.call(std::move(request), wire::Message::kJoinEpochResponse);
+  const Response response = co_await call_with_liveness_check(
+      runtime_, options_, monitor_, std::move(request), join->is_abandoned);
   const bool may_have_joined = response.is_ok() || response.status().code() == ErrorCode::kTimeout;
   if (response.is_ok() && !join->is_abandoned) {
     const wire::JoinEpochResponse& body = response->message.join_epoch_response();
     join->container->observe_epoch(body.highest_committed_epoch());
+    if (!join->container->base_epoch) join->container->base_epoch = body.highest_committed_epoch();
     const std::shared_ptr<EpochSession> session = open_session(*join);
-    session->writer_timeout = std::chrono::milliseconds(
-        std::clamp<uint64_t>(body.writer_timeout_ms(), 1, std::numeric_limits<uint32_t>::max()));
+    session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
+    if (body.is_active_process()) {
+      active_run_timeouts_[join->container->id] = session->writer_timeout;
+    } else {
+      active_run_timeouts_.erase(join->container->id);
+    }
     session->min_map_version = body.map_version();
     monitor_.observe_map_version(body.map_version());
     session->unfinished_rank_count += join->ranks.size();
@@ -191,8 +238,9 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   return session;
 }
 
-void EpochTracker::finish_rank(RankSession& rank, const Digest& digest) {
+void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes) {
   buffer_.forward_batches();
+  rank.epoch->unsent_writes.add_writes(writes);
   rank.final_digest = digest;
   if (rank.pending_batch_count == 0) queue_finish(rank);
 }
@@ -235,6 +283,22 @@ void EpochTracker::queue_finish(RankSession& rank) {
                            [this, session] { cleanup_.spawn(send_finishes(session)); });
 }
 
+// Rank 0 always sends its write set. The others usually have the same one, or that of their last
+// epoch, and first try its fingerprint.
+Task<Response> EpochTracker::send_finish_request(wire::Message request) {
+  const wire::FinishEpochRequest& body = request.finish_epoch();
+  if (body.object_writes_fingerprint() != 0 &&
+      std::ranges::none_of(body.ranks(), [](const auto& rank) { return rank.rank() == 0; })) {
+    wire::Message abbreviated = request;
+    abbreviated.mutable_finish_epoch()->clear_object_writes();
+    Response response =
+        co_await monitor_.call(std::move(abbreviated), wire::Message::kEmpty, std::nullopt);
+    if (response.status().code() != ErrorCode::kNotFound) co_return response;
+    runtime_.get_metrics().increment("client_write_set_cache_misses_total");
+  }
+  co_return co_await monitor_.call(std::move(request), wire::Message::kEmpty, std::nullopt);
+}
+
 Task<> EpochTracker::send_finishes(std::shared_ptr<EpochSession> session) {
   runtime_.get_metrics().increment("client_finish_requests_total");
   const auto finishes = std::exchange(session->unsent_finishes, {});
@@ -243,8 +307,8 @@ Task<> EpochTracker::send_finishes(std::shared_ptr<EpochSession> session) {
   body.set_container(session->container->id.value);
   body.set_epoch(session->epoch);
   body.mutable_ranks()->Add(finishes.begin(), finishes.end());
-  const Response response =
-      co_await monitor_.call(std::move(request), wire::Message::kEmpty, std::nullopt);
+  std::exchange(session->unsent_writes, {}).fill_request(body);
+  const Response response = co_await send_finish_request(std::move(request));
   if (response.is_ok() || session->outcome) co_return;
   co_await request_decision(
       session, make_abort_request(session->container->id, session->epoch, finishes.front().rank(),
@@ -276,13 +340,13 @@ Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
       report_unknown_outcome(*session, response.status());
       co_await runtime_.sleep_for(kRefusalRetryDelay);
     } else {
-      record_outcome(*session, decode_outcome(session->epoch, response));
+      record_outcome(*session, decode_outcome(*session, response));
     }
   }
 }
 
 void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> outcome) {
-  if (outcome.is_ok()) session.container->observe_epoch(session.epoch);
+  if (outcome.is_ok()) session.container->record_commit(session.epoch);
   session.outcome = std::move(outcome);
   session.is_closed = true;
   open_epochs_.erase({session.container->id, session.epoch});

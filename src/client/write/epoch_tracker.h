@@ -28,12 +28,14 @@ class EpochTracker {
         buffer_(buffer),
         cleanup_(cleanup) {}
 
-  // `options` are valid and agree on everything but `rank` and `independent`. If the task is
+  // `options` are valid and agree on everything but `rank` and the base. If the task is
   // cancelled, the ranks may have joined, so the epoch is aborted.
   Task<Result<Ranks>> join_epoch(std::shared_ptr<ContainerState> container, EpochNumber epoch,
                                  std::span<const EpochOptions> options);
+  // This client has taken `container` over, which has decided all of its earlier epochs there.
+  void start_run(ContainerId container, uint64_t writer_timeout_ms);
   // The rank has submitted its last batch. It finishes once all of them are acknowledged.
-  void finish_rank(RankSession& rank, const Digest& digest);
+  void finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes);
   // The epoch can still commit if the rank has finished.
   void abort_epoch(const RankSession& rank, std::string reason);
   // Fails with kTimeout while the coordinators are unreachable.
@@ -59,6 +61,7 @@ class EpochTracker {
   std::shared_ptr<EpochSession> open_session(const Join& join);
 
   void queue_finish(RankSession& rank);
+  Task<Response> send_finish_request(wire::Message request);
   Task<> send_finishes(std::shared_ptr<EpochSession> session);
   // Sends a request that is answered with the decision.
   Task<> request_decision(std::shared_ptr<EpochSession> session, wire::Message request);
@@ -72,6 +75,8 @@ class EpochTracker {
   CleanupTasks& cleanup_;
   std::map<EpochKey, OpenEpoch> open_epochs_;
   std::map<std::pair<ContainerId, uint32_t>, Ranks> rank_histories_;  // Ascending by epoch.
+  // The writer_timeout of each container whose active run depends on this client's heartbeats.
+  std::map<ContainerId, Duration> active_run_timeouts_;
   TaskScope tasks_;
 };
 

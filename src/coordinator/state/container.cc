@@ -73,7 +73,11 @@ Container::Container(uint64_t id, std::string name) {
 }
 
 Container::Container(const stored::Container& saved)
-    : info_(saved.info()), outcomes_(saved.outcomes()), retention_(saved.retention()) {
+    : info_(saved.info()),
+      outcomes_(saved.outcomes()),
+      retention_(saved.retention()),
+      write_history_(saved),
+      ownership_(saved.ownership()) {
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
 }
@@ -84,6 +88,8 @@ stored::Container Container::save_state() const {
   for (const auto& [number, epoch] : open_epochs_) *saved.add_open_epochs() = epoch.save_state();
   *saved.mutable_outcomes() = outcomes_.save_state();
   *saved.mutable_retention() = retention_.save_state();
+  *saved.mutable_write_history() = write_history_.save_state();
+  *saved.mutable_ownership() = ownership_.get_state();
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   return saved;
 }
@@ -129,8 +135,8 @@ Status Container::check_epoch_is_joinable(const wire::JoinEpochRequest& request)
 
 Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochRequest& request,
                                                       ApplyContext& context) {
-  RETURN_IF_ERROR(validate_join(request));
-  RETURN_IF_ERROR(check_epoch_is_joinable(request));
+  RETURN_IF_ERROR(check_join(request));
+  const bool is_new_epoch = !open_epochs_.contains(request.epoch());
   OpenEpoch& epoch = open_epochs_
                          .try_emplace(request.epoch(), request, context.unix_ms,
                                       context.membership.get_map().version())
@@ -144,6 +150,13 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   response.set_writer_timeout_ms(
       epoch.join_ranks(request, timeout_ms, context.principal.credential_id));
   RETURN_IF_ERROR(add_dependencies(request, context));
+  if (std::optional<EpochWrites>& writes = epoch.get_writes()) {
+    writes->add_base(request.run(), get_committed_epoch());
+    if (is_new_epoch) {
+      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
+    }
+    response.set_is_active_process(ownership_.get_active_client() == request.process().client_id());
+  }
   return response;
 }
 
@@ -152,7 +165,14 @@ Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyC
   for (const auto& claim : request.ranks()) {
     for (const EpochNumber dependency : claim.dependencies()) {
       const auto state = outcomes_.get_state(dependency);
-      if (state == wire::EpochInfo::COMMITTED) continue;
+      if (state == wire::EpochInfo::COMMITTED) {
+        // The base rule exempts it.
+        if (request.has_run() && dependency > request.run().base_epoch() &&
+            epoch.get_dependencies().size() < kMaxDependencyCount) {
+          epoch.add_dependency(dependency);
+        }
+        continue;
+      }
       if (state == wire::EpochInfo::ABORTED || dependency <= get_committed_epoch() ||
           epoch.get_dependencies().size() >= kMaxDependencyCount) {
         return abort_for_dependency(request.epoch(), dependency, context);
@@ -184,6 +204,9 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
   }
   RETURN_IF_ERROR(epoch->check_finish(request));
   if (epoch->is_sealed()) return {};
+  if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
+    RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
+  }
   epoch->finish_ranks(request);
   if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
   return {};
@@ -198,6 +221,8 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
       RETURN_IF_ERROR(epoch->check_session(request.rank(), request.session()));
       epoch->list_rank(request.rank(), info);
       detail = fmt::format("rank {} aborted it", request.rank());
+    } else {
+      record_lost_epoch(request.epoch(), *epoch);
     }
     if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
     info.set_detail(std::move(detail));
@@ -224,6 +249,7 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
                   : fmt::format(": rank {} (pid {} on host {})", first.rank(), first.pid(),
                                 quote_text(first.host()));
     if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
+    record_lost_epoch(command.epoch(), *epoch);
   }
   info.set_detail(std::move(detail));
   abort_with_dependents(std::move(info), context);
@@ -291,6 +317,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     if (outcomes_.get_state(dependency) == wire::EpochInfo::COMMITTED) continue;
     return abort_for_dependency(command.epoch(), dependency, context);
   }
+  RETURN_IF_ERROR(apply_base_rule(epoch, context));
   const auto min_copy_count = check_certificates(command, epoch.get_digest(), context.membership);
   RETURN_IF_ERROR(min_copy_count);
 
@@ -301,6 +328,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     commit.set_epoch(command.epoch());
     *commit.mutable_digest() = certificate.digest();
   }
+  record_writes(command.epoch(), epoch);
   info_.set_highest_committed_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);
   retention_.add_committed_epoch(command.epoch(), get_settings().retain_count());
@@ -353,6 +381,7 @@ wire::ContainerInfo Container::describe_container() const {
   wire::ContainerInfo info = info_;
   for (const EpochNumber epoch : retention_.list_retained_epochs()) info.add_retained_epochs(epoch);
   for (const auto& [number, epoch] : open_epochs_) info.add_open_epochs(number);
+  ownership_.describe_ownership(info);
   return info;
 }
 

@@ -8,7 +8,9 @@
 #include "coordinator/state/membership.h"
 #include "coordinator/state/open_epoch.h"
 #include "coordinator/state/outcomes.h"
+#include "coordinator/state/ownership.h"
 #include "coordinator/state/retention.h"
+#include "coordinator/state/write_history.h"
 #include "runtime/network/network.h"
 
 namespace epochstore::coordinator {
@@ -44,7 +46,8 @@ EpochNumber get_last_written(const wire::GroupHistory& history);
 bool can_prune_pin(const Principal& principal, const stored::Pin& pin);
 
 // The replicated state of one container. A method that returns an error changes nothing, except
-// that a join or commit whose dependency has not committed aborts its epoch.
+// that a join or commit whose dependency has not committed, or a commit that breaks the base rule,
+// aborts its epoch.
 class Container {
  public:
   Container(uint64_t id, std::string name);
@@ -55,6 +58,11 @@ class Container {
   // Aborts the undecided epochs of an older release, which makes last_legacy_epoch final.
   void end_legacy_epochs(ApplyContext& context);
 
+  Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
+                                           ApplyContext& context);
+  void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
+
+  Status check_join(const wire::JoinEpochRequest& request) const;
   Result<wire::JoinEpochResponse> join_epoch(const wire::JoinEpochRequest& request,
                                              ApplyContext& context);
   Status finish_epoch(const wire::FinishEpochRequest& request, ApplyContext& context);
@@ -85,6 +93,7 @@ class Container {
   EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
   const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }
   uint64_t get_commit_unix_ms() const { return info_.commit_unix_ms(); }
+  const Ownership& get_ownership() const { return ownership_; }
   const Outcomes& get_outcomes() const { return outcomes_; }
   const Retention& get_retention() const { return retention_; }
   // By group; only groups that were ever written.
@@ -93,6 +102,10 @@ class Container {
  private:
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
+  // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
+  Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
+  void record_writes(EpochNumber number, const OpenEpoch& epoch);
+  void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
   Status make_aborted_error(EpochNumber epoch) const;
   Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
   // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
@@ -108,6 +121,8 @@ class Container {
   std::map<EpochNumber, OpenEpoch> open_epochs_;
   Outcomes outcomes_;
   Retention retention_;
+  WriteHistory write_history_;
+  Ownership ownership_;
   std::map<uint32_t, wire::GroupHistory> histories_;
 };
 

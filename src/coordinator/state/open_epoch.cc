@@ -18,7 +18,9 @@ OpenEpoch::OpenEpoch(const wire::JoinEpochRequest& request, uint64_t unix_ms, ui
       run_id_(request.run_id()),
       writer_count_(request.writer_count()),
       open_unix_ms_(unix_ms),
-      open_map_version_(map_version) {}
+      open_map_version_(map_version) {
+  if (request.has_run()) writes_.emplace();
+}
 
 OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
     : epoch_(saved.epoch()),
@@ -28,6 +30,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       open_map_version_(saved.open_map_version()),
       digest_(decode_digest(saved.digest())),
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()) {
+  if (saved.has_writes()) writes_.emplace(saved.writes());
   for (const auto& process : saved.processes()) {
     processes_[process.identity().client_id()].record = process;
   }
@@ -46,6 +49,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.set_open_map_version(open_map_version_);
   *saved.mutable_digest() = encode_digest(digest_);
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());
+  if (writes_) *saved.mutable_writes() = writes_->save_state();
   for (const auto& [client_id, process] : processes_) *saved.add_processes() = process.record;
   for (const auto& [number, rank] : ranks_) {
     auto& saved_rank = *saved.add_ranks();

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
 #include "coordinator/state/stored.pb.h"
+#include "coordinator/state/write_history.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
 #include "protocol/data/digest.h"
@@ -48,6 +50,10 @@ class OpenEpoch {
   uint64_t get_open_map_version() const { return open_map_version_; }
   const Digest& get_digest() const { return digest_; }
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
+  const std::string& get_run_id() const { return run_id_; }
+  // Empty if an entry of format version 1 or 2 opened the epoch.
+  const std::optional<EpochWrites>& get_writes() const { return writes_; }
+  std::optional<EpochWrites>& get_writes() { return writes_; }
   // By client id.
   const std::map<uint64_t, Process>& get_processes() const { return processes_; }
 
@@ -66,6 +72,7 @@ class OpenEpoch {
   uint32_t finished_count_ = 0;
   Digest digest_;
   std::set<EpochNumber> dependencies_;
+  std::optional<EpochWrites> writes_;
   std::map<uint64_t, Process> processes_;
   std::map<uint32_t, Rank> ranks_;
 };

@@ -44,6 +44,10 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
       return describe_write(kReadOnly, request.renew_pin().container());
     case Message::kPrunePins:
       return describe_write(kReadOnly, request.prune_pins().container());
+    case Message::kTakeOver:
+      return describe_write(kReadWrite, request.take_over().container());
+    case Message::kEndRun:
+      return describe_write(kReadWrite, request.end_run().container());
     case Message::kJoinEpoch:
       return describe_write(kReadWrite, request.join_epoch().container());
     case Message::kFinishEpoch:

@@ -249,6 +249,12 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
   RETURN_IF_ERROR(found);
   Container& container = **found;
   switch (request.body_case()) {
+    case Message::kTakeOver:
+      return make_reply(container.take_over(request.take_over(), context),
+                        &Message::mutable_take_over_response);
+    case Message::kEndRun:
+      container.end_run(request.end_run());
+      return make_reply(Status());
     case Message::kJoinEpoch:
       return make_reply(container.join_epoch(request.join_epoch(), context),
                         &Message::mutable_join_epoch_response);

@@ -1,0 +1,203 @@
+// The checkpoint logic of all languages. Their MPI helpers supply only Communicator::reduce_max.
+#include "epochstore/checkpointer.h"
+
+#include <array>
+#include <cstdio>
+#include <random>
+
+#include "client/api/collective.h"
+#include "client/api/library_thread.h"
+#include "client/session/sessions.h"
+#include "client/session/validation.h"
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+using client::reduce_status;
+using client::share_error;
+
+constexpr int kMaxJoinAttemptCount = 4;
+
+// Another epoch number can succeed: the epoch aborted during the joins, or another run took it.
+bool is_retryable_join(const Status& status) {
+  return status.code() == ErrorCode::kEpochAborted || status.code() == ErrorCode::kEpochClosed ||
+         status.code() == ErrorCode::kConflict;
+}
+
+Result<std::string> generate_run_id(const Communicator& communicator) {
+  std::array<int64_t, 2> words{};
+  if (communicator.rank == 0) {
+    std::random_device device;
+    for (int64_t& word : words) word = std::uniform_int_distribution<int64_t>()(device);
+  }
+  RETURN_IF_ERROR(share_error(communicator, {}, words));
+  return fmt::format("{:016x}{:016x}", words[0], words[1]);
+}
+
+}  // namespace
+
+struct Checkpointer::State {
+  State(std::shared_ptr<Container::State> container_state, Communicator job_communicator)
+      : core(std::move(container_state)), communicator(std::move(job_communicator)) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    if (!is_owner || core->client->is_forked()) return;
+    core->container.abandon_ownership(options.run_id, options.owner_generation);
+  }
+
+  Status take_over(bool force);
+  Status check_running() const;
+  Result<Checkpoint> join_next_epoch(bool incremental);
+
+  const std::shared_ptr<Container::State> core;
+  const Container container{core};
+  const Communicator communicator;
+  EpochOptions options;
+  bool is_owner = false;                // Only on rank 0.
+  std::optional<Snapshot> restart_pin;  // Only on rank 0.
+
+  // The remaining fields agree on all ranks.
+  EpochNumber restart_epoch = 0;
+  bool is_restart_finished = false;
+  bool is_run_finished = false;
+  std::shared_ptr<Epoch::State> undecided_epoch;
+  CheckpointOutcome last_outcome;
+};
+
+Status Checkpointer::State::take_over(bool force) {
+  Status status;
+  std::array<int64_t, 2> values{};
+  if (communicator.rank == 0) {
+    const Result<Takeover> takeover = container.take_over({options.run_id, force});
+    status = takeover.status();
+    if (status.is_ok()) {
+      is_owner = true;
+      restart_pin = takeover->snapshot;
+      options.owner_generation = takeover->owner_generation;
+      values = {static_cast<int64_t>(takeover->owner_generation),
+                static_cast<int64_t>(takeover->snapshot.get_epoch())};
+    }
+  }
+  RETURN_IF_ERROR(share_error(communicator, status, values));
+  options.owner_generation = static_cast<uint64_t>(values[0]);
+  restart_epoch = static_cast<EpochNumber>(values[1]);
+  return {};
+}
+
+Status Checkpointer::State::check_running() const {
+  if (is_run_finished) return {ErrorCode::kInvalidArgument, "finish_run() was already called"};
+  return core->client->check_process();
+}
+
+// Rank 0 asks for the number each time, since another run can write while this one seems dead.
+Result<Checkpoint> Checkpointer::State::join_next_epoch(bool incremental) {
+  const Result<EpochNumber> next =
+      communicator.rank == 0 ? container.get_next_epoch() : Result<EpochNumber>(0);
+  auto shared_number = static_cast<int64_t>(next.is_ok() ? *next : 0);
+  RETURN_IF_ERROR(share_error(communicator, next.status(), {&shared_number, 1}));
+  const auto number = static_cast<EpochNumber>(shared_number);
+
+  EpochOptions join = options;
+  join.independent = !incremental || last_outcome.epoch == 0 || last_outcome.is_aborted ||
+                     number != last_outcome.epoch + 1;
+  if (!join.independent) join.base_epoch = last_outcome.epoch;
+  auto writer = core->client->run(core->container.open_epoch(number, join));
+  const uint8_t priority = writer.is_ok() ? 0 : is_retryable_join(writer.status()) ? 1 : 2;
+  RETURN_IF_ERROR(reduce_status(communicator, writer.status(), priority));
+  (*writer)->defer_abort_to_commit();
+  undecided_epoch = std::make_shared<Epoch::State>(core->client, *std::move(writer));
+  return Checkpoint{Epoch(undecided_epoch), join.independent};
+}
+
+Result<Checkpointer> Container::start_checkpointer(Communicator communicator,
+                                                   const CheckpointerOptions& options) const {
+  RETURN_IF_ERROR(client::validate_communicator(communicator));
+  // A takeover that an invalid option would make useless must not fence the running job.
+  RETURN_IF_ERROR(share_error(communicator,
+                              client::validate_timeout("writer_timeout", options.writer_timeout)));
+  Result<std::string> run_id = generate_run_id(communicator);
+  RETURN_IF_ERROR(run_id);
+  const auto state = std::make_shared<Checkpointer::State>(state_, std::move(communicator));
+  state->options = {.run_id = *std::move(run_id),
+                    .rank = state->communicator.rank,
+                    .writer_count = state->communicator.size,
+                    .writer_timeout = options.writer_timeout};
+  RETURN_IF_ERROR(state->take_over(options.force));
+  Checkpointer checkpointer(state);
+  if (state->restart_epoch == 0) RETURN_IF_ERROR(checkpointer.finish_restart());
+  return checkpointer;
+}
+
+EpochNumber Checkpointer::get_restart_epoch() const { return state_->restart_epoch; }
+
+Result<Snapshot> Checkpointer::open_restart() const {
+  if (state_->is_restart_finished && state_->restart_epoch != 0) {
+    return make_error(ErrorCode::kSnapshotReleased, "the restart from epoch {} has finished",
+                      state_->restart_epoch);
+  }
+  return state_->container.borrow_snapshot(state_->restart_epoch);
+}
+
+Status Checkpointer::finish_restart() {
+  if (state_->is_restart_finished) return {};
+  RETURN_IF_ERROR(share_error(state_->communicator, {}));  // All ranks have read.
+  state_->is_restart_finished = true;
+  std::optional<Snapshot> pin = std::exchange(state_->restart_pin, {});
+  return share_error(state_->communicator, pin ? pin->release() : Status());
+}
+
+Result<Checkpoint> Checkpointer::open_checkpoint(bool incremental) {
+  RETURN_IF_ERROR(state_->check_running());
+  RETURN_IF_ERROR(finish_restart());
+  if (state_->undecided_epoch) {
+    const Result<CheckpointOutcome> outcome = wait_for_checkpoint();
+    RETURN_IF_ERROR(outcome);
+    if (outcome->is_aborted && state_->communicator.rank == 0) {
+      const std::string warning =
+          fmt::format("epochstore: {}; the next checkpoint is a full one\n", outcome->abort_reason);
+      static_cast<void>(std::fputs(warning.c_str(), stderr));
+    }
+  }
+  for (int attempt = 1;; ++attempt) {
+    Result<Checkpoint> checkpoint = state_->join_next_epoch(incremental);
+    if (attempt == kMaxJoinAttemptCount || !is_retryable_join(checkpoint.status())) {
+      return checkpoint;
+    }
+  }
+}
+
+Result<CheckpointOutcome> Checkpointer::wait_for_checkpoint() {
+  if (!state_->undecided_epoch) return state_->last_outcome;
+  RETURN_IF_ERROR(state_->check_running());
+  client::RankWriter& writer = *state_->undecided_epoch->object;
+  writer.abandon();
+  const Status own_status = state_->core->client->run(writer.commit()).status();
+  // A rank that cannot reach the coordinators learns the decision from one that can.
+  const Status status = reduce_status(state_->communicator, own_status,
+                                      own_status.is_ok() || client::is_abort(own_status) ? 1 : 0);
+  if (!status.is_ok() && status.code() != ErrorCode::kEpochAborted) return status;
+  state_->last_outcome = {writer.get_epoch(), !status.is_ok(), status.message()};
+  state_->undecided_epoch.reset();
+  return state_->last_outcome;
+}
+
+Status Checkpointer::finish_run() {
+  if (state_->is_run_finished) return {};
+  RETURN_IF_ERROR(finish_restart());
+  const bool was_reported = !state_->undecided_epoch;
+  const Result<CheckpointOutcome> outcome = wait_for_checkpoint();
+  RETURN_IF_ERROR(outcome);
+  state_->is_run_finished = true;
+  Status status;
+  if (std::exchange(state_->is_owner, false)) {
+    status = state_->container.release_ownership(state_->options.run_id,
+                                                 state_->options.owner_generation);
+  }
+  RETURN_IF_ERROR(share_error(state_->communicator, status));
+  if (was_reported || !outcome->is_aborted) return {};
+  return {ErrorCode::kEpochAborted, outcome->abort_reason};
+}
+
+}  // namespace epochstore

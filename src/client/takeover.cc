@@ -1,0 +1,97 @@
+// How a launch becomes the owner of a container, and ends its ownership.
+#include <absl/cleanup/cleanup.h>
+
+#include "client/client_core.h"
+#include "client/context.h"
+#include "client/session/active_run.h"
+#include "common/error.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::client {
+namespace {
+
+struct TakeoverCall {
+  std::shared_ptr<ContainerState> container;
+  Callback<Result<Takeover>> on_result;
+  bool is_abandoned = false;  // The caller has stopped waiting.
+};
+
+Task<Status> end_run(Context& context, ContainerId container, std::string run_id,
+                     uint64_t owner_generation) {
+  co_return get_status(co_await context.monitor.call(
+      make_end_run_request(container, std::move(run_id), owner_generation), wire::Message::kEmpty));
+}
+
+// Outlives a caller that stops waiting, and then gives up the pin and the ownership.
+Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::Message request) {
+  const wire::TakeOverRequest& body = request.take_over();
+  ContainerState& container = *call->container;
+  const Response response = co_await call_with_liveness_check(
+      context.runtime, context.options, context.monitor, request, call->is_abandoned);
+  if (!response.is_ok()) call->on_result(response.status());
+  if (!response.is_ok() && response.status().code() != ErrorCode::kTimeout) co_return;
+  auto snapshot = std::make_shared<SnapshotReader>(context, call->container, body.pin());
+  if (!response.is_ok() || call->is_abandoned) {
+    static_cast<void>(
+        co_await end_run(context, container.id, body.run_id(), body.expected_generation() + 1));
+    co_return;
+  }
+  const wire::TakeOverResponse& takeover = response->message.take_over_response();
+  snapshot->set_epoch(takeover.restart_epoch());
+  container.record_snapshot(takeover.restart_epoch());
+  context.epochs.start_run(container.id, takeover.writer_timeout_ms());
+  call->on_result(
+      Takeover{std::move(snapshot), takeover.next_epoch(), takeover.owner_generation()});
+}
+
+Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<ContainerState> container,
+                                        TakeoverOptions options) {
+  wire::Message request;
+  request.mutable_get_container()->set_container(container->id.value);
+  const Response info = co_await context.monitor.call(request, wire::Message::kContainerInfo);
+  CO_RETURN_IF_ERROR(info);
+  wire::TakeOverRequest& body = *request.mutable_take_over();
+  body.set_container(container->id.value);
+  body.set_run_id(std::move(options.run_id));
+  body.set_expected_generation(info->message.container_info().owner_generation());
+  body.set_force(options.force);
+  body.set_pin(context.runtime.generate_random() | 1);
+  *body.mutable_process() = context.options.process;
+
+  Completion<Result<Takeover>> completion;
+  const auto call =
+      std::make_shared<TakeoverCall>(std::move(container), completion.make_callback());
+  const absl::Cleanup stop_waiting = [&] { call->is_abandoned = true; };
+  context.cleanup.spawn(run_takeover(context, call, std::move(request)));
+  co_return co_await completion;
+}
+
+Task<> end_abandoned_run(Context& context, ContainerId container, std::string run_id,
+                         uint64_t owner_generation) {
+  // After a failure, the ownership still ends with this process.
+  static_cast<void>(co_await end_run(context, container, std::move(run_id), owner_generation));
+}
+
+}  // namespace
+
+Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
+  CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
+  co_return co_await context_->dispatcher.call(
+      request_takeover(*context_, state_, std::move(options)));
+}
+
+Task<Status> ContainerClient::release_ownership(std::string run_id,
+                                                uint64_t owner_generation) const {
+  CO_RETURN_IF_ERROR(validate_name("run_id", run_id));
+  co_return co_await context_->dispatcher.call(
+      end_run(*context_, state_->id, std::move(run_id), owner_generation));
+}
+
+void ContainerClient::abandon_ownership(std::string run_id, uint64_t owner_generation) const {
+  context_->dispatcher.post(
+      [&context = *context_, id = state_->id, run_id = std::move(run_id), owner_generation] {
+        context.cleanup.spawn(end_abandoned_run(context, id, run_id, owner_generation));
+      });
+}
+
+}  // namespace epochstore::client

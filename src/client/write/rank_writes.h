@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string_view>
+
+#include "protocol/data/write_set.h"
+
+namespace epochstore::client {
+
+// What ranks have updated in an epoch, which their finish reports for the base rule.
+class RankWrites {
+ public:
+  RankWrites() = default;
+  // The ranks of an epoch share its limit of keys that are recorded individually.
+  explicit RankWrites(uint32_t writer_count);
+
+  void add_elements(std::string_view object_name);
+  void add_key(std::string_view object_name, std::string_view key);
+  void add_attribute(std::string_view object_name, std::string_view name);
+  void add_deletion(std::string_view object_name);
+  void add_writes(const RankWrites& other);
+
+  // Sets the write sets, and a fingerprint if the set of objects is worth caching.
+  void fill_request(wire::FinishEpochRequest& request) const;
+
+ private:
+  WriteSet objects_;
+  WriteSet keys_;
+};
+
+}  // namespace epochstore::client

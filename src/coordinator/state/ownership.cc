@@ -1,0 +1,147 @@
+#include "coordinator/state/ownership.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "coordinator/state/write_history.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+auto find_lost_epoch(const stored::Ownership& state, const std::string& run_id) {
+  return std::find_if(state.lost_epochs().begin(), state.lost_epochs().end(),
+                      [run = hash_run_id(run_id)](const auto& lost) { return lost.run() == run; });
+}
+
+}  // namespace
+
+Status Ownership::check_not_fenced(const wire::JoinEpochRequest& request) const {
+  const uint64_t generation = request.run().owner_generation();
+  const bool is_fenced =
+      generation != 0 ? generation != get_generation()
+                      : std::ranges::count(state_.fenced_runs(), hash_run_id(request.run_id())) > 0;
+  if (!is_fenced) return {};
+  return make_error(ErrorCode::kFenced,
+                    "run {} is fenced: another launch took the container over, and "
+                    "owner_generation is now {}",
+                    quote_text(request.run_id()), get_generation());
+}
+
+Status Ownership::refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
+                                   std::string_view consequence) const {
+  const wire::ActiveRun& active = state_.active_run();
+  const bool has_verdict = liveness.client_id() == get_active_client();
+  if (has_verdict && !liveness.is_alive()) return {};
+  const std::string run = fmt::format("run {} (pid {} on host {})", quote_text(active.run_id()),
+                                      active.process().pid(), quote_text(active.process().host()));
+  if (!has_verdict) return make_error(ErrorCode::kUnavailable, "{} may still be running", run);
+  return make_error(code, "{} is running {}", run, consequence);
+}
+
+Status Ownership::check_new_epoch(const wire::JoinEpochRequest& request) const {
+  if (!state_.has_active_run() || request.run_id() == state_.active_run().run_id() ||
+      request.run_id() == state_.owner_run_id()) {
+    return {};
+  }
+  const wire::JoinEpochRequest::Run& run = request.run();
+  if (state_.active_run().is_owner()) {
+    return refuse_if_active(run.liveness(), ErrorCode::kFenced,
+                            "and owns the container: wait until it ends, or use another container");
+  }
+  if (run.yields_to_active_run()) {
+    return refuse_if_active(run.liveness(), ErrorCode::kConflict,
+                            fmt::format("and may use epoch {} next", request.epoch()));
+  }
+  // A rank that resumes after its job was replaced continues with its own count of epochs.
+  const auto lost = find_lost_epoch(state_, request.run_id());
+  if (lost == state_.lost_epochs().end() || state_.active_epoch() < lost->epoch() ||
+      run.queried_epoch() > lost->epoch() || request.process().client_id() == get_active_client()) {
+    return {};
+  }
+  return refuse_if_active(run.liveness(), ErrorCode::kFenced,
+                          fmt::format("and has replaced run {}, whose epoch {} was aborted",
+                                      quote_text(request.run_id()), lost->epoch()));
+}
+
+bool Ownership::is_applied(const wire::TakeOverRequest& request) const {
+  return request.pin() == state_.takeover_pin() &&
+         request.expected_generation() + 1 == get_generation();
+}
+
+Status Ownership::check_takeover(const wire::TakeOverRequest& request) const {
+  if (request.expected_generation() != get_generation()) {
+    return make_error(ErrorCode::kConflict,
+                      "another launch took the container over at the same time: owner_generation "
+                      "is {}, not {}",
+                      get_generation(), request.expected_generation());
+  }
+  if (request.force() || !state_.active_run().is_owner()) return {};
+  return refuse_if_active(request.liveness(), ErrorCode::kConflict,
+                          "and owns the container: stop it, or take over with force");
+}
+
+void Ownership::activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
+                             uint64_t writer_timeout_ms, uint64_t credential) {
+  wire::ActiveRun& active = *state_.mutable_active_run();
+  active.set_run_id(run_id);
+  *active.mutable_process() = process;
+  active.set_is_owner(run_id == state_.owner_run_id());
+  state_.set_active_credential(credential);
+  state_.set_active_timeout_ms(writer_timeout_ms);
+  if (const auto lost = find_lost_epoch(state_, run_id); lost != state_.lost_epochs().end()) {
+    state_.mutable_lost_epochs()->erase(lost);
+  }
+}
+
+void Ownership::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
+                                 uint64_t credential) {
+  activate_run(request.run_id(), request.process(), writer_timeout_ms, credential);
+  state_.set_active_epoch(request.epoch());
+}
+
+void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch) {
+  auto& lost_epochs = *state_.mutable_lost_epochs();
+  if (find_lost_epoch(state_, run_id) != lost_epochs.cend()) return;
+  if (lost_epochs.size() == kMaxRunCount) lost_epochs.erase(lost_epochs.begin());
+  stored::Ownership::RunEpoch& lost = *lost_epochs.Add();
+  lost.set_run(hash_run_id(run_id));
+  lost.set_epoch(epoch);
+}
+
+void Ownership::fence_run(const std::string& run_id) {
+  auto& runs = *state_.mutable_fenced_runs();
+  if (std::ranges::count(runs, hash_run_id(run_id)) > 0) return;
+  if (runs.size() == kMaxRunCount) runs.erase(runs.begin());
+  runs.Add(hash_run_id(run_id));
+}
+
+void Ownership::record_takeover(const wire::TakeOverRequest& request,
+                                wire::TakeOverResponse& response, uint64_t credential) {
+  if (!state_.owner_run_id().empty()) fence_run(state_.owner_run_id());
+  auto& runs = *state_.mutable_fenced_runs();
+  runs.erase(std::remove(runs.begin(), runs.end(), hash_run_id(request.run_id())), runs.end());
+  response.set_owner_generation(get_generation() + 1);
+  *state_.mutable_takeover() = response;
+  state_.set_takeover_pin(request.pin());
+  state_.set_owner_run_id(request.run_id());
+  activate_run(request.run_id(), request.process(), response.writer_timeout_ms(), credential);
+}
+
+void Ownership::end_run(const wire::EndRunRequest& request) {
+  if (request.owner_generation() != get_generation()) return;
+  if (request.run_id() == state_.active_run().run_id()) state_.clear_active_run();
+  if (request.run_id() == state_.owner_run_id() && !request.is_process_exit()) {
+    state_.clear_owner_run_id();
+  }
+}
+
+void Ownership::describe_ownership(wire::ContainerInfo& info) const {
+  info.set_owner_generation(get_generation());
+  if (!state_.has_active_run()) return;
+  *info.mutable_active_run() = state_.active_run();
+  // Holders of one credential tell their pins apart by client_id.
+  info.mutable_active_run()->mutable_process()->clear_client_id();
+}
+
+}  // namespace epochstore::coordinator

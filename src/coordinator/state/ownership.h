@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+
+namespace epochstore::coordinator {
+
+// Which runs may write a container. Applications choose epoch numbers, so a second writer can take
+// the number that a job uses next, or commit after a relaunched job has read its restart state.
+//
+// A takeover fences the earlier runs permanently, which depends on no clock. The other refusals
+// last only while the active run is alive, so a container whose job was killed stays writable. They
+// protect a job's progress; the base rule (write_history.h) protects its data.
+class Ownership {
+ public:
+  Ownership() = default;
+  explicit Ownership(stored::Ownership saved) : state_(std::move(saved)) {}
+  const stored::Ownership& get_state() const { return state_; }
+
+  Status check_not_fenced(const wire::JoinEpochRequest& request) const;
+  // These two fail with kUnavailable if they need a verdict that the request's LivenessCheck lacks.
+  Status check_new_epoch(const wire::JoinEpochRequest& request) const;
+  Status check_takeover(const wire::TakeOverRequest& request) const;
+  bool is_applied(const wire::TakeOverRequest& request) const;
+
+  void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
+                        uint64_t credential);
+  // A timeout or an operator has aborted the epoch, so its run may be taken for dead and replaced.
+  void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
+  // Requires check_takeover(). Sets the generation of `response`.
+  void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,
+                       uint64_t credential);
+  void fence_run(const std::string& run_id);
+  void end_run(const wire::EndRunRequest& request);
+
+  uint64_t get_generation() const { return state_.takeover().owner_generation(); }
+  uint64_t get_active_client() const { return state_.active_run().process().client_id(); }
+  void describe_ownership(wire::ContainerInfo& info) const;
+
+ private:
+  // Of fenced runs, and of lost epochs. An older run is fenced only if it carries its generation.
+  static constexpr int kMaxRunCount = 1024;
+
+  // Returns `code` with `consequence` if the active run is alive.
+  Status refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
+                          std::string_view consequence) const;
+  void activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
+                    uint64_t writer_timeout_ms, uint64_t credential);
+
+  stored::Ownership state_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include "coordinator/state/state_machine.h"
+#include "coordinator/test_messages.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using enum ErrorCode;
+
+// Run r has run_id "r" and client_id r. Each request applies to a state restored from a snapshot.
+class OwnershipTest : public ::testing::Test {
+ protected:
+  OwnershipTest() {
+    EXPECT_THAT(apply_request(parse_text("create_container <name: 'ocean'>")), is_ok());
+  }
+
+  Reply apply_request(const wire::Message& request, const Principal& principal = {}) {
+    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    Changes changes;
+    return state_.apply_command(make_request_command(principal, request), 1000, changes);
+  }
+  Reply join_epoch(int run, EpochNumber epoch, std::string_view fields = "") {
+    return apply_request(
+        parse_text("join_epoch <container: 1 epoch: {0} run_id: '{1}' writer_count: 1 "
+                   "process <client_id: {1}> ranks <session: 1> run <{2}>>",
+                   epoch, run, fields));
+  }
+  Reply take_over(int run, uint64_t generation, std::string_view fields = "") {
+    return apply_request(
+        parse_text("take_over <container: 1 run_id: '{0}' expected_generation: {1} pin: {0}{1} "
+                   "process <client_id: {0}> {2}>",
+                   run, generation, fields));
+  }
+  static std::string make_verdict(int run, bool is_alive) {
+    return fmt::format("liveness <client_id: {} is_alive: {}> ", run, is_alive);
+  }
+  const Container& get_container() const { return state_.get_containers().at(1); }
+
+  StateMachine state_;
+};
+
+TEST_F(OwnershipTest, TakeoverAbortsFencesAndPins) {
+  ASSERT_THAT(join_epoch(1, 5), is_ok());
+  const Reply reply = take_over(2, 0);
+  ASSERT_THAT(reply, is_ok());
+  EXPECT_EQ(reply->take_over_response().next_epoch(), 6);
+  EXPECT_TRUE(get_container().describe_epoch(5).is_fenced());
+  EXPECT_EQ(get_container().get_retention().get_pins().size(), 1);
+  EXPECT_THAT(join_epoch(1, 6, make_verdict(2, false)), has_code(kFenced));
+}
+
+TEST_F(OwnershipTest, DuplicateOfATakeoverChangesNothing) {
+  ASSERT_THAT(take_over(1, 0, "force: true"), is_ok());
+  ASSERT_THAT(join_epoch(1, 1), is_ok());
+  EXPECT_EQ(take_over(1, 0, "force: true")->take_over_response().next_epoch(), 1);
+  EXPECT_TRUE(get_container().get_open_epochs().contains(1));
+  EXPECT_THAT(take_over(2, 0, "force: true"), has_code(kConflict));
+  ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
+  EXPECT_THAT(take_over(1, 0, "force: true"), has_code(kConflict));
+}
+
+TEST_F(OwnershipTest, OwnerRefusesOthersOnlyWhileItIsAlive) {
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  EXPECT_THAT(take_over(2, 1), has_code(kUnavailable));
+  EXPECT_THAT(take_over(2, 1, make_verdict(9, false)), has_code(kUnavailable));
+  EXPECT_THAT(take_over(2, 1, make_verdict(1, true)), has_code(kConflict));
+  EXPECT_THAT(join_epoch(2, 1, make_verdict(1, true)), has_code(kFenced));
+  EXPECT_THAT(join_epoch(2, 1, make_verdict(1, false)), is_ok());
+  // The owner was only paused.
+  EXPECT_THAT(join_epoch(1, 2, "owner_generation: 1"), is_ok());
+  EXPECT_THAT(join_epoch(2, 3, make_verdict(1, true)), has_code(kFenced));
+  EXPECT_THAT(take_over(2, 1, make_verdict(1, false)), is_ok());
+  EXPECT_THAT(join_epoch(2, 3), is_ok());
+}
+
+TEST_F(OwnershipTest, GenerationFencesAnEarlierLaunchWithTheSameRunId) {
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  ASSERT_THAT(take_over(1, 1, "force: true"), is_ok());
+  EXPECT_THAT(join_epoch(1, 1, "owner_generation: 1"), has_code(kFenced));
+  EXPECT_THAT(join_epoch(1, 1, "owner_generation: 2"), is_ok());
+  for (const int generation : {1, 2}) {
+    ASSERT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '1' owner_generation: {}>",
+                                         generation)),
+                is_ok());
+    EXPECT_THAT(join_epoch(2, 2, make_verdict(1, true)), has_code(generation == 1 ? kFenced : kOk));
+  }
+}
+
+TEST_F(OwnershipTest, ReplacedRunYieldsToItsSuccessorWithoutATakeover) {
+  ASSERT_THAT(join_epoch(1, 1), is_ok());
+  ASSERT_THAT(apply_request(make_abort(1)), is_ok());
+  ASSERT_THAT(join_epoch(1, 2), is_ok());
+  ASSERT_THAT(join_epoch(2, 3), is_ok());
+  ASSERT_THAT(apply_request(make_abort(2)), is_ok());
+  const std::string verdict = make_verdict(2, true);
+  EXPECT_THAT(join_epoch(1, 4, verdict), has_code(kFenced));
+  EXPECT_THAT(join_epoch(3, 4, verdict + "yields_to_active_run: true"), has_code(kConflict));
+  EXPECT_THAT(join_epoch(1, 4, verdict + "queried_epoch: 3"), is_ok());
+}
+
+TEST_F(OwnershipTest, ReadOnlyCredentialCannotTakeOverOrEndARun) {
+  const Principal reader{Access::kReadOnly, ContainerId(1), 1};
+  EXPECT_THAT(apply_request(parse_text("take_over <container: 1 run_id: '1' pin: 1>"), reader),
+              has_code(kPermissionDenied));
+  EXPECT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '1'>"), reader),
+              has_code(kPermissionDenied));
+}
+
+}  // namespace
+}  // namespace epochstore::coordinator

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string_view>
+
+#include "common/bounded_map.h"
+#include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "protocol/data/write_set.h"
+
+// The base rule. An incremental epoch is computed from the state at some epoch, its base. It must
+// not commit if another run has since updated what it updates, or the result would mix both runs.
+namespace epochstore::coordinator {
+
+// Never 0, which stands for an unknown run.
+uint64_t hash_run_id(std::string_view run_id);
+
+// The base and the write set of an undecided epoch.
+struct EpochWrites {
+  EpochWrites() = default;
+  explicit EpochWrites(const stored::EpochWrites& saved);
+  stored::EpochWrites save_state() const;
+
+  void add_base(const wire::JoinEpochRequest::Run& run, EpochNumber highest_committed_epoch);
+
+  std::optional<EpochNumber> base_epoch;  // The lowest of the ranks that are not independent.
+  bool is_base_explicit = false;          // Any write of another run conflicts.
+  WriteSet writes;                        // Of the finished ranks.
+};
+
+struct WriteConflict {
+  EpochNumber epoch = 0;  // The other run's.
+  uint64_t object = 0;    // 0 if the conflict is not about one object.
+};
+
+// Which committed epochs of a container last updated each object and part. Beyond its limits, the
+// oldest updates count as updates of their whole object, or of all objects.
+class WriteHistory {
+ public:
+  static constexpr size_t kMaxPartCount = 4 * WriteSet::kMaxPartCount;
+  static constexpr size_t kMaxObjectCount = 2 * WriteSet::kMaxObjectCount;
+
+  WriteHistory() = default;
+  explicit WriteHistory(const stored::Container& saved);
+  stored::WriteHistory save_state() const;
+
+  // Adds the request's sets to `writes`. Fails with kNotFound, and changes nothing, if the request
+  // has only the fingerprint of a set that is not cached.
+  Status collect_writes(const wire::FinishEpochRequest& request, WriteSet& writes);
+  // Requires that all epochs below the one of `epoch_writes` are decided.
+  std::optional<WriteConflict> find_conflict(const EpochWrites& epoch_writes, uint64_t run,
+                                             const std::set<EpochNumber>& dependencies) const;
+  void add_commit(EpochNumber epoch, uint64_t run, const WriteSet& writes);
+  // For an epoch from before write sets were recorded.
+  void add_unknown_commit(EpochNumber epoch);
+
+ private:
+  static constexpr size_t kCachedSetCount = 16;
+  static constexpr size_t kMaxCachedSetBytes = 1 << 20;
+
+  // Enough of a sequence of updates to find, for any run, the last update of all other runs.
+  struct LastWrites {
+    static LastWrites restore_state(const stored::WriteHistory::LastWrites& saved);
+    stored::WriteHistory::LastWrites save_state() const;
+    EpochNumber get_epoch_of_others(uint64_t own_run) const;
+    void merge_writes(const LastWrites& other);
+
+    EpochNumber epoch = 0;
+    uint64_t run = 0;                 // Of `epoch`.
+    EpochNumber other_run_epoch = 0;  // The last update of any run but `run`.
+  };
+  struct ObjectHistory {
+    LastWrites any_part;  // Includes `whole`.
+    LastWrites whole;
+    absl::btree_map<uint64_t, LastWrites> parts;
+  };
+
+  void merge_oldest_parts();
+  void merge_oldest_objects();
+
+  LastWrites any_object_;  // Includes `all_objects_`.
+  LastWrites all_objects_;
+  std::map<uint64_t, ObjectHistory> objects_;
+  size_t part_count_ = 0;
+  BoundedMap<wire::WriteSet, kCachedSetCount> cached_sets_;  // By fingerprint.
+};
+
+}  // namespace epochstore::coordinator
