@@ -29,6 +29,7 @@ struct SimulatedNetwork::Frame {
   Buffer payload;
   bool is_end_of_stream = false;
   Duration arrival_time{0};
+  uint64_t end_offset = 0;  // In the receiver's `inbound_flow`, if it has one.
 
   size_t get_size() const { return header.size() + payload.size(); }
 };
@@ -47,6 +48,24 @@ struct SimulatedNetwork::Endpoint {
   bool is_open = true;
   bool is_broken = false;  // Delivers and sends nothing; `on_close` is scheduled.
   bool is_delivery_scheduled = false;
+  bool is_bulk = false;
+  std::shared_ptr<TcpFlow> inbound_flow;  // Only if one of the hosts has a limited link.
+  uint64_t send_iteration = 0;            // The processor's, at the last frame sent.
+
+  bool has_complete_frame() const {
+    return !inbound_frames.empty() && (!inbound_flow || inbound_frames.front().end_offset <=
+                                                            inbound_flow->get_arrived_bytes());
+  }
+
+  void add_send_cost(size_t byte_count) {
+    if (!host->processor) return;
+    SimulatedProcessor& processor = *host->processor;
+    const ProcessorCosts& costs = processor.get_costs();
+    if (std::exchange(send_iteration, processor.get_iteration()) != processor.get_iteration()) {
+      processor.add_cost(costs.per_system_call);
+    }
+    processor.add_cost(costs.per_frame + byte_count * costs.per_copied_byte);
+  }
 };
 
 class SimulatedNetwork::ConnectionHandle final : public Connection {
@@ -180,16 +199,36 @@ void SimulatedNetwork::attempt_handshake(const EndpointPointer& client, const st
     fail_endpoint(client, {}, "wrong key", ErrorCode::kPermissionDenied);
     return;
   }
-  const EndpointPointer server = create_endpoint(*host);
+  if (!host->processor) {
+    accept_connection(client, *host, *on_accept);
+    return;
+  }
+  // The timeout also covers a crash of the listening process before it accepts.
+  queue_.schedule(options_.handshake_timeout, [this, client, address] {
+    if (!client->peer_host)
+      fail_endpoint(client, {}, fmt::format("handshake with {} timed out", address));
+  });
+  host->processor->enqueue_event(
+      SimulatedProcessor::kAccept, [this, client, host, reference = binding.on_accept] {
+        host->processor->add_cost(host->processor->get_costs().per_handshake);
+        const auto callback = reference.lock();
+        if (callback && client->is_open && !client->is_broken)
+          accept_connection(client, *host, *callback);
+      });
+}
+
+void SimulatedNetwork::accept_connection(const EndpointPointer& client, const Host& host,
+                                         AcceptCallback& on_accept) {
+  const EndpointPointer server = create_endpoint(host);
   server->peer = client;
   server->peer_host = client->host;
   server->peer_principal = client->host->principal;
   client->peer = server;
-  client->peer_host = host;
+  client->peer_host = &host;
   for (Frame& frame : std::exchange(client->frames_before_handshake, {})) {
     transmit_frame(server, std::move(frame));
   }
-  (*on_accept)(std::make_unique<ConnectionHandle>(*this, server));
+  on_accept(std::make_unique<ConnectionHandle>(*this, server));
 }
 
 void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string header,
@@ -205,6 +244,7 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
     char& byte = frame.payload.data()[random.generate_below(frame.payload.size())];
     byte = static_cast<char>(byte ^ (1 << random.generate_below(8)));
   }
+  sender->add_send_cost(frame.get_size());
   sender->queued_bytes += frame.get_size();
   if (!sender->peer_host) {
     sender->frames_before_handshake.push_back(std::move(frame));
@@ -229,12 +269,30 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
 
 void SimulatedNetwork::transmit_frame(const EndpointPointer& receiver, Frame frame) {
   Random& random = queue_.get_random();
-  frame.arrival_time = reserve_uplink(*receiver->peer_host, frame.get_size()) + generate_latency();
+  const Host& source = *receiver->peer_host;
+  const Duration send_delay = source.processor ? source.processor->get_backlog() : Duration();
+  frame.arrival_time = reserve_uplink(source, frame.get_size()) + send_delay + generate_latency();
+  if (source.link || receiver->host->link) {
+    frame.end_offset = get_inbound_flow(receiver).write_bytes(frame.get_size() + 1, send_delay);
+  }
   if (random.generate_bool(options_.stall_probability)) {
     frame.arrival_time += random.generate_duration({}, options_.max_stall);
   }
   receiver->inbound_frames.push_back(std::move(frame));
   schedule_delivery(receiver);
+}
+
+TcpFlow& SimulatedNetwork::get_inbound_flow(const EndpointPointer& receiver) {
+  if (receiver->inbound_flow) return *receiver->inbound_flow;
+  const auto on_arrival = [this, reference = std::weak_ptr(receiver)] {
+    const EndpointPointer endpoint = reference.lock();
+    if (!endpoint) return;
+    if (can_deliver(*endpoint)) ++endpoint->received_bytes;  // Part of a frame is progress.
+    schedule_delivery(endpoint);
+  };
+  receiver->inbound_flow = std::make_shared<TcpFlow>(
+      queue_, receiver->peer_host->link, receiver->host->link, generate_latency(), on_arrival);
+  return *receiver->inbound_flow;
 }
 
 Duration SimulatedNetwork::reserve_uplink(const Host& host, size_t byte_count) {
@@ -247,16 +305,43 @@ Duration SimulatedNetwork::reserve_uplink(const Host& host, size_t byte_count) {
 }
 
 void SimulatedNetwork::schedule_delivery(const EndpointPointer& receiver) {
-  if (receiver->is_delivery_scheduled || receiver->inbound_frames.empty()) return;
+  if (receiver->is_delivery_scheduled || !receiver->has_complete_frame()) return;
   receiver->is_delivery_scheduled = true;
   const Duration delay = receiver->inbound_frames.front().arrival_time - queue_.get_elapsed();
-  queue_.schedule(receiver->process, delay, [this, receiver] { deliver_frame(receiver); });
+  queue_.schedule(receiver->process, delay, [this, receiver] {
+    if (const auto& processor = receiver->host->processor) {
+      processor->enqueue_event(
+          receiver->is_bulk ? SimulatedProcessor::kBulkInput : SimulatedProcessor::kInput,
+          [this, receiver] { read_arrived_frames(receiver); });
+      return;
+    }
+    receiver->is_delivery_scheduled = false;
+    if (can_deliver(*receiver)) deliver_frame(receiver);
+  });
+}
+
+// One system call reads all frames that have arrived.
+void SimulatedNetwork::read_arrived_frames(const EndpointPointer& receiver) {
+  SimulatedProcessor& processor = *receiver->host->processor;
+  const ProcessorCosts& costs = processor.get_costs();
+  processor.add_cost(costs.per_system_call);
+  while (can_deliver(*receiver) && receiver->has_complete_frame() &&
+         receiver->inbound_frames.front().arrival_time <= queue_.get_elapsed()) {
+    const Frame& frame = receiver->inbound_frames.front();
+    processor.add_cost(costs.per_frame + frame.get_size() * costs.per_copied_byte +
+                       frame.header.size() * costs.per_parsed_byte);
+    deliver_frame(receiver);
+  }
+  receiver->is_delivery_scheduled = false;
+  if (can_deliver(*receiver)) schedule_delivery(receiver);
+}
+
+bool SimulatedNetwork::can_deliver(const Endpoint& receiver) const {
+  return receiver.is_open && !receiver.is_broken &&
+         !is_blocked(*receiver.peer_host, *receiver.host);
 }
 
 void SimulatedNetwork::deliver_frame(const EndpointPointer& receiver) {
-  receiver->is_delivery_scheduled = false;
-  if (!receiver->is_open || receiver->is_broken) return;
-  if (is_blocked(*receiver->peer_host, *receiver->host)) return;
   Frame frame = std::move(receiver->inbound_frames.front());
   receiver->inbound_frames.pop_front();
   if (frame.is_end_of_stream) {
@@ -274,6 +359,7 @@ void SimulatedNetwork::deliver_frame(const EndpointPointer& receiver) {
 
 void SimulatedNetwork::close_endpoint(Endpoint& endpoint) {
   if (!std::exchange(endpoint.is_open, false)) return;
+  endpoint.inbound_flow.reset();
   const EndpointPointer peer = endpoint.peer.lock();
   if (!peer || !peer->is_open) return;
   // Frames that had not left the host are lost.

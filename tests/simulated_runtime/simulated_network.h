@@ -9,6 +9,8 @@
 
 #include "runtime/network/network.h"
 #include "simulated_runtime/event_queue.h"
+#include "simulated_runtime/simulated_link.h"
+#include "simulated_runtime/simulated_processor.h"
 
 namespace epochstore::simulation {
 
@@ -34,6 +36,8 @@ struct Host {
   std::shared_ptr<Process> process = std::make_shared<Process>();
   bool has_power = true;
   bool has_wrong_key = false;
+  std::shared_ptr<SimulatedLink> link;            // Null: unlimited.
+  std::shared_ptr<SimulatedProcessor> processor;  // Null: events take no time.
 };
 
 // Ordered frame streams between hosts. Any string is an address.
@@ -95,11 +99,16 @@ class SimulatedNetwork {
   std::vector<EndpointPointer> list_open_endpoints();
   void attempt_handshake(const EndpointPointer& client, const std::string& address,
                          Duration deadline);
+  void accept_connection(const EndpointPointer& client, const Host& host,
+                         AcceptCallback& on_accept);
   void send_frame(const EndpointPointer& sender, std::string header, const BufferList& payload);
   void transmit_frame(const EndpointPointer& receiver, Frame frame);
+  TcpFlow& get_inbound_flow(const EndpointPointer& receiver);
   // Returns the time at which the last byte has left `host`.
   Duration reserve_uplink(const Host& host, size_t byte_count);
   void schedule_delivery(const EndpointPointer& receiver);
+  void read_arrived_frames(const EndpointPointer& receiver);
+  bool can_deliver(const Endpoint& receiver) const;
   void deliver_frame(const EndpointPointer& receiver);
   void close_endpoint(Endpoint& endpoint);
   void fail_endpoint(const EndpointPointer& endpoint, Duration delay, std::string reason,

@@ -42,9 +42,16 @@ uint64_t SimulatedNode::get_unix_milliseconds() const {
 
 std::unique_ptr<Timer> SimulatedNode::start_timer(Duration delay, Callback<> callback) {
   auto shared_callback = std::make_shared<Callback<>>(std::move(callback));
-  queue_.schedule(host_.process, delay, [reference = std::weak_ptr(shared_callback)] {
+  auto run_callback = [reference = std::weak_ptr(shared_callback)] {
     if (const auto pending = reference.lock()) std::exchange(*pending, nullptr)();
-  });
+  };
+  if (host_.processor) {
+    queue_.schedule(host_.process, delay, [this, run_callback] {
+      host_.processor->enqueue_event(SimulatedProcessor::kTimer, run_callback);
+    });
+  } else {
+    queue_.schedule(host_.process, delay, std::move(run_callback));
+  }
   return std::make_unique<SimulatedTimer>(std::move(shared_callback));
 }
 
@@ -77,6 +84,7 @@ void SimulatedNode::restart() {
   EPOCHSTORE_CHECK(!is_alive());
   host_.process = std::make_shared<Process>();
   host_.has_power = true;
+  if (host_.processor) limit_processor(host_.processor->get_costs());
   network_.resume_deliveries();
   stop_error_ = {};
 }

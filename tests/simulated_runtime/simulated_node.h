@@ -45,6 +45,12 @@ class SimulatedNode final : public Runtime, private Network {
   // The first argument of stop_with_error() since the last restart, or success.
   const Status& get_stop_error() const { return stop_error_; }
 
+  // Both precede the node's first connection. Several nodes may share a link.
+  void attach_link(std::shared_ptr<SimulatedLink> link) { host_.link = std::move(link); }
+  void limit_processor(const ProcessorCosts& costs) {
+    host_.processor = std::make_shared<SimulatedProcessor>(queue_, host_.process, costs);
+  }
+
   // No callback of this process runs afterwards, and its calls have no effect.
   void crash(CrashKind kind);
   void restart();

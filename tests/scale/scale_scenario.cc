@@ -1,0 +1,222 @@
+#include "scale/scale_scenario.h"
+
+#include <deque>
+
+#include "client/client_core.h"
+#include "coordinator/coordinator.h"
+#include "server/server.h"
+#include "simulated_runtime/simulation.h"
+
+namespace epochstore::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using Nodes = std::vector<SimulatedNode*>;
+
+constexpr double kBytesPerMegabit = 125'000;
+constexpr const char* kContainerName = "ocean";
+
+double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+class ScaleScenario {
+ public:
+  explicit ScaleScenario(const ScaleOptions& options)
+      : options_(options), simulation_(options.seed) {
+    if (options.log_level) simulation_.enable_logging(*options.log_level);
+  }
+
+  ScaleReport run_scenario() {
+    ScaleReport report{.status = start_cluster()};
+    if (!report.status.is_ok()) return report;
+    Metrics::Values initial_metrics = simulation_.sum_metrics();
+    report.status = run_job(report);
+    Metrics::Values metrics = simulation_.sum_metrics();
+    const auto get_increase = [&](const std::string& name) {
+      return static_cast<uint64_t>(metrics[name] - initial_metrics[name]);
+    };
+    report.election_count = get_increase("raft_elections_total");
+    report.reconnect_count = get_increase("leader_reconnects_total");
+    report.server_session_count = get_increase("server_sessions_total");
+    for (const SimulatedNode* node : coordinator_nodes_) {
+      const Host& host = node->get_host();
+      report.max_coordinator_sent_bytes =
+          std::max(report.max_coordinator_sent_bytes, host.link->outbound.get_total_bytes());
+      report.max_coordinator_cpu_seconds = std::max(
+          report.max_coordinator_cpu_seconds, convert_to_seconds(host.processor->get_total_cost()));
+    }
+    return report;
+  }
+
+ private:
+  struct Rank {
+    std::unique_ptr<client::ClientCore> core;
+    std::unique_ptr<client::ContainerClient> container;
+    std::unique_ptr<client::RankWriter> writer;
+  };
+  using RankStep = Task<Status> (ScaleScenario::*)(uint32_t);
+
+  Nodes add_nodes(std::string_view role, uint32_t count, uint32_t count_per_host,
+                  double host_mbit) {
+    const LinkOptions link_options{static_cast<uint64_t>(host_mbit * kBytesPerMegabit),
+                                   options_.queue_bytes};
+    Nodes nodes;
+    std::shared_ptr<SimulatedLink> link;
+    for (uint32_t index = 0; index < count; ++index) {
+      if (index % count_per_host == 0) link = std::make_shared<SimulatedLink>(link_options);
+      nodes.push_back(&simulation_.add_node(
+          fmt::format("{}-{}:{}", role, index / count_per_host, 7400 + index % count_per_host)));
+      nodes.back()->attach_link(link);
+    }
+    return nodes;
+  }
+
+  static std::string get_host_name(const SimulatedNode& node) {
+    return node.get_name().substr(0, node.get_name().find(':'));
+  }
+
+  Status start_cluster() {
+    coordinator_nodes_ =
+        add_nodes("coordinator", options_.coordinator_count, 1, options_.coordinator_mbit);
+    const Nodes server_nodes = add_nodes("server", options_.server_count, options_.servers_per_host,
+                                         options_.servers_per_host * options_.server_mbit);
+    cluster_.group_count =
+        options_.group_count != 0 ? options_.group_count : 10 * options_.server_count;
+    ProcessorCosts costs;
+    for (Duration* cost : {&costs.per_handshake, &costs.per_system_call, &costs.per_frame,
+                           &costs.per_copied_byte, &costs.per_parsed_byte}) {
+      *cost *= options_.cost_factor;
+    }
+    for (SimulatedNode* node : coordinator_nodes_) {
+      node->limit_processor(costs);
+      cluster_.coordinator_addresses.push_back(node->get_name());
+    }
+    for (SimulatedNode* node : server_nodes) {
+      node->limit_processor({});
+      cluster_.initial_servers.push_back({node->get_name(), get_host_name(*node)});
+    }
+    for (uint32_t index = 0; SimulatedNode* const node : coordinator_nodes_) {
+      auto coordinator = simulation_.run_task(coordinator::Coordinator::start(
+          *node, node->get_disk(), {cluster_, index++, node->get_name()}));
+      RETURN_IF_ERROR(coordinator);
+      coordinators_.push_back(*std::move(coordinator));
+    }
+    for (uint32_t index = 0; SimulatedNode* const node : server_nodes) {
+      auto server = simulation_.run_task(server::Server::start(
+          *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()}));
+      RETURN_IF_ERROR(server);
+      servers_.push_back(*std::move(server));
+    }
+    client::ClientCore administrator(simulation_.add_node("administrator"), cluster_, {});
+    RETURN_IF_ERROR(simulation_.run_task(administrator.create_container(kContainerName)));
+    simulation_.run_for(5s);
+    return {};
+  }
+
+  Status run_job(ScaleReport& report) {
+    for (SimulatedNode* node : add_nodes("client", options_.process_count,
+                                         options_.processes_per_host, options_.client_host_mbit)) {
+      client::CoreOptions core_options;
+      core_options.process.set_host(get_host_name(*node));
+      core_options.process.set_pid(ranks_.size() + 1);
+      core_options.process.set_boot_id(std::string(36, 'b'));  // The length of a real one.
+      ranks_.push_back({std::make_unique<client::ClientCore>(*node, cluster_, core_options)});
+    }
+    std::optional<double> unreported_seconds;
+    RETURN_IF_ERROR(run_step("launch", &ScaleScenario::launch_rank, report.launch_seconds));
+    RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported_seconds));
+    simulation_.run_for(1s);
+    RETURN_IF_ERROR(run_step("commit", &ScaleScenario::commit_rank, report.commit_seconds));
+    if (options_.fault == CoordinatorFault::kNone) return {};
+    ++epoch_;
+    RETURN_IF_ERROR(run_step("join", &ScaleScenario::join_rank, unreported_seconds));
+    RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported_seconds));
+    simulation_.run_for(1s);
+    inject_fault();
+    return run_step("commit", &ScaleScenario::commit_rank, report.fault_commit_seconds);
+  }
+
+  // Runs `step` on all ranks at once, and sets `seconds` if all succeed.
+  Status run_step(std::string_view name, RankStep step, std::optional<double>& seconds) {
+    const Duration start_time = simulation_.get_elapsed();
+    size_t finished_count = 0;
+    Status error;
+    TaskScope tasks;
+    for (uint32_t rank = 0; rank < ranks_.size(); ++rank) {
+      tasks.spawn((this->*step)(rank), [&](const Status& status) {
+        ++finished_count;
+        if (error.is_ok()) error = status;
+      });
+    }
+    if (!simulation_.run_until([&] { return finished_count == ranks_.size() || !error.is_ok(); },
+                               std::chrono::seconds(options_.timeout_seconds))) {
+      return make_error(ErrorCode::kTimeout, "{} of {} ranks finished the {} of epoch {} in {} s",
+                        finished_count, ranks_.size(), name, epoch_, options_.timeout_seconds);
+    }
+    if (error.is_ok()) seconds = convert_to_seconds(simulation_.get_elapsed() - start_time);
+    return error;
+  }
+
+  Task<Status> launch_rank(uint32_t rank) {
+    const auto container = co_await ranks_[rank].core->open_container(kContainerName);
+    CO_RETURN_IF_ERROR(container);
+    ranks_[rank].container = std::make_unique<client::ContainerClient>(*container);
+    co_return co_await join_rank(rank);
+  }
+
+  Task<Status> join_rank(uint32_t rank) {
+    const EpochOptions options{
+        .run_id = "run", .rank = rank, .writer_count = options_.process_count};
+    auto writer = co_await ranks_[rank].container->open_epoch(epoch_, options);
+    CO_RETURN_IF_ERROR(writer);
+    ranks_[rank].writer = *std::move(writer);
+    co_return Status();
+  }
+
+  Task<Status> write_rank(uint32_t rank) {
+    const uint64_t byte_count = options_.rank_bytes;
+    if (byte_count == 0) co_return Status();
+    client::RankWriter& writer = *ranks_[rank].writer;
+    const ArraySpec spec{DataType::kUint8, {ranks_.size() * byte_count}, {byte_count}};
+    const auto array = co_await writer.require_array("temperature", spec);
+    CO_RETURN_IF_ERROR(array);
+    const std::string bytes(byte_count, static_cast<char>(epoch_));
+    const Selection selection = Hyperslab{{rank * byte_count}, {byte_count}};
+    const MemoryView source{bytes.data(), bytes.size()};
+    co_return co_await writer.write(**array, selection, source);
+  }
+
+  Task<Status> commit_rank(uint32_t rank) {
+    co_return (co_await ranks_[rank].writer->commit()).status();
+  }
+
+  void inject_fault() {
+    Nodes nodes = coordinator_nodes_;
+    std::ranges::sort(nodes, {}, [](SimulatedNode* node) {
+      return node->get_metrics().get_series("committed_epochs_total");
+    });
+    SimulatedNode& target = *(options_.is_fault_on_leader ? nodes.back() : nodes.front());
+    target.log(LogLevel::kWarning, "the fault begins");
+    if (options_.fault == CoordinatorFault::kKill) target.crash(CrashKind::kProcess);
+    if (options_.fault == CoordinatorFault::kPause) target.pause();
+    if (options_.fault == CoordinatorFault::kIsolate) simulation_.isolate_node(target);
+  }
+
+  const ScaleOptions options_;
+  Simulation simulation_;
+  ClusterDefinition cluster_;
+  Nodes coordinator_nodes_;
+  std::vector<std::unique_ptr<coordinator::Coordinator>> coordinators_;
+  std::vector<std::unique_ptr<server::Server>> servers_;
+  std::deque<Rank> ranks_;
+  EpochNumber epoch_ = 1;
+};
+
+}  // namespace
+
+ScaleReport run_scale_scenario(const ScaleOptions& options) {
+  return ScaleScenario(options).run_scenario();
+}
+
+}  // namespace epochstore::simulation

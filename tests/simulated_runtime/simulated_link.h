@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+
+#include "simulated_runtime/event_queue.h"
+
+namespace epochstore::simulation {
+
+struct LinkOptions {
+  uint64_t bytes_per_second = 0;
+  uint64_t queue_bytes = 0;  // A packet that finds this much waiting is dropped.
+};
+
+// One direction of a link: a first-in, first-out queue that drains at a fixed rate.
+class LinkQueue {
+ public:
+  explicit LinkQueue(LinkOptions options) : options_(options) {}
+
+  bool is_full(Duration now) const {
+    return busy_until_ - now >= get_transfer_duration(options_.queue_bytes);
+  }
+  // Returns the time at which the packet has left the queue.
+  Duration add_packet(Duration now, uint64_t byte_count);
+  uint64_t get_total_bytes() const { return total_bytes_; }
+
+ private:
+  Duration get_transfer_duration(uint64_t byte_count) const;
+
+  LinkOptions options_;
+  Duration busy_until_{};
+  uint64_t total_bytes_ = 0;
+};
+
+// A machine's network link. All nodes of the machine share it.
+struct SimulatedLink {
+  explicit SimulatedLink(LinkOptions options) : outbound(options), inbound(options) {}
+
+  LinkQueue outbound;
+  LinkQueue inbound;
+};
+
+// The timing of one direction of a TCP connection: slow start, a halved window after a loss, and a
+// retransmission timeout with exponential backoff if no packet is in flight to reveal the loss.
+class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
+ public:
+  // A null link is unlimited. `on_arrival` runs whenever get_arrived_bytes() has grown.
+  TcpFlow(EventQueue& queue, std::shared_ptr<SimulatedLink> source,
+          std::shared_ptr<SimulatedLink> target, Duration latency, Callback<> on_arrival)
+      : queue_(queue),
+        source_(std::move(source)),
+        target_(std::move(target)),
+        latency_(latency),
+        on_arrival_(std::move(on_arrival)) {}
+
+  // Starts to send the bytes after `delay`. Returns the stream offset of their end.
+  uint64_t write_bytes(uint64_t byte_count, Duration delay);
+  uint64_t get_arrived_bytes() const { return arrived_bytes_; }
+
+ private:
+  static constexpr uint64_t kSegmentBytes = 8900;
+  static constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
+
+  void schedule_step(Duration delay, Callback<> step);
+  void send_segments();
+  void handle_loss();
+  void handle_arrival(uint64_t byte_count);
+
+  EventQueue& queue_;
+  const std::shared_ptr<SimulatedLink> source_;
+  const std::shared_ptr<SimulatedLink> target_;
+  const Duration latency_;
+  Callback<> on_arrival_;
+  // Stream offsets, in descending order.
+  uint64_t written_bytes_ = 0;
+  uint64_t sendable_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  uint64_t arrived_bytes_ = 0;
+
+  uint64_t window_bytes_ = 10 * kSegmentBytes;
+  uint64_t slow_start_limit_bytes_ = UINT64_MAX;
+  uint64_t recovery_offset_ = 0;  // Losses before it arrives reduce the window only once.
+  Duration retransmission_timeout_ = kMinRetransmissionTimeout;
+  bool is_awaiting_timeout_ = false;
+};
+
+}  // namespace epochstore::simulation
