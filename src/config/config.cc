@@ -14,6 +14,7 @@
 #include "config/address.h"
 #include "config/key_depth.h"
 #include "config/setting_table.h"
+#include "config/spelling.h"
 #include "config/table_reader.h"
 
 namespace epochstore {
@@ -236,10 +237,13 @@ std::string format_config(const Config& config) {
 }
 
 Status check_distinct_addresses(const Config& config) {
-  std::set<std::string_view> addresses;
+  std::set<std::pair<std::string, uint16_t>> addresses;
   for (const auto* nodes : {&config.coordinators, &config.servers}) {
     for (const NodeConfig& node : *nodes) {
-      if (node.is_removed || addresses.insert(node.address).second) continue;
+      const auto address = split_address(node.address);
+      RETURN_IF_ERROR(address);
+      if (node.is_removed || addresses.emplace(normalize_host(address->host), address->port).second)
+        continue;
       return make_error(ErrorCode::kInvalidArgument, "two nodes have the address {}", node.address);
     }
   }
@@ -298,6 +302,7 @@ Status validate_topology(const Config& config) {
     return make_error(ErrorCode::kInvalidArgument, "coordinator count is {}: expected 1, 3, 5 or 7",
                       config.coordinators.size());
   }
+  RETURN_IF_ERROR(check_spellings(config.servers));
   std::set<std::string_view> failure_domains;
   for (const NodeConfig& server : config.servers) failure_domains.insert(server.failure_domain);
   if (failure_domains.size() < 3) {
@@ -326,6 +331,7 @@ Config generate_config(const fs::path& directory) {
 
 Status save_new_config(const Config& config) {
   RETURN_IF_ERROR(validate_topology(config));
+  RETURN_IF_ERROR(check_host_addresses(config.servers));
   RETURN_IF_ERROR(validate_settings(config.settings));
   RETURN_IF_ERROR(ensure_directory(config.path.parent_path()));
   const auto lock = lock_directory(config.path.parent_path());

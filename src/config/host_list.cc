@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
-#include <set>
 #include <sstream>
 
 #include "common/error.h"
 #include "config/address.h"
+#include "config/spelling.h"
 
 namespace epochstore {
 namespace {
@@ -62,7 +62,7 @@ Result<std::vector<Host>> parse_host_list(std::string_view text) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::istringstream lines{std::string(text)};
   std::vector<Host> hosts;
-  std::set<std::string> names;
+  std::multimap<std::string, std::string> names_by_first_label;
   std::string line;
   for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     std::istringstream stream(line.substr(0, line.find('#')));
@@ -76,10 +76,18 @@ Result<std::vector<Host>> parse_host_list(std::string_view text) {
                         "'-' and '_', with LF or CRLF line endings, but found {:?}",
                         line_number, line.substr(0, 80));
     }
-    if (!names.insert(fields.front()).second) {
-      return make_error(ErrorCode::kInvalidArgument, "line {}: host {} is listed twice",
-                        line_number, fields.front());
+    const std::string name = normalize_host(fields.front());
+    // The first label of an IP address is no name.
+    const std::string label = name.find_first_not_of("0123456789.") == std::string::npos
+                                  ? name
+                                  : name.substr(0, name.find('.'));
+    for (auto [other, end] = names_by_first_label.equal_range(label); other != end; ++other) {
+      if (!is_same_host(other->second, name)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {}: host {} is listed twice, first as {}", line_number,
+                        fields.front(), other->second);
     }
+    names_by_first_label.emplace(label, fields.front());
     hosts.push_back({fields.front(), fields.back()});
   }
   if (hosts.empty()) return make_error(ErrorCode::kInvalidArgument, "the host list is empty");
