@@ -76,6 +76,7 @@ class Epoch {
   // after kTimeout or kInterrupted the outcome is unknown, and another call waits for it again.
   Result<CommitResult> commit();
   // The outcome counts as observed (see EpochOptions::independent) once Future::get() returns it.
+  // A failure that is never observed is printed on standard error; exit() waits for the decision.
   Future<Result<CommitResult>> commit_async();
   // Aborts the epoch for all ranks. Fails with kEpochClosed if it has committed.
   Status abort(std::string_view reason = "abort() was called");

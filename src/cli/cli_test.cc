@@ -12,10 +12,10 @@
 #include "cli/exposition.h"
 #include "cli/npy.h"
 #include "cli/output.h"
-#include "cli/process_liveness.h"
 #include "cli/slabs.h"
 #include "cluster/problems.h"
 #include "protocol/problem.h"
+#include "protocol/process_liveness.h"
 
 namespace epochstore::cli {
 namespace {
@@ -171,6 +171,7 @@ TEST(ClusterReportTest, EstimatesTheRemainingRebuildTime) {
 wire::ProcessIdentity read_identity(pid_t pid) {
   wire::ProcessIdentity identity;
   identity.set_pid(static_cast<uint32_t>(pid));
+  std::ifstream("/proc/sys/kernel/hostname") >> *identity.mutable_host();
   std::ifstream("/proc/sys/kernel/random/boot_id") >> *identity.mutable_boot_id();
   struct stat file_status{};
   ::stat("/proc/self/ns/pid", &file_status);
@@ -203,6 +204,9 @@ TEST(ProcessLivenessTest, OnlyAnExitedProcessOfThisHostIsDead) {
   auto other_host = identity;
   other_host.set_boot_id("another boot");
   EXPECT_FALSE(is_proven_dead(other_host));
+  auto cloned_host = identity;
+  cloned_host.set_host(identity.host() + "-clone");
+  EXPECT_FALSE(is_proven_dead(cloned_host));
   auto other_namespace = identity;
   other_namespace.set_pid_namespace(identity.pid_namespace() + 1);
   EXPECT_FALSE(is_proven_dead(other_namespace));

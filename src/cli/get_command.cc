@@ -1,12 +1,11 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <fstream>
-#include <iostream>
 
 #include "cli/data_access.h"
 #include "cli/npy.h"
 #include "cli/output.h"
+#include "cli/output_file.h"
 #include "cli/slabs.h"
 
 namespace epochstore::cli {
@@ -23,18 +22,6 @@ struct GetArguments {
 
 bool writes_to_terminal(const GetArguments& arguments) {
   return arguments.output_path == "-" && ::isatty(STDOUT_FILENO) != 0;
-}
-
-// Opens the output only now, so that a failed lookup leaves an existing file unchanged.
-Status write_output(const std::string& path, const std::function<Status(std::ostream&)>& write) {
-  std::ofstream file;
-  if (path != "-") file.open(path, std::ios::binary);
-  std::ostream& output = path == "-" ? std::cout : file;
-  if (!output) return make_system_error(errno, "open " + path);
-  Status status = write(output);
-  if (output.flush() && file.is_open()) file.close();
-  if (output) return status;
-  return make_system_error(errno, path == "-" ? "write standard output" : "write " + path);
 }
 
 Status get_value(const Snapshot& snapshot, const GetArguments& arguments, const std::string& key) {

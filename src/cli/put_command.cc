@@ -17,7 +17,7 @@ struct PutArguments {
   std::string object;
   std::optional<std::string> key;
   std::optional<std::string> value;
-  std::string input_path = "/dev/stdin";
+  std::string input_path = "-";
   std::optional<uint64_t> epoch;
   Shape start;
   bool replaces_object = false;
@@ -56,9 +56,19 @@ Status write_epoch(Session& session, const PutArguments& arguments,
   return {};
 }
 
+// Opening such a path would read a regular file from its start, whatever was consumed before.
+bool is_standard_input(const std::string& path) {
+  return path == "/dev/stdin" || path == "/dev/fd/0" || path == "/proc/self/fd/0";
+}
+
+Result<std::string> read_value(const PutArguments& arguments) {
+  if (arguments.value) return *arguments.value;
+  if (arguments.input_path == "-") return read_all(STDIN_FILENO, kMaxValueBytes, "standard input");
+  return read_whole_file(arguments.input_path, kMaxValueBytes);
+}
+
 Status put_value(Session& session, const PutArguments& arguments, const std::string& key) {
-  const auto value = arguments.value ? Result(*arguments.value)
-                                     : read_whole_file(arguments.input_path, kMaxValueBytes);
+  const auto value = read_value(arguments);
   RETURN_IF_ERROR(value);
   return write_epoch(session, arguments, [&](Epoch& epoch) -> Status {
     auto writer = epoch.require_key_value(arguments.object);
@@ -127,7 +137,9 @@ Result<ArrayWriter> open_target_array(Epoch& epoch, const PutArguments& argument
 }
 
 Status put_array(Session& session, const PutArguments& arguments) {
-  std::ifstream input(arguments.input_path, std::ios::binary);
+  std::ifstream file;
+  if (arguments.input_path != "-") file.open(arguments.input_path, std::ios::binary);
+  std::istream& input = arguments.input_path == "-" ? std::cin : file;
   if (!input) return make_system_error(errno, "open " + arguments.input_path);
   const auto header = read_npy_header(input);
   RETURN_IF_ERROR(header);
@@ -161,7 +173,7 @@ void add_put_command(CommandTable& table) {
   add_index_option(parser, "--start", arguments.start, "Write into an existing array, as 0,10,20");
   parser.add_option("key", arguments.key, "For a key-value object")->excludes("--start");
   parser.add_option("-i,--input", arguments.input_path, "Default: standard input")
-      ->transform([](const std::string& path) { return path == "-" ? "/dev/stdin" : path; });
+      ->transform([](const std::string& path) { return is_standard_input(path) ? "-" : path; });
   parser.add_option("value", arguments.value, "Default: the input's bytes")->excludes("--input");
   add_number(parser, "--epoch", arguments.epoch, "Default: the next unused number", 1, kMaxEpoch);
   parser.add_flag("--replace", arguments.replaces_object, "Delete the object first")

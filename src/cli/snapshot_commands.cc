@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
-#include "cli/process_liveness.h"
 #include "epochstore/limits.h"
+#include "protocol/process_liveness.h"
 
 namespace epochstore::cli {
 namespace {
@@ -43,6 +43,13 @@ Status release_pin(Session& session, uint64_t container_id, const wire::PinInfo&
   return session.call_leader(std::move(request)).status();
 }
 
+Status prune_pin(Session& session, uint64_t container_id, const wire::PinInfo& pin) {
+  wire::Message request;
+  request.mutable_prune_pins()->set_container(container_id);
+  request.mutable_prune_pins()->add_pins(pin.pin());
+  return session.call_leader(std::move(request)).status();
+}
+
 // Prints the pins for which `visit` returns true.
 Status scan_pins(Session& session, const ScanArguments& arguments,
                  const std::function<Result<bool>(uint64_t, const wire::PinInfo&)>& visit) {
@@ -72,9 +79,9 @@ Status run_list(Session& session, const ScanArguments& arguments) {
 Status run_prune(Session& session, const ScanArguments& arguments) {
   return scan_pins(session, arguments,
                    [&](uint64_t container_id, const wire::PinInfo& pin) -> Result<bool> {
-                     if (pin.pin() == 0 || !is_proven_dead(pin.holder())) return false;
+                     if (!pin.can_prune() || !is_proven_dead(pin.holder())) return false;
                      if (!arguments.is_dry_run) {
-                       RETURN_IF_ERROR(release_pin(session, container_id, pin));
+                       RETURN_IF_ERROR(prune_pin(session, container_id, pin));
                      }
                      return true;
                    });

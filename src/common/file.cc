@@ -38,19 +38,23 @@ Result<ScopedDescriptor> open_file(const std::filesystem::path& path, int flags,
 Result<std::string> read_whole_file(const std::filesystem::path& path, size_t max_bytes) {
   const auto file = open_file(path, O_RDONLY);
   RETURN_IF_ERROR(file);
+  return read_all(file->get(), max_bytes, path.native());
+}
+
+Result<std::string> read_all(int descriptor, size_t max_bytes, const std::string& description) {
   std::string contents;
   std::array<char, 65536> block;
   while (contents.size() <= max_bytes) {
-    const ssize_t byte_count = ::read(file->get(), block.data(), block.size());
+    const ssize_t byte_count = ::read(descriptor, block.data(), block.size());
     if (byte_count == 0) return contents;
     if (byte_count > 0) {
       contents.append(block.data(), static_cast<size_t>(byte_count));
     } else if (errno != EINTR) {
-      return make_system_error(errno, "read " + path.native());
+      return make_system_error(errno, "read " + description);
     }
   }
   return make_error(ErrorCode::kLimitExceeded, "{} is larger than the limit of {} bytes",
-                    path.native(), max_bytes);
+                    description, max_bytes);
 }
 
 Status write_all(int descriptor, std::string_view bytes, std::string_view description) {

@@ -37,6 +37,8 @@ class ScopedDescriptor {
 Result<ScopedDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0);
 // Reads until the end of the file. Fails with kLimitExceeded beyond `max_bytes`.
 Result<std::string> read_whole_file(const std::filesystem::path& path, size_t max_bytes);
+// The same, from the descriptor's current offset.
+Result<std::string> read_all(int descriptor, size_t max_bytes, const std::string& description);
 Status write_all(int descriptor, std::string_view bytes, std::string_view description);
 // Durably replaces `path`; a concurrent reader sees the old or the new contents.
 Status replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode);

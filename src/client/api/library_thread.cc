@@ -9,6 +9,7 @@
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
 #include "config/config.h"
+#include "protocol/process_liveness.h"
 #include "runtime/system_runtime.h"
 
 namespace epochstore {
@@ -86,7 +87,7 @@ class Client::State::Loop : public client::Dispatcher {
         direct_dispatcher_(*runtime_),
         core_(*runtime_, config.get_cluster_definition(),
               client::CoreOptions{options.write_buffer_bytes, options.unreachable_timeout,
-                                  client::get_process_identity()},
+                                  client::get_process_identity(), is_proven_dead},
               this) {}
 
   client::ClientCore& get_core() { return core_; }

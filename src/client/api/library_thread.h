@@ -13,6 +13,10 @@
 // calls.
 namespace epochstore {
 
+namespace client {
+class CommitWatch;
+}
+
 // Takes `object` without ever running its destructor.
 template <typename T>
 void leak_object(T object) {
@@ -37,6 +41,8 @@ struct Client::State {
   // In a forked child the library thread does not exist, and its locks may be held.
   bool is_forked() const;
   Status check_process() const;
+  // Also fails on the library thread.
+  Status check_blocking_call() const;
 
   // Runs `task` on the calling thread, which blocks wherever the task waits for the loop.
   template <typename T>
@@ -69,7 +75,6 @@ struct Client::State {
     future.set_value(std::move(result));
   }
 
-  Status check_blocking_call() const;
   void spawn(Task<> task) const;
 
   std::shared_ptr<Loop> loop_;
@@ -101,6 +106,8 @@ struct OwnedByClient {
 
 struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>> {
   using OwnedByClient::OwnedByClient;
+
+  std::shared_ptr<client::CommitWatch> commit_watch;  // Set by commit_async().
 };
 
 struct Snapshot::State : OwnedByClient<std::shared_ptr<client::SnapshotReader>> {

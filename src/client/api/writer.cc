@@ -1,5 +1,6 @@
 #include "epochstore/writer.h"
 
+#include "client/api/commit_watch.h"
 #include "client/api/library_thread.h"
 #include "client/write/epoch_tracker.h"
 
@@ -108,15 +109,22 @@ Status Epoch::delete_attribute(std::string_view object_name, std::string_view na
   return state_->client->run(state_->object->delete_attribute(object_name, name));
 }
 
-Result<CommitResult> Epoch::commit() { return state_->client->run(state_->object->commit()); }
+Result<CommitResult> Epoch::commit() {
+  Result<CommitResult> outcome = state_->client->run(state_->object->commit());
+  if (state_->commit_watch) state_->commit_watch->observe_outcome(outcome);
+  return outcome;
+}
 
 Future<Result<CommitResult>> Epoch::commit_async() {
-  if (!state_->client->is_forked()) state_->object->finish();
   const std::shared_ptr<client::RankSession>& session = state_->object->get_session();
-  return state_->client->run_async(
-      wait_for_decision(state_->client, session),
-      Future<Result<CommitResult>>(
-          [session](const Result<CommitResult>& outcome) { session->observe_outcome(outcome); }));
+  Future<Result<CommitResult>> future;
+  if (!state_->client->is_forked()) {
+    state_->object->finish();
+    auto& watch = state_->commit_watch;
+    if (!watch) watch = std::make_shared<client::CommitWatch>(state_->client, session);
+    future = client::CommitWatch::make_future(watch);
+  }
+  return state_->client->run_async(wait_for_decision(state_->client, session), std::move(future));
 }
 
 Status Epoch::abort(std::string_view reason) {

@@ -1,6 +1,7 @@
-#include "cli/process_liveness.h"
+#include "protocol/process_liveness.h"
 
 #include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include <cerrno>
 #include <csignal>
@@ -11,7 +12,7 @@
 
 #include "common/file.h"
 
-namespace epochstore::cli {
+namespace epochstore {
 namespace {
 
 // Returns 0 if the namespace file is missing or unreadable.
@@ -24,6 +25,9 @@ bool shares_pids_with(const wire::ProcessIdentity& process) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   const uint64_t pid_namespace = get_namespace_id("/proc/self/ns/pid");
+  // Machines that were cloned from one running image share a boot id.
+  utsname system{};
+  if (::uname(&system) != 0 || process.host() != system.nodename) return false;
   return !boot_id.empty() && boot_id == process.boot_id() && pid_namespace != 0 &&
          pid_namespace == process.pid_namespace();
 }
@@ -60,4 +64,4 @@ bool is_proven_dead(const wire::ProcessIdentity& process) {
          fields[kStartTime] != std::to_string(process.start_time_ticks());
 }
 
-}  // namespace epochstore::cli
+}  // namespace epochstore
