@@ -89,6 +89,9 @@ inline constexpr uint64_t kMaxTimeoutValue = 4'000'000'000;
 void add_cluster_commands(CommandTable& table);
 void add_node_process_commands(CommandTable& table);
 void add_membership_commands(CommandTable& table);
+// These two extend the groups `node` and `cluster`.
+void add_format_command(CommandTable& table);
+void add_rebuild_log_command(CommandTable& table);
 void add_container_commands(CommandTable& table);
 void add_epoch_commands(CommandTable& table);
 void add_snapshot_commands(CommandTable& table);

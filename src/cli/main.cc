@@ -40,6 +40,8 @@ Status run_command_line(int argument_count, char** arguments) {
   add_cluster_commands(table);
   add_node_process_commands(table);
   add_membership_commands(table);
+  add_format_command(table);
+  add_rebuild_log_command(table);
   add_container_commands(table);
   add_epoch_commands(table);
   add_snapshot_commands(table);

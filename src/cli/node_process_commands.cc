@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/command.h"
+#include "cluster/data_directories.h"
 #include "cluster/process.h"
 #include "common/version.h"
 #include "coordinator/coordinator.h"
@@ -126,6 +127,7 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   const auto config = load_config(session.get_config_path());
   RETURN_IF_ERROR(config);
   RETURN_IF_ERROR(check_node_config(*config, options.node));
+  RETURN_IF_ERROR(check_data_directory(*config, options.node));
   retain_freed_memory(config->settings.server_memory_bytes / 4);
   reserve_descriptor_table();
   std::signal(SIGPIPE, SIG_IGN);

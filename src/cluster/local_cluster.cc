@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "cluster/data_directories.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "common/error.h"
@@ -22,10 +23,6 @@ using Clock = std::chrono::steady_clock;
 constexpr int kMaxStartAttemptCount = 3;
 
 std::string format_loopback_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
-
-fs::path get_default_data_directory(const Config& config, NodeId node) {
-  return config.path.parent_path() / "data" / get_node_name(node);
-}
 
 std::string read_last_line(const fs::path& path) {
   std::ifstream stream(path);
@@ -63,6 +60,10 @@ class ProcessCluster final : public LocalCluster {
     std::map<NodeId, int> retry_counts;
     return poll_health(timeout, [&](const ClusterHealth& health) -> Status {
       if (on_poll) on_poll(health);
+      for (const wire::Problem& problem : health.problems) {
+        if (problem.kind() != "log_missing" && problem.kind() != "log_stale") continue;
+        return make_error(ErrorCode::kUnavailable, "{}: {}", problem.cause(), problem.remedy());
+      }
       for (const NodeHealth& node : health.nodes) {
         if (node.status.is_ok() || !is_local_node(node.id) || get_pid(node.id)) continue;
         if (++retry_counts[node.id] == kMaxStartAttemptCount) return describe_exit(node.id);
@@ -122,7 +123,9 @@ class ProcessCluster final : public LocalCluster {
     RETURN_IF_ERROR(register_server(node, server));
     RETURN_IF_ERROR(save_config(extended_config));
     config_ = std::move(extended_config);
-    if (is_local_node(node)) RETURN_IF_ERROR(start_node(node));
+    if (!is_local_node(node)) return node;
+    RETURN_IF_ERROR(format_data_directory(config_, node));
+    RETURN_IF_ERROR(start_node(node));
     return node;
   }
 

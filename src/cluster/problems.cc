@@ -12,6 +12,9 @@ using Problems = std::vector<wire::Problem>;
 std::string describe_leader_remedy(const ClusterHealth& health) {
   std::vector<std::string> down_names;
   for (const NodeHealth& node : health.nodes) {
+    if (node.status.is_ok() && node.status->has_no_log() && !node.status->problems().empty()) {
+      return node.status->problems(0).remedy();
+    }
     if (node.id.role == Role::kCoordinator && !node.status.is_ok()) {
       down_names.push_back(get_node_name(node.id));
     }

@@ -83,6 +83,29 @@ class RaftLog final : public ReplicatedLog {
     enqueue_message({voter, std::move(message)});
   }
 
+  bool is_empty() const override { return state_.get_position() == kInitialPosition; }
+
+  Status install_first_snapshot(uint64_t index, std::string snapshot) override {
+    EPOCHSTORE_CHECK(is_empty());
+    if (index <= kInitialPosition.index || index > kNoIndex / 2) {
+      return make_error(ErrorCode::kInvalidArgument, "log_index {} is out of range", index);
+    }
+    core_.reset();
+    wire::Snapshot first;
+    first.set_index(index);
+    first.set_term(index);
+    first.set_state(std::move(snapshot));
+    state_.replace_with_snapshot(std::move(first));
+    state_.term = std::max(state_.term + 1, index);
+    state_.voted_for = 0;
+    needs_replacement_ = true;
+    has_new_term_ = false;
+    recovery_.emplace(options_.voter, options_.voter_count, state_.get_position(),
+                      runtime_.generate_random());
+    start_writing();
+    return {};
+  }
+
   std::optional<uint32_t> get_leader() const override {
     return core_ ? core_->get_leader() : std::nullopt;
   }
@@ -246,7 +269,7 @@ class RaftLog final : public ReplicatedLog {
     const bool is_timeout_due = core_ && core_->get_time_to_timeout() <= Duration::zero();
     if (recovery_ || (is_timeout_due && !is_term_confirmed())) {
       send_probes();
-    } else if (!is_installing_) {
+    } else if (!is_installing_ && (!is_empty() || listener_.may_create_log())) {
       if (is_timeout_due) {
         core_->handle_timeout();
         handle_core_output();

@@ -28,6 +28,8 @@ class LogListener {
   virtual void change_leadership(bool is_leader) = 0;
   // Delivery may fail. The receiver passes `message` to receive_message().
   virtual void send_message(uint32_t voter, std::string message) = 0;
+  // While this is false, a voter with an empty log starts no election.
+  virtual bool may_create_log() const = 0;
 };
 
 struct LogOptions {
@@ -54,6 +56,11 @@ class ReplicatedLog {
   // Asks `voter` to start an election. No effect unless this voter leads and that one has its
   // whole log, so the caller repeats it.
   virtual void hand_over_leadership(uint32_t voter) = 0;
+
+  // Whether this voter has never stored an entry or a snapshot.
+  virtual bool is_empty() const = 0;
+  // Restarts an empty voter as if its disk held `snapshot`, with `index` as both index and term.
+  virtual Status install_first_snapshot(uint64_t index, std::string snapshot) = 0;
 
   virtual std::optional<uint32_t> get_leader() const = 0;
   // Empty once recovery has ended; before that, what it waits for.

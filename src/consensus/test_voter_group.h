@@ -109,6 +109,8 @@ class VoterGroup {
       EXPECT_NE(std::exchange(is_leader_, is_leader), is_leader);
       submitted_commands_.clear();
     }
+    bool may_create_log() const override { return true; }
+
     void send_message(uint32_t voter, std::string message) override {
       Voter& target = group_.get_voter(voter);
       if (group_.should_drop) {

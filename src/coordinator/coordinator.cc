@@ -2,10 +2,12 @@
 
 #include "common/error.h"
 #include "consensus/replicated_log.h"
+#include "coordinator/creation_guard.h"
 #include "coordinator/handover_policy.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader/connection_table.h"
 #include "coordinator/peer_links.h"
+#include "coordinator/rebuild/log_installer.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -51,8 +53,12 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
     if (const auto contact = identify_contact(requester, message)) record_contact(*contact);
-    const bool is_local = message.has_consensus() || message.has_get_node_status();
+    const bool is_local =
+        message.has_consensus() || message.has_install_log() || message.has_get_node_status();
     if (!is_local && !leader_) {
+      if (message.has_register_server() && requester.principal.access == Access::kCluster) {
+        creation_.record_registration(message.register_server());
+      }
       if (message.has_server_report()) connections_.close_connection(requester.connection);
       connections_.send_response(requester, make_redirect());
     } else if (Status status = state_.authorize_request(requester.principal, message);
@@ -61,6 +67,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       connections_.send_response(requester, std::move(status));
     } else if (message.has_consensus()) {
       log_->receive_message(message.consensus());
+    } else if (message.has_install_log()) {
+      connections_.send_response(requester, install_log(message.install_log()));
     } else if (message.has_redirect_report()) {
       handle_redirect_report(message.redirect_report());
     } else if (message.has_get_node_status()) {
@@ -68,6 +76,13 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     } else {
       leader_->handle_request(requester, std::move(message));
     }
+  }
+
+  Reply install_log(const wire::InstallLogRequest& part) {
+    RETURN_IF_ERROR(installer_.add_part(part, *log_));
+    wire::Message reply;
+    reply.mutable_empty();
+    return reply;
   }
 
   // See HandoverPolicy. A new writer's first request is for the cluster map.
@@ -142,6 +157,15 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     status.set_is_ready(!recovery);
     status.set_is_leader(leader_ != nullptr);
     status.set_detail(recovery.value_or(""));
+    status.set_has_no_log(log_->is_empty());
+    if (log_->is_empty() && !recovery && !log_->get_leader())
+      creation_.describe_missing_log(status);
+    if (leader_ && leader_->is_log_stale()) {
+      *status.add_problems() = make_problem(
+          "log_stale", "refuses clients, because its log lacks the state that the servers hold",
+          "restart the coordinators on their current data directories; if those are lost, start "
+          "them on empty ones and run `epochstore cluster rebuild-log`");
+    }
     runtime_.get_metrics().set_gauge("applied_log_index", static_cast<double>(applied_index_));
     for (const auto& [name, value] : runtime_.get_metrics().get_values()) {
       auto& metric = *status.add_metrics();
@@ -171,6 +195,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     for (const stored::Command& next : entry.commands()) {
       replies.push_back(state_.apply_command(next, entry.unix_ms(), changes));
     }
+    state_.end_entry(entry.leadership(), changes);
     applied_index_ = index;
     if (leader_) leader_->handle_entry(std::move(replies), changes);
   }
@@ -199,6 +224,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                                        connections_, *log_);
   }
 
+  bool may_create_log() const override { return creation_.may_create_log(); }
+
   void send_message(uint32_t voter, std::string bytes) override {
     wire::Message message;
     message.set_consensus(std::move(bytes));
@@ -212,6 +239,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
 
   Runtime& runtime_;
   const CoordinatorOptions options_;
+  CreationGuard creation_{options_.cluster.initial_servers.size()};
+  LogInstaller installer_;
   StateMachine state_;
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;

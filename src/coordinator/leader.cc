@@ -62,6 +62,8 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
     context_.connections.close_connection(requester.connection);
   } else if (request.has_register_server()) {
     register_server(requester, request.register_server());
+  } else if (is_log_stale() && !request.has_get_cluster_status()) {
+    context_.connections.send_response(requester, staleness_.make_refusal());
   } else if (get_request_traits(request)->is_logged) {
     propose_request(requester, std::move(request));
   } else {
@@ -128,6 +130,7 @@ void Leader::register_server(const Requester& requester,
   *registration.mutable_request() = request;
   registration.set_allow_takeover(!monitor_.has_reported_incarnation(request.server()));
   context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
+    staleness_.record_registration(request.server(), reply.status());
     if (reply.is_ok()) {
       open_session(requester, request);
     } else {
@@ -238,7 +241,8 @@ void Leader::handle_tick() {
   context_.clock.handle_tick();
   monitor_.handle_tick();
   leases_.handle_tick(monitor_.is_every_server_silent());
-  if (map_version_ != 0) membership_.handle_tick();
+  staleness_.handle_tick();
+  if (map_version_ != 0 && !is_log_stale()) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());
   pins_.handle_tick();
   pruner_.propose_drops();

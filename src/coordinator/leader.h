@@ -8,6 +8,7 @@
 #include "coordinator/leader/active_run_monitor.h"
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/pin_monitor.h"
+#include "coordinator/leader/stale_log_detector.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
 
@@ -27,6 +28,7 @@ class Leader {
   std::optional<uint32_t> find_server(ConnectionId connection) const {
     return sessions_.find_server(connection);
   }
+  bool is_log_stale() const { return staleness_.is_log_stale(); }
   void handle_close(ConnectionId connection);
   // Called after each of this leader's entries has applied.
   void handle_entry(std::vector<Reply> replies, const Changes& changes);
@@ -46,6 +48,7 @@ class Leader {
 
   LeaderContext context_;
   uint64_t map_version_;
+  StaleLogDetector staleness_{context_};
   ServerMonitor monitor_;
   ServerSessions sessions_;
   CommitDriver commits_;

@@ -129,6 +129,7 @@ class ClusterTest(CliTestCase):
         self.assertEqual(self.run_json(*arguments, "--servers-per-host", 2)["server_count"], 6)
         self.assertIn("exists", self.run_command(*arguments, exit_code=1))
         self.stop_cluster_on_cleanup("site")
+        self.assertEqual(len(self.run_json("node", "format", "--all", "--directory", "site")), 9)
         started = self.run_json("cluster", "up", "--directory", "site")
         self.assertEqual(started["local_node_count"], 9)
 

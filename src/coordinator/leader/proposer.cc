@@ -49,6 +49,7 @@ void Proposer::submit_batches() {
   while (in_flight_count_ < std::min(batches_.size(), kMaxInFlightCount)) {
     stored::LogEntry entry = std::move(batches_[in_flight_count_++].entry);
     entry.set_format_version(kFormatVersion);
+    entry.set_leadership(leadership_);
     entry.set_uptime_ms(get_uptime_ms_());
     next_replication_uptime_ms_ = entry.uptime_ms() + kUptimeReplicationIntervalMs;
     entry.set_unix_ms(runtime_.get_unix_milliseconds());

@@ -44,6 +44,7 @@ class Proposer {
 
   Runtime& runtime_;
   consensus::ReplicatedLog& log_;
+  const uint64_t leadership_ = runtime_.generate_random() | 1;  // See wire::LogRevision.
   std::function<uint64_t()> get_uptime_ms_;
   uint64_t next_replication_uptime_ms_ = 0;
   std::deque<Batch> batches_;  // The first `in_flight_count_` are submitted.

@@ -6,6 +6,8 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
+// A rebuild of the log needs those that a server's record lags behind the newest one.
+constexpr size_t kRecordedCommitRangeCount = 16;
 
 // An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
 // one serialization.
@@ -55,6 +57,7 @@ wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t 
                      .map_version = known_map_version};
   for (const auto& [id, container] : context_.state.get_containers()) {
     everything.changed_containers.insert(id);
+    everything.snapshot_containers.insert(id);
   }
   for (const auto& [id, credential] : context_.state.get_credentials()) {
     if (credential.is_revoked()) everything.revoked_credentials.push_back(id);
@@ -94,6 +97,9 @@ const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
 void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
   map_changes_.record_map(context_.get_membership().get_map());
   for (const uint64_t container : changes.containers) publish_container(container);
+  for (const uint64_t container : changes.snapshot_containers) {
+    for (auto& [server, session] : sessions_) session.snapshot_containers.insert(container);
+  }
   for (const uint32_t server : changes.servers) {
     for (const auto& [id, container] : context_.state.get_containers()) {
       publish_container(id, server);
@@ -136,6 +142,7 @@ void ServerSessions::send_directives() {
     channel->send(make_directive(server, *session, /*is_complete=*/false));
     session->map_version = context_.get_membership().get_map().version();
     session->changed_containers.clear();
+    session->snapshot_containers.clear();
     session->revoked_credentials.clear();
   }
 }
@@ -148,6 +155,9 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
   directive.set_is_complete(is_complete);
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
+  *directive.mutable_revision() = context_.state.get_revision();
+  directive.set_min_credential(context_.state.get_min_credential());
+  directive.set_next_credential(context_.state.get_next_credential());
   if (session.map_version != context_.get_membership().get_map().version()) {
     if (!is_complete && map_changes_.can_make_delta(session.map_version)) {
       add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
@@ -158,7 +168,7 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
   }
   for (const uint64_t id : session.changed_containers) {
     if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
-      add_container(server, *container, directive);
+      add_container(server, *container, session.snapshot_containers.contains(id), directive);
     } else {
       directive.add_deleted_containers(id);
     }
@@ -169,7 +179,7 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
 }
 
 void ServerSessions::add_container(uint32_t server, const Container& container,
-                                   wire::Directive& directive) {
+                                   bool include_snapshots, wire::Directive& directive) {
   wire::ContainerDirective& output = *directive.add_containers();
   output.set_container(container.get_id());
   output.set_highest_committed_epoch(container.get_committed_epoch());
@@ -185,6 +195,17 @@ void ServerSessions::add_container(uint32_t server, const Container& container,
     }
   }
   add_seals_(server, container, output);
+
+  *output.mutable_info() = container.get_info();
+  *output.mutable_total() = encode_digest(container.get_total_digest());
+  for (auto& range : container.get_outcomes().list_committed_ranges(kRecordedCommitRangeCount)) {
+    *output.add_committed_epochs() = std::move(range);
+  }
+  if (!include_snapshots) return;
+  wire::PinList& snapshots = *output.mutable_named_snapshots();
+  for (const auto& [name, snapshot] : container.get_retention().get_named_snapshots()) {
+    *snapshots.add_pins() = snapshot;
+  }
 }
 
 }  // namespace epochstore::coordinator

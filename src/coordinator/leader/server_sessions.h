@@ -47,12 +47,14 @@ class ServerSessions {
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
     std::set<uint64_t> changed_containers;
+    std::set<uint64_t> snapshot_containers;  // As in Changes.
     std::vector<uint64_t> revoked_credentials;
   };
 
   void send_directives();
   wire::Message make_directive(uint32_t server, const Session& session, bool is_complete);
-  void add_container(uint32_t server, const Container& container, wire::Directive& directive);
+  void add_container(uint32_t server, const Container& container, bool include_snapshots,
+                     wire::Directive& directive);
   const std::string& encode_map();
   const std::string& encode_map_delta(uint64_t base_version);
 

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/lookup.h"
 #include "coordinator/state/validation.h"
+#include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -80,6 +81,7 @@ Container::Container(const stored::Container& saved)
       ownership_(saved.ownership()) {
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
+  total_digest_ = decode_digest(saved.total());
 }
 
 stored::Container Container::save_state() const {
@@ -91,6 +93,7 @@ stored::Container Container::save_state() const {
   *saved.mutable_write_history() = write_history_.save_state();
   *saved.mutable_ownership() = ownership_.get_state();
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
+  *saved.mutable_total() = encode_digest(total_digest_);
   return saved;
 }
 
@@ -263,6 +266,9 @@ void Container::end_legacy_epochs(ApplyContext& context) {
     abort_with_dependents(std::move(info), context);
   }
   info_.set_last_legacy_epoch(info_.highest_committed_epoch());
+  // So far they cover the entries after this coordinator's snapshot, which differs from its peers'.
+  total_digest_ = {};
+  for (auto& [group, history] : histories_) history.clear_total();
   context.changes.containers.insert(get_id());
 }
 
@@ -324,9 +330,8 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   for (const auto& certificate : command.certificates()) {
     wire::GroupHistory& history = histories_[certificate.group()];
     history.set_group(certificate.group());
-    auto& commit = *history.add_digests();
-    commit.set_epoch(command.epoch());
-    *commit.mutable_digest() = certificate.digest();
+    append_commit(command.epoch(), certificate.digest(), history);
+    total_digest_ += decode_digest(certificate.digest());
   }
   record_writes(command.epoch(), epoch);
   info_.set_highest_committed_epoch(command.epoch());
@@ -344,14 +349,7 @@ Status Container::drop_digests(const stored::DropDigests& command) {
   }
   for (int index = 0; index < command.groups_size(); ++index) {
     wire::GroupHistory* history = find_or_null(histories_, command.groups(index));
-    if (!history) continue;
-    int drop_count = 0;
-    for (const auto& commit : history->digests()) {
-      if (commit.epoch() > command.through_epochs(index)) break;
-      history->set_digest_floor(commit.epoch());
-      ++drop_count;
-    }
-    history->mutable_digests()->DeleteSubrange(0, drop_count);
+    if (history) drop_digests_through(command.through_epochs(index), *history);
   }
   return {};
 }

@@ -26,6 +26,7 @@ struct EpochId {
 struct Changes {
   std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
   std::set<uint32_t> servers;     // They joined or left a group.
+  std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
   std::vector<EpochId> sealed_epochs;
   std::vector<EpochId> decided_epochs;
   std::vector<uint64_t> revoked_credentials;
@@ -98,6 +99,10 @@ class Container {
   const Retention& get_retention() const { return retention_; }
   // By group; only groups that were ever written.
   const std::map<uint32_t, wire::GroupHistory>& get_histories() const { return histories_; }
+  // Without the epoch lists of describe_container().
+  const wire::ContainerInfo& get_info() const { return info_; }
+  // See wire::ContainerDirective::total.
+  const Digest& get_total_digest() const { return total_digest_; }
 
  private:
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
@@ -124,6 +129,7 @@ class Container {
   WriteHistory write_history_;
   Ownership ownership_;
   std::map<uint32_t, wire::GroupHistory> histories_;
+  Digest total_digest_;
 };
 
 }  // namespace epochstore::coordinator

@@ -114,16 +114,18 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
   retention_.add_named_snapshot(snapshot);
+  context.changes.containers.insert(get_id());
+  context.changes.snapshot_containers.insert(get_id());
   return snapshot;
 }
 
 Status Container::delete_named_snapshot(const std::string& name, ApplyContext& context) {
   RETURN_IF_ERROR(validate_name("snapshot name", name));
-  const size_t retained_count = retention_.get_retained_count();
   if (!retention_.delete_named_snapshot(name)) {
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
   }
-  note_retention_change(retained_count, context);
+  context.changes.containers.insert(get_id());
+  context.changes.snapshot_containers.insert(get_id());
   return {};
 }
 

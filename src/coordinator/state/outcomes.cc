@@ -97,6 +97,13 @@ std::vector<EpochNumber> Outcomes::list_recent_epochs(size_t max_count) const {
   return {epochs.end() - std::min(max_count, epochs.size()), epochs.end()};
 }
 
+std::vector<wire::EpochRange> Outcomes::list_committed_ranges(size_t max_count) const {
+  std::vector<wire::EpochRange> ranges(std::min(max_count, committed_.size()));
+  std::transform(std::prev(committed_.end(), std::ssize(ranges)), committed_.end(), ranges.begin(),
+                 encode_range);
+  return ranges;
+}
+
 std::vector<wire::EpochRange> Outcomes::list_aborted_above(EpochNumber epoch) const {
   std::vector<wire::EpochRange> ranges;
   for (auto range = aborted_.upper_bound(epoch); range != aborted_.end(); ++range) {

@@ -32,6 +32,8 @@ class Outcomes {
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
   // The last `max_count` decided epochs, in decision order.
   std::vector<EpochNumber> list_recent_epochs(size_t max_count) const;
+  // The highest `max_count` ranges, ascending.
+  std::vector<wire::EpochRange> list_committed_ranges(size_t max_count) const;
   std::vector<wire::EpochRange> list_aborted_above(EpochNumber epoch) const;
 
  private:

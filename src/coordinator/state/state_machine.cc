@@ -82,6 +82,8 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   }
   StateMachine state;
   state.format_version_ = saved.format_version();
+  state.lineage_ = Lineage(saved.lineage());
+  state.min_credential_ = saved.min_credential();
   state.membership_ = Membership(saved);
   for (const auto& container : saved.containers()) {
     state.containers_.try_emplace(container.info().id(), container);
@@ -101,6 +103,8 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
 std::string StateMachine::save_snapshot() const {
   stored::Snapshot saved;
   saved.set_format_version(format_version_);
+  *saved.mutable_lineage() = lineage_.save_state();
+  saved.set_min_credential(min_credential_);
   membership_.save_state(saved);
   for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
   saved.set_next_container(next_container_);
@@ -116,12 +120,22 @@ std::string StateMachine::save_snapshot() const {
 }
 
 void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes) {
+  counters_before_entry_ = {membership_.get_map().version(), next_credential_};
   const uint32_t previous_version = std::exchange(format_version_, format_version);
   if (previous_version > kLastLegacyFormatVersion || format_version <= kLastLegacyFormatVersion) {
     return;
   }
   ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
   for (auto& [id, container] : containers_) container.end_legacy_epochs(context);
+}
+
+void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
+  if (leadership == 0) return;  // An entry of an earlier format.
+  if (!changes.containers.empty() || !changes.revoked_credentials.empty() ||
+      get_revision().log_id() == 0 ||
+      counters_before_entry_ != std::pair(membership_.get_map().version(), next_credential_)) {
+    lineage_.add_revision(leadership);
+  }
 }
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
@@ -142,6 +156,7 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     case stored::Command::kFormat:
       return membership_.format_cluster(command.format());
     case stored::Command::kRegisterServer:
+      RETURN_IF_ERROR(lineage_.check_registration(command.register_server().request()));
       return membership_.register_server(command.register_server());
     case stored::Command::kChangeMembers:
       return membership_.change_members(
@@ -180,6 +195,9 @@ Status StateMachine::authorize_request(const Principal& principal, const Message
     return make_error(ErrorCode::kPermissionDenied, "credential {} {}", principal.credential_id,
                       reason);
   };
+  if (principal.credential_id < min_credential_) {
+    return refuse_request("was issued before the coordinators' log was rebuilt");
+  }
   const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
   if (credential && credential->is_revoked() &&
       !is_permitted_after_revocation(*credential, request)) {

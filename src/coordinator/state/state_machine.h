@@ -7,6 +7,7 @@
 
 #include "common/bounded_map.h"
 #include "coordinator/state/container.h"
+#include "coordinator/state/lineage.h"
 #include "coordinator/state/membership.h"
 
 namespace epochstore::coordinator {
@@ -38,6 +39,8 @@ class StateMachine {
   void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
   uint64_t get_uptime_ms() const { return uptime_ms_; }
   Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes);
+  // Follows the commands of each log entry. Adds a revision if servers must record the entry.
+  void end_entry(uint64_t leadership, const Changes& changes);
 
   // Checks that `principal` may send `request`.
   Status authorize_request(const Principal& principal, const wire::Message& request) const;
@@ -50,6 +53,9 @@ class StateMachine {
   Result<const Container*> get_container_by_name(const std::string& name) const;
   // Null if the epoch is not undecided.
   const OpenEpoch* find_open_epoch(EpochId id) const;
+  const wire::LogRevision& get_revision() const { return lineage_.get_revision(); }
+  uint64_t get_min_credential() const { return min_credential_; }
+  uint64_t get_next_credential() const { return next_credential_; }
   uint64_t get_next_container() const { return next_container_; }
   const std::map<uint64_t, wire::CredentialInfo>& get_credentials() const { return credentials_; }
 
@@ -69,11 +75,14 @@ class StateMachine {
   Status revoke_credential(uint64_t id, ApplyContext& context);
 
   uint32_t format_version_ = kFormatVersion;  // Of the last entry applied.
+  Lineage lineage_;
+  std::pair<uint64_t, uint64_t> counters_before_entry_;  // The map version and next_credential_.
   Membership membership_;
   std::map<uint64_t, Container> containers_;
   std::map<std::string, uint64_t> container_ids_;
   uint64_t next_container_ = 1;
   std::map<uint64_t, wire::CredentialInfo> credentials_;  // Of the existing containers.
+  uint64_t min_credential_ = 0;
   uint64_t next_credential_ = 1;
   uint64_t uptime_ms_ = 0;
   BoundedMap<wire::Message, kTokenResultCount> token_results_;

@@ -1,0 +1,186 @@
+#include "coordinator/rebuild/container_rebuild.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "coordinator/state/container.h"
+#include "protocol/container_record.h"
+#include "protocol/data/catalog.h"
+#include "protocol/data/digest.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using PendingDigests = std::map<EpochNumber, wire::Digest>;
+
+struct GroupState {
+  wire::GroupHistory history;
+  // A server recorded the history up to this epoch. The rest is inferred from pending batches.
+  EpochNumber recorded_through = 0;
+};
+
+// Replicas hold subsets of what the ranks sent, so only the largest digest can be the certified
+// one.
+PendingDigests find_pending_digests(const ContainerInventory& inventory, uint32_t group) {
+  PendingDigests digests;
+  const auto* replicas = find_or_null(inventory.replicas, group);
+  if (!replicas) return digests;
+  for (const auto& [server, replica] : *replicas) {
+    for (const wire::GroupHistory::Commit& pending : replica->pending_epochs()) {
+      wire::Digest& digest = digests[pending.epoch()];
+      if (pending.digest().batch_count() > digest.batch_count()) digest = pending.digest();
+    }
+  }
+  return digests;
+}
+
+// Returns the group's history in `record`, which may be null, followed by the commits after it.
+GroupState extend_history(const wire::ContainerDirective* record, uint32_t group,
+                          const wire::ContainerDirective& newest, const PendingDigests& pending) {
+  GroupState state;
+  state.history.set_group(group);
+  if (record) {
+    state.recorded_through = record->highest_committed_epoch();
+    const auto history = std::ranges::find(record->groups(), group, &wire::GroupHistory::group);
+    if (history != record->groups().end()) state.history = *history;
+  }
+  for (const auto& [epoch, digest] : pending) {
+    if (epoch > state.recorded_through && contains_epoch(newest.committed_epochs(), epoch)) {
+      append_commit(epoch, digest, state.history);
+    }
+  }
+  return state;
+}
+
+GroupState rebuild_group(const wire::ContainerDirective& newest,
+                         const ContainerInventory& inventory, uint32_t group,
+                         const std::vector<uint32_t>& servers) {
+  const PendingDigests pending = find_pending_digests(inventory, group);
+  std::vector<GroupState> states;
+  for (const uint32_t server : servers) {
+    const auto* record = find_or_null(inventory.records, server);
+    states.push_back(extend_history(record ? *record : nullptr, group, newest, pending));
+  }
+  GroupState result = std::ranges::max(states, {}, &GroupState::recorded_through);
+  // With the lowest floor, every member installs its pending batches instead of discarding them.
+  for (const GroupState& state : states) {
+    if (decode_digest(state.history.total()) == decode_digest(result.history.total()) &&
+        get_last_written(state.history) == get_last_written(result.history) &&
+        state.history.digest_floor() < result.history.digest_floor()) {
+      result.history.set_digest_floor(state.history.digest_floor());
+      *result.history.mutable_digests() = state.history.digests();
+    }
+  }
+  return result;
+}
+
+// Lists each epoch that the group's records do not cover with a digest that no batches match.
+// Replicas then keep their pending batches, and refuse to read those epochs until they have copied
+// them from a member that installed them.
+void block_unrecorded_epochs(const wire::ContainerDirective& newest, GroupState& state) {
+  std::set<EpochNumber> epochs(newest.retained_epochs().begin(), newest.retained_epochs().end());
+  auto& commits = *state.history.mutable_digests();
+  while (!commits.empty() && commits.rbegin()->epoch() > state.recorded_through) {
+    epochs.insert(commits.rbegin()->epoch());
+    commits.RemoveLast();
+  }
+  for (auto epoch = epochs.upper_bound(state.recorded_through); epoch != epochs.end(); ++epoch) {
+    wire::GroupHistory::Commit& commit = *commits.Add();
+    commit.set_epoch(*epoch);
+    commit.mutable_digest()->set_batch_count(std::numeric_limits<uint64_t>::max());
+  }
+}
+
+void rebuild_histories(const wire::ContainerDirective& newest, const ContainerInventory& inventory,
+                       const GroupSources& sources, stored::Container& container,
+                       std::vector<std::string>& undecided) {
+  std::vector<GroupState> groups;
+  Digest total;
+  for (uint32_t group = 0; group < sources.size(); ++group) {
+    groups.push_back(rebuild_group(newest, inventory, group, sources[group]));
+    total += decode_digest(groups.back().history.total());
+  }
+  if (total != decode_digest(newest.total())) {
+    undecided.push_back(fmt::format(
+        "container {}: the digests of {} batches do not add up to the recorded sum of {}; epochs "
+        "above {} stay unavailable until a server with the missing batches returns",
+        quote_text(newest.info().name()), total.batch_count, newest.total().batch_count(),
+        std::ranges::min(groups, {}, &GroupState::recorded_through).recorded_through));
+    for (GroupState& group : groups) block_unrecorded_epochs(newest, group);
+  }
+  for (GroupState& group : groups) {
+    if (get_last_written(group.history) != 0) *container.add_histories() = std::move(group.history);
+  }
+}
+
+void rebuild_outcomes(const wire::ContainerDirective& newest, const ContainerInventory& inventory,
+                      stored::Container& container, std::vector<std::string>& undecided) {
+  stored::Outcomes& outcomes = *container.mutable_outcomes();
+  *outcomes.mutable_committed() = newest.committed_epochs();
+  *outcomes.mutable_aborted() = newest.aborted_epochs();
+  std::set<EpochNumber> open_epochs;
+  for (const auto& [group, replicas] : inventory.replicas) {
+    for (const auto& [epoch, digest] : find_pending_digests(inventory, group)) {
+      if (epoch <= newest.highest_committed_epoch()) continue;
+      if (!contains_epoch(newest.aborted_epochs(), epoch)) open_epochs.insert(epoch);
+    }
+  }
+  for (const EpochNumber epoch : open_epochs) {
+    undecided.push_back(fmt::format(
+        "container {}: epoch {} has batches, but no server recorded a decision; it is aborted",
+        quote_text(newest.info().name()), epoch));
+    wire::EpochRange& range = *outcomes.add_aborted();
+    range.set_first(epoch);
+    range.set_last(epoch);
+    container.mutable_info()->set_next_epoch(std::max(container.info().next_epoch(), epoch + 1));
+  }
+}
+
+// Servers do not know the pins, so a named snapshot takes their place for each retained epoch.
+stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
+  stored::Retention retention;
+  const auto& epochs = newest.retained_epochs();
+  const int newest_count =
+      std::min(epochs.size(), static_cast<int>(newest.info().settings().retain_count()));
+  for (auto epoch = epochs.end() - newest_count; epoch != epochs.end(); ++epoch) {
+    if (*epoch != 0 || newest.highest_committed_epoch() == 0) retention.add_newest_epochs(*epoch);
+  }
+  *retention.mutable_named_snapshots() = newest.named_snapshots().pins();
+  std::map<std::string, EpochNumber> named_epochs;
+  for (const wire::PinInfo& snapshot : retention.named_snapshots()) {
+    named_epochs[snapshot.name()] = snapshot.epoch();
+  }
+  for (const EpochNumber epoch : epochs) {
+    if (epoch == 0) continue;
+    std::string name = fmt::format("recovered-{}", epoch);
+    while (named_epochs.contains(name) && named_epochs[name] != epoch) name += '_';
+    if (named_epochs.contains(name)) continue;
+    wire::PinInfo& snapshot = *retention.add_named_snapshots();
+    snapshot.set_name(name);
+    snapshot.set_epoch(epoch);
+    snapshot.set_acquire_unix_ms(newest.info().commit_unix_ms());
+  }
+  return retention;
+}
+
+}  // namespace
+
+stored::Container rebuild_container(const wire::ContainerDirective& newest,
+                                    const ContainerInventory& inventory,
+                                    const GroupSources& sources,
+                                    std::vector<std::string>& undecided) {
+  stored::Container container;
+  *container.mutable_info() = newest.info();
+  *container.mutable_total() = newest.total();
+  *container.mutable_retention() = rebuild_retention(newest);
+  rebuild_outcomes(newest, inventory, container, undecided);
+  rebuild_histories(newest, inventory, sources, container, undecided);
+  return container;
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/state/stored.pb.h"
+#include "protocol/schema/inventory.pb.h"
+
+namespace epochstore::coordinator {
+
+// The parts of all inventories that concern one container.
+struct ContainerInventory {
+  std::map<uint32_t /*server*/, const wire::ContainerDirective*> records;
+  std::map<uint32_t /*group*/, std::map<uint32_t /*server*/, const wire::Inventory::Replica*>>
+      replicas;
+};
+
+// By group, the members whose records cover it.
+using GroupSources = std::vector<std::vector<uint32_t>>;
+
+// `newest` is the container's record at the highest revision. Appends to `undecided` as described
+// for RebuiltLog.
+stored::Container rebuild_container(const wire::ContainerDirective& newest,
+                                    const ContainerInventory& inventory,
+                                    const GroupSources& sources,
+                                    std::vector<std::string>& undecided);
+
+}  // namespace epochstore::coordinator

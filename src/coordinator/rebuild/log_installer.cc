@@ -1,0 +1,52 @@
+#include "coordinator/rebuild/log_installer.h"
+
+#include <limits>
+
+#include "common/error.h"
+#include "common/hash.h"
+#include "coordinator/state/state_machine.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr size_t kMaxSnapshotBytes = std::numeric_limits<int>::max();  // Of Protocol Buffers.
+
+}  // namespace
+
+Status LogInstaller::add_part(const wire::InstallLogRequest& part, consensus::ReplicatedLog& log) {
+  if (!log.is_empty()) return {ErrorCode::kConflict, "the coordinator already has a log"};
+  if (part.offset() == 0) snapshot_.clear();
+  if (part.offset() != snapshot_.size()) {
+    return make_error(ErrorCode::kConflict, "the snapshot part has offset {}; expected {}",
+                      part.offset(), snapshot_.size());
+  }
+  if (snapshot_.size() + part.data().size() > kMaxSnapshotBytes) {
+    return make_error(ErrorCode::kLimitExceeded, "the snapshot exceeds {} bytes",
+                      kMaxSnapshotBytes);
+  }
+  snapshot_ += part.data();
+  if (!part.is_last()) return {};
+  std::string snapshot = std::exchange(snapshot_, {});
+  if (compute_hash64(snapshot) != part.checksum()) {
+    return {ErrorCode::kCorruption, "the snapshot's parts do not match its checksum"};
+  }
+  RETURN_IF_ERROR(StateMachine::restore_snapshot(snapshot));
+  return log.install_first_snapshot(part.log_index(), std::move(snapshot));
+}
+
+std::vector<wire::InstallLogRequest> split_snapshot(std::string_view snapshot, uint64_t log_index,
+                                                    size_t part_bytes) {
+  EPOCHSTORE_CHECK(!snapshot.empty());
+  std::vector<wire::InstallLogRequest> parts;
+  for (size_t offset = 0; offset < snapshot.size(); offset += part_bytes) {
+    wire::InstallLogRequest& part = parts.emplace_back();
+    part.set_offset(offset);
+    part.set_data(std::string(snapshot.substr(offset, part_bytes)));
+  }
+  parts.back().set_is_last(true);
+  parts.back().set_log_index(log_index);
+  parts.back().set_checksum(compute_hash64(snapshot));
+  return parts;
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,199 @@
+#include "coordinator/rebuild/log_rebuild.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "coordinator/rebuild/container_rebuild.h"
+#include "coordinator/state/state_machine.h"
+#include "protocol/container_record.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// The lost log may have assigned ids and map versions that no inventory has recorded.
+constexpr uint64_t kSkippedIdCount = 100'000;
+// Each rebuilt log starts its revisions, indexes and terms at the next multiple of this.
+constexpr uint64_t kIndexesPerLog = uint64_t{1} << 40;
+
+// Inventories that have a record, by descending revision.
+using Inventories = std::vector<const wire::Inventory*>;
+
+Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& inventories) {
+  Inventories sorted;
+  for (const wire::Inventory& inventory : inventories) {
+    if (inventory.cluster().revision().log_id() != 0) sorted.push_back(&inventory);
+  }
+  if (sorted.empty()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "none of the {} servers that answered has a record of the coordinators' state",
+        inventories.size());
+  }
+  std::ranges::sort(sorted, std::greater(), [](const wire::Inventory* inventory) {
+    return inventory->cluster().revision().number();
+  });
+  return sorted;
+}
+
+Status check_common_history(const Inventories& inventories) {
+  const wire::Inventory& newest = *inventories.front();
+  std::map<uint64_t, const wire::ContainerDirective*> containers;
+  for (const auto& container : newest.containers()) containers[container.container()] = &container;
+  const auto check_inventory = [&](const wire::Inventory& older) -> Status {
+    if (older.cluster().revision().log_id() != newest.cluster().revision().log_id()) {
+      return {ErrorCode::kVersionMismatch, "it has another log id"};
+    }
+    for (const wire::ContainerDirective& container : older.containers()) {
+      const auto* successor = find_or_null(containers, container.container());
+      if (successor) RETURN_IF_ERROR(check_container_successor(container, **successor));
+    }
+    return {};
+  };
+  for (const wire::Inventory* older : inventories) {
+    if (const Status status = check_inventory(*older); !status.is_ok()) {
+      return make_error(ErrorCode::kConflict,
+                        "the state of server {} contradicts that of server {}: {}; stop the server "
+                        "whose state is to be left out",
+                        newest.server(), older->server(), status.message());
+    }
+  }
+  return {};
+}
+
+Status rebuild_servers(const Inventories& inventories,
+                       const std::vector<wire::ServerEntry>& configured_servers,
+                       wire::ClusterMap& map) {
+  const uint32_t server_count = inventories.front()->cluster().server_count();
+  if (configured_servers.size() < server_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the config lists {} servers, but the cluster has {}: use the newest config",
+                      configured_servers.size(), server_count);
+  }
+  map.mutable_servers()->Assign(configured_servers.begin(), configured_servers.end());
+  for (const wire::Inventory* inventory : inventories) {
+    EPOCHSTORE_CHECK(inventory->server() < configured_servers.size());
+    *map.mutable_servers(static_cast<int>(inventory->server())) = inventory->cluster().server();
+  }
+  return {};
+}
+
+// Takes each group's members from the newest record that lists the group.
+Result<GroupSources> rebuild_groups(const Inventories& inventories, wire::ClusterMap& map) {
+  GroupSources sources(inventories.front()->cluster().group_count());
+  while (std::cmp_less(map.groups_size(), sources.size())) map.add_groups();
+  for (const wire::Inventory* inventory : inventories) {
+    for (const wire::ClusterMapDelta::Group& group : inventory->cluster().groups()) {
+      EPOCHSTORE_CHECK(group.id() < sources.size());
+      wire::GroupEntry& entry = *map.mutable_groups(static_cast<int>(group.id()));
+      if (entry.members().empty()) entry = group.entry();
+      if (find_member(entry, inventory->server()))
+        sources[group.id()].push_back(inventory->server());
+    }
+  }
+  if (const auto count = std::ranges::count(sources, std::vector<uint32_t>()); count != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} groups have no member among the {} servers that have a record: start the "
+                      "other servers",
+                      count, inventories.size());
+  }
+  return sources;
+}
+
+// A commit needs two copies of a group, so two missing members can hide one.
+void report_missing_members(const Inventories& inventories, const wire::ClusterMap& map,
+                            std::vector<std::string>& undecided) {
+  std::set<uint32_t> present_servers;
+  for (const wire::Inventory* inventory : inventories) present_servers.insert(inventory->server());
+  std::set<uint32_t> needed_servers;
+  size_t group_count = 0;
+  for (const wire::GroupEntry& group : map.groups()) {
+    std::vector<uint32_t> missing_servers;
+    for (const wire::Member& member : group.members()) {
+      if (!present_servers.contains(member.server())) missing_servers.push_back(member.server());
+    }
+    if (missing_servers.size() < kMinCopyCount) continue;
+    ++group_count;
+    needed_servers.insert(missing_servers.begin(), missing_servers.end());
+  }
+  if (group_count == 0) return;
+  undecided.push_back(
+      fmt::format("{} groups have two members among servers {}, which are down or empty; a commit "
+                  "that only those hold is lost",
+                  group_count, fmt::join(needed_servers, ", ")));
+}
+
+void rebuild_containers(const Inventories& inventories, const GroupSources& sources,
+                        RebuiltLog& log) {
+  std::map<uint64_t, ContainerInventory> containers;
+  for (const wire::Inventory* inventory : inventories) {
+    for (const wire::ContainerDirective& record : inventory->containers()) {
+      containers[record.container()].records[inventory->server()] = &record;
+    }
+    for (const wire::Inventory::Replica& replica : inventory->replicas()) {
+      containers[replica.container()].replicas[replica.group()][inventory->server()] = &replica;
+    }
+  }
+  const wire::Inventory& newest = *inventories.front();
+  for (const wire::ContainerDirective& record : newest.containers()) {
+    stored::Container& container = *log.snapshot.add_containers() =
+        rebuild_container(record, containers.at(record.container()), sources, log.undecided);
+    // Fences every launch that took the container over under an earlier log.
+    container.mutable_ownership()->mutable_takeover()->set_owner_generation(log.log_index);
+  }
+  uint64_t next_container = newest.cluster().next_container();
+  for (auto entry = containers.lower_bound(next_container); entry != containers.end(); ++entry) {
+    log.undecided.push_back(fmt::format(
+        "container id {} has batches, but no server recorded its creation; they are deleted",
+        entry->first));
+    next_container = entry->first + 1;
+  }
+  log.snapshot.set_next_container(next_container + kSkippedIdCount);
+}
+
+}  // namespace
+
+Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
+                               const std::vector<wire::ServerEntry>& configured_servers,
+                               uint64_t leadership) {
+  const Result<Inventories> sorted = sort_inventories(inventories);
+  RETURN_IF_ERROR(sorted);
+  RETURN_IF_ERROR(check_common_history(*sorted));
+  const wire::ClusterRecord& newest = sorted->front()->cluster();
+
+  RebuiltLog log;
+  stored::Snapshot& snapshot = log.snapshot;
+  snapshot.set_format_version(kFormatVersion);
+  wire::ClusterMap& map = *snapshot.mutable_map();
+  map.set_version(newest.map_version() + kSkippedIdCount);
+  RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
+  const Result<GroupSources> sources = rebuild_groups(*sorted, map);
+  RETURN_IF_ERROR(sources);
+  report_missing_members(*sorted, map, log.undecided);
+  rebuild_containers(*sorted, *sources, log);
+
+  // A server that still runs can replace an incarnation that has never reported, but not the
+  // absence of one.
+  while (snapshot.processes_size() < map.servers_size())
+    snapshot.add_processes()->set_incarnation(1);
+
+  // The lost log may have revoked any credential.
+  snapshot.set_min_credential(newest.next_credential() + kSkippedIdCount);
+  snapshot.set_next_credential(snapshot.min_credential());
+
+  // The lineage admits a returning server unless it has seen a revision that no inventory had.
+  log.log_index = (newest.revision().number() / kIndexesPerLog + 1) * kIndexesPerLog;
+  stored::Lineage& lineage = *snapshot.mutable_lineage();
+  lineage.set_log_id(newest.revision().log_id());
+  lineage.set_forgotten_through(newest.revision().number());
+  wire::LogRevision& revision = *lineage.add_last_revisions();
+  revision.set_log_id(lineage.log_id());
+  revision.set_number(log.log_index);
+  revision.set_leadership(leadership);
+  return log;
+}
+
+}  // namespace epochstore::coordinator

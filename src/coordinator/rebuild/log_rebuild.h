@@ -1,0 +1,28 @@
+// Derives the coordinators' state from the servers' inventories; see docs/commit-protocol.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+#include "protocol/schema/inventory.pb.h"
+
+namespace epochstore::coordinator {
+
+struct RebuiltLog {
+  stored::Snapshot snapshot;
+  // Above every index and term of the cluster's earlier logs, so that Raft treats a coordinator
+  // with one of those like any other that has an old disk.
+  uint64_t log_index = 0;
+  // What the inventories leave undecided, each with the consequence of installing `snapshot`.
+  std::vector<std::string> undecided;
+};
+
+// `inventories` are whole, and of distinct servers. `configured_servers` is indexed by server id,
+// and describes those without an inventory. `leadership` is random and not 0.
+Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
+                               const std::vector<wire::ServerEntry>& configured_servers,
+                               uint64_t leadership);
+
+}  // namespace epochstore::coordinator

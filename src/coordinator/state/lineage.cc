@@ -1,0 +1,49 @@
+#include "coordinator/state/lineage.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::coordinator {
+
+void Lineage::add_revision(uint64_t leadership) {
+  EPOCHSTORE_CHECK(leadership != 0);
+  if (state_.log_id() == 0) state_.set_log_id(leadership);
+  const uint64_t number = get_revision().number() + 1;
+  auto& revisions = *state_.mutable_last_revisions();
+  if (get_revision().leadership() != leadership) revisions.Add();
+  wire::LogRevision& revision = *revisions.rbegin();
+  revision.set_log_id(state_.log_id());
+  revision.set_number(number);
+  revision.set_leadership(leadership);
+  if (revisions.size() <= kMaxLeadershipCount) return;
+  state_.set_forgotten_through(revisions[0].number());
+  revisions.DeleteSubrange(0, 1);
+}
+
+const wire::LogRevision& Lineage::get_revision() const {
+  const auto& revisions = state_.last_revisions();
+  return revisions.empty() ? wire::LogRevision::default_instance() : *revisions.rbegin();
+}
+
+Status Lineage::check_registration(const wire::RegisterServerRequest& request) const {
+  const wire::LogRevision& revision = request.revision();
+  if (revision.log_id() == 0) return {};
+  if (state_.log_id() != 0 && revision.log_id() != state_.log_id()) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the coordinators' log has id {:016x}, but server {} holds the data of log "
+                      "{:016x}",
+                      state_.log_id(), request.server(), revision.log_id());
+  }
+  if (revision.number() <= state_.forgotten_through()) return {};
+  const auto& revisions = state_.last_revisions();
+  const auto last =
+      std::ranges::lower_bound(revisions, revision.number(), {}, &wire::LogRevision::number);
+  if (last != revisions.end() && last->leadership() == revision.leadership()) return {};
+  return make_error(ErrorCode::kVersionMismatch,
+                    "the coordinators' log is stale: it lacks revision {}, which server {} has "
+                    "applied",
+                    revision.number(), request.server());
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,235 @@
+// Rebuilding the coordinators' log from the servers.
+#include "log_loss/test_cluster.h"
+
+namespace epochstore::log_loss {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+wire::ClusterStatus get_cluster_status(TestCluster& cluster) {
+  wire::Message request;
+  request.mutable_get_cluster_status();
+  return cluster.call_leader(request)->message.cluster_status();
+}
+
+class RebuildTest : public testing::Test, public TestCluster {
+ protected:
+  explicit RebuildTest(uint32_t server_count = 3) : TestCluster(server_count) {
+    EXPECT_EQ(create_container("ocean").to_string(), "ok");
+    EXPECT_EQ(commit_epoch(1).to_string(), "ok");
+    EXPECT_EQ(name_snapshot("spin-up").to_string(), "ok");
+    simulation.run_for(2s);
+  }
+
+  // Returns the undecided items.
+  std::vector<std::string> lose_and_rebuild_log() {
+    replace_logs({});
+    start_coordinators();
+    const coordinator::RebuiltLog log = *rebuild_log();
+    EXPECT_EQ(install_log(log).to_string(), "ok");
+    return log.undecided;
+  }
+};
+
+TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  wire::Message request;
+  request.mutable_acquire_pin()->set_container(1);
+  request.mutable_acquire_pin()->set_pin(7);
+  ASSERT_EQ(call_leader(request).status().to_string(), "ok");
+  for (EpochNumber epoch = 3; epoch <= 5; ++epoch) ASSERT_TRUE(commit_epoch(epoch).is_ok());
+  simulation.run_for(1s);
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  for (EpochNumber epoch = 6; epoch <= 8; ++epoch) ASSERT_TRUE(commit_epoch(epoch).is_ok());
+  simulation.run_for(20s);
+  EXPECT_EQ(check_snapshot({.name = "spin-up"}), "epoch 1");
+  EXPECT_EQ(check_snapshot({.name = "recovered-2"}), "epoch 2");
+  EXPECT_THAT(check_snapshot({.epoch = 3}), StartsWith("snapshot_released"));
+  EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
+}
+
+TEST_F(RebuildTest, ReusesNoIdAndInvalidatesCredentials) {
+  ASSERT_TRUE(create_container("deleted").is_ok());
+  ASSERT_TRUE(simulation.run_task(make_client()->delete_container("deleted")).is_ok());
+  wire::Message issue;
+  issue.mutable_issue_credential()->set_container(1);
+  Principal principal{Access::kReadOnly, ContainerId(1),
+                      call_leader(issue)->message.credential_info().id()};
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+
+  wire::Message list;
+  list.mutable_list_containers();
+  wire::Message verify;
+  verify.mutable_verify()->mutable_view()->set_container(1);
+  EXPECT_THAT(call_leader(list, principal).status().message(), HasSubstr("log was rebuilt"));
+  EXPECT_EQ(call_node(*server_nodes[0], verify, principal).status().code(),
+            ErrorCode::kPermissionDenied);
+  principal.credential_id = call_leader(issue)->message.credential_info().id();
+  EXPECT_TRUE(call_leader(list, principal).is_ok());
+  EXPECT_TRUE(call_node(*server_nodes[0], verify, principal).is_ok());
+
+  ASSERT_TRUE(create_container("later").is_ok());
+  const wire::ContainerList containers = call_leader(list)->message.container_list();
+  ASSERT_EQ(containers.containers_size(), 2);
+  EXPECT_GT(containers.containers(1).id(), 2);
+}
+
+TEST_F(RebuildTest, EarlierLogCountsAsAnOldDisk) {
+  const Images earlier_logs = copy_logs();
+  for (const EpochNumber epoch : {2, 3}) {
+    EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+    ASSERT_TRUE(commit_epoch(epoch).is_ok());
+    simulation.run_for(1s);
+  }
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
+    stop_coordinator(index);
+    coordinator_nodes[index]->get_disk().restore_image(earlier_logs[index]);
+    start_coordinators();
+    EXPECT_EQ(check_snapshot(), "epoch 3");
+  }
+  replace_logs(earlier_logs);
+  start_coordinators();
+  EXPECT_THAT(check_snapshot(), StartsWith("unavailable"));
+}
+
+TEST_F(RebuildTest, NeverReplacesALog) {
+  EXPECT_THAT(install_log(*rebuild_log()).message(), HasSubstr("already has a log"));
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+}
+
+TEST_F(RebuildTest, ReportsAndSkipsAnUndecidedEpoch) {
+  {
+    const auto client = make_client();
+    TaskScope tasks;
+    tasks.spawn(write_epoch(*client, 2, 0, kChunkCount), [](const Status&) {});
+    const simulation::SimulatedDisk& disk = server_nodes[0]->get_disk();
+    const uint64_t sync_count = disk.get_sync_count();
+    ASSERT_TRUE(simulation.run_until([&] { return disk.get_sync_count() > sync_count; }));
+    replace_logs({});
+  }
+  EXPECT_THAT(lose_and_rebuild_log(), ElementsAre(HasSubstr("epoch 2 has batches")));
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+  EXPECT_EQ(commit_epoch(2).code(), ErrorCode::kEpochAborted);
+  ASSERT_TRUE(commit_epoch(3, 0, 1).is_ok());
+  EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+TEST_F(RebuildTest, ServersWithALaterCommitRefuseALogRebuiltWithoutThem) {
+  stop_server(0);
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  simulation.run_for(2s);
+  replace_logs({});
+  stop_servers();
+  start_server(0);
+  EXPECT_THAT(lose_and_rebuild_log(), ElementsAre(HasSubstr("two members among servers 1, 2")));
+  start_nodes();
+  EXPECT_THAT(describe_problems(*server_nodes[1]), StartsWith("log_mismatch"));
+
+  EXPECT_THAT(rebuild_log().status().message(), HasSubstr("lacks the commit of epoch 2"));
+  stop_server(0);
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+}
+
+class WideRebuildTest : public RebuildTest {
+ protected:
+  WideRebuildTest() : RebuildTest(/*server_count=*/6) {}
+};
+
+TEST_F(WideRebuildTest, DoesNotServeAnEpochWhoseDigestsDoNotAddUp) {
+  wire::Message request;
+  request.mutable_get_cluster_map();
+  const wire::GroupEntry group = call_leader(request)->message.cluster_map().groups(0);
+  std::map<uint32_t, simulation::DiskImage> images;
+  for (const wire::Member& member : group.members()) {
+    images[member.server()] = server_nodes[member.server()]->get_disk().capture_image();
+  }
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  simulation.run_for(2s);
+  replace_logs({});
+  for (const auto& [server, image] : images) stop_server(server);
+  EXPECT_THAT(rebuild_log().status().message(), HasSubstr("groups have no member"));
+
+  for (const auto& [server, image] : images) {
+    server_nodes[server]->get_disk().restore_image(image);
+    start_server(server);
+  }
+  EXPECT_THAT(lose_and_rebuild_log(), Contains(HasSubstr("epochs above 1 stay unavailable")));
+  EXPECT_THAT(check_snapshot(), Not(StartsWith("epoch ")));
+  EXPECT_THAT(check_snapshot(), Not(StartsWith("not_found")));
+  EXPECT_EQ(check_snapshot({.name = "spin-up"}), "epoch 1");
+}
+
+// Every node loses power at a random instant just after a commit, the logs are lost, and one
+// server is missing.
+TEST(RebuildPropertyTest, RestoresEveryCommitOrReportsIt) {
+  int reported_count = 0;
+  int restored_count = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    simulation::Random random(seed);
+    const auto server_count = static_cast<uint32_t>(random.generate_between(3, 7));
+    TestCluster cluster(server_count, seed);
+    const auto lagging_server = static_cast<uint32_t>(random.generate() % server_count);
+    ASSERT_TRUE(cluster.create_container("ocean").is_ok());
+    std::map<std::string, EpochNumber> named_epochs;
+    EpochNumber epoch = 0;
+    for (uint64_t remaining_count = random.generate_between(2, 8); remaining_count-- > 0;) {
+      if (random.generate() % 8 == 0) cluster.stop_server(lagging_server);
+      epoch += random.generate_between(1, 2);
+      const uint64_t chunk_count = random.pick_value<uint64_t>({1, 3, TestCluster::kChunkCount});
+      const uint64_t first_chunk =
+          random.generate_between(0, TestCluster::kChunkCount - chunk_count);
+      ASSERT_EQ(cluster.commit_epoch(epoch, first_chunk, chunk_count).to_string(), "ok");
+      if (remaining_count < 2 || random.generate() % 2 == 0) continue;
+      const std::string name = fmt::format("year-{}", epoch);
+      ASSERT_TRUE(cluster.name_snapshot(name).is_ok());
+      named_epochs[name] = epoch;
+    }
+    cluster.simulation.run_for(std::chrono::microseconds(random.generate_between(0, 1500)));
+    cluster.replace_logs({});
+    cluster.stop_servers();
+    for (uint32_t server = 0; server < server_count; ++server) cluster.start_server(server);
+    const auto absent_server = static_cast<uint32_t>(random.generate() % server_count);
+    cluster.stop_server(absent_server);
+    cluster.start_coordinators();
+
+    const coordinator::RebuiltLog log = *cluster.rebuild_log();
+    if (log.undecided.empty()) {
+      ++restored_count;
+    } else {
+      ASSERT_THAT(log.undecided,
+                  ElementsAre(HasSubstr(fmt::format("epoch {} has batches", epoch))));
+      cluster.expected_contents.erase(epoch);
+      ++reported_count;
+    }
+    ASSERT_EQ(cluster.install_log(log).to_string(), "ok");
+    EXPECT_EQ(cluster.check_snapshot(),
+              fmt::format("epoch {}", cluster.expected_contents.rbegin()->first));
+    cluster.start_nodes();
+    if (!cluster.describe_problems(*cluster.server_nodes[absent_server]).empty()) {
+      // It alone recorded the commit of the reported epoch.
+      EXPECT_FALSE(log.undecided.empty());
+      cluster.stop_server(absent_server);
+      cluster.server_nodes[absent_server]->get_disk().restore_image({});
+      cluster.start_server(absent_server);
+    }
+    ASSERT_EQ(cluster.commit_epoch(epoch + 1, 5, 2).to_string(), "ok");
+    cluster.simulation.run_for(10s);
+    EXPECT_EQ(cluster.check_snapshot(), fmt::format("epoch {}", epoch + 1));
+    for (const auto& [name, named_epoch] : named_epochs) {
+      EXPECT_EQ(cluster.check_snapshot({.name = name}), fmt::format("epoch {}", named_epoch));
+    }
+    EXPECT_EQ(get_cluster_status(cluster).degraded_group_count(), 0);
+  }
+  EXPECT_GT(reported_count, 0);
+  EXPECT_GT(restored_count, 20);
+}
+
+}  // namespace
+}  // namespace epochstore::log_loss

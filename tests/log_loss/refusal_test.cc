@@ -1,0 +1,126 @@
+// Coordinators that start on empty, restored or foreign data directories.
+#include "log_loss/test_cluster.h"
+
+namespace epochstore::log_loss {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class RefusalTest : public testing::Test, public TestCluster {
+ protected:
+  RefusalTest() : TestCluster(/*server_count=*/4) {
+    EXPECT_EQ(create_container("ocean").to_string(), "ok");
+    commit_epochs(1, 3);
+  }
+
+  void commit_epochs(EpochNumber first, EpochNumber last) {
+    for (EpochNumber epoch = first; epoch <= last; ++epoch) {
+      EXPECT_EQ(commit_epoch(epoch).to_string(), "ok");
+    }
+    simulation.run_for(20s);  // Aggregation removes the epochs that are not retained.
+  }
+
+  // Runs the cluster on `logs` until their index has passed the current one, then switches back.
+  void expect_refusal(const Images& logs, const std::string& server_problem) {
+    const Images current_logs = replace_logs(logs);
+    stop_servers();
+    start_nodes();
+    simulation.run_for(30s);
+    for (const simulation::SimulatedNode* server : server_nodes) {
+      EXPECT_THAT(describe_problems(*server), HasSubstr(server_problem));
+    }
+    EXPECT_THAT(check_snapshot(), HasSubstr("log lacks the state that 4 servers hold"));
+    EXPECT_EQ(create_container("scratch").code(), ErrorCode::kUnavailable);
+    replace_logs(current_logs);
+    start_nodes();
+    EXPECT_EQ(check_snapshot(), fmt::format("epoch {}", expected_contents.rbegin()->first));
+    EXPECT_EQ(describe_problems(*server_nodes[0]), "");
+  }
+};
+
+TEST_F(RefusalTest, EmptyCoordinatorsCreateNoLog) {
+  const Images logs = replace_logs({});
+  stop_servers();
+  server_nodes[0]->get_disk().restore_image({});
+  start_server(0);
+  start_coordinators();
+  start_nodes();
+  EXPECT_EQ(create_container("scratch").code(), ErrorCode::kTimeout);
+  EXPECT_THAT(describe_problems(*coordinator_nodes[1]), StartsWith("log_missing"));
+  replace_logs(logs);
+  start_nodes();
+  EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+TEST_F(RefusalTest, OneIntactLogRestoresTwoEmptyCoordinators) {
+  const Images logs = replace_logs({});
+  start_nodes();
+  stop_coordinator(2);
+  coordinator_nodes[2]->get_disk().restore_image(logs[2]);
+  start_nodes();
+  EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+TEST_F(RefusalTest, BackupThatLacksCommits) {
+  const Images backup = copy_logs();
+  commit_epochs(4, 8);
+  expect_refusal(backup, "log is stale");
+}
+
+TEST_F(RefusalTest, BackupThatLacksOnlyANamedSnapshot) {
+  const Images backup = copy_logs();
+  ASSERT_TRUE(name_snapshot("spin-up").is_ok());
+  simulation.run_for(2s);
+  expect_refusal(backup, "log is stale");
+}
+
+// Its map would make the servers drop the replicas that have moved to them.
+TEST_F(RefusalTest, BackupThatLacksOnlyAMapChange) {
+  const Images backup = copy_logs();
+  wire::Message request;
+  request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
+  ASSERT_TRUE(call_leader(request).is_ok());
+  simulation.run_for(30s);
+  expect_refusal(backup, "log is stale");
+}
+
+TEST_F(RefusalTest, BackupThatRetainsAnAggregatedEpoch) {
+  const Images backup = copy_logs();
+  wire::Message request;
+  request.mutable_update_container()->set_container(1);
+  request.mutable_update_container()->mutable_settings()->set_retain_count(1);
+  ASSERT_TRUE(call_leader(request).is_ok());
+  simulation.run_for(20s);
+  expect_refusal(backup, "log is stale");
+}
+
+TEST_F(RefusalTest, LogOfAnotherCluster) {
+  TestCluster other(/*server_count=*/4, /*seed=*/2);
+  ASSERT_TRUE(other.create_container("ocean").is_ok());
+  for (EpochNumber epoch = 1; epoch <= 9; ++epoch) ASSERT_TRUE(other.commit_epoch(epoch).is_ok());
+  expect_refusal(other.copy_logs(), "holds the data of log");
+}
+
+TEST_F(RefusalTest, CurrentBackupIsAccepted) {
+  const Images backup = copy_logs();
+  EXPECT_EQ(check_snapshot(), "epoch 3");
+  replace_logs(backup);
+  stop_servers();
+  start_nodes();
+  commit_epochs(4, 4);
+  EXPECT_EQ(check_snapshot(), "epoch 4");
+}
+
+TEST_F(RefusalTest, OneForeignServerDiskStopsOnlyThatServer) {
+  TestCluster other(/*server_count=*/4, /*seed=*/2);
+  stop_server(0);
+  server_nodes[0]->get_disk().restore_image(other.server_nodes[0]->get_disk().capture_image());
+  start_nodes();
+  commit_epochs(4, 4);
+  EXPECT_EQ(check_snapshot(), "epoch 4");
+  EXPECT_THAT(describe_problems(*server_nodes[0]), StartsWith("log_mismatch"));
+}
+
+}  // namespace
+}  // namespace epochstore::log_loss
