@@ -102,3 +102,18 @@ def test_exit_waits_for_an_asynchronous_commit(container):
     """
     run_command(*make_python_command(container, source))
     assert container.get_committed_epoch() == 1
+
+
+@pytest.mark.parametrize("ending", ["pass", "del epoch, future", "future.exception()"])
+def test_unobserved_abort_of_an_asynchronous_commit_is_reported(container, ending):
+    source = f"""
+        epoch = container.open_epoch(1, run_id="run", writer_count=2)
+        future = epoch.commit_async()
+        print("finished", flush=True)
+        {ending}
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "finished\n"
+        container.open_epoch(1, run_id="run", rank=1, writer_count=2).abort("the model diverged")
+        _, standard_error = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert standard_error.count("the model diverged") == (ending != "future.exception()")

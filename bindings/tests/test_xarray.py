@@ -51,6 +51,17 @@ def open_dataset(container, **options):
     return xarray.open_dataset(container.acquire_snapshot(), engine="epochstore", **options)
 
 
+def start_dask_cluster(output_directory, worker_count):
+    return distributed.Client(
+        n_workers=worker_count,
+        threads_per_worker=2,
+        host="127.0.0.1",
+        dashboard_address=None,
+        scheduler_kwargs={"dashboard_address": "127.0.0.1:0"},
+        local_directory=output_directory,
+    )
+
+
 @pytest.mark.parametrize("is_chunked", [False, True])
 def test_dataset_round_trip(container, is_chunked, monkeypatch):
     monkeypatch.setattr("epochstore.dataset._SLAB_BYTES", 128)
@@ -112,14 +123,7 @@ def test_dask_processes_read_the_pinned_epoch(container, scheduler, output_direc
     if scheduler == "processes":
         result = sums.compute(scheduler="processes", num_workers=3)
     else:
-        with distributed.Client(
-            n_workers=2,
-            threads_per_worker=2,
-            host="127.0.0.1",
-            dashboard_address=None,
-            scheduler_kwargs={"dashboard_address": "127.0.0.1:0"},
-            local_directory=output_directory,
-        ):
+        with start_dask_cluster(output_directory, worker_count=2):
             result = sums.compute()
     np.testing.assert_array_equal(result["field"], [values.sum(1), -values.sum(1)])
 

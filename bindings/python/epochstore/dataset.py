@@ -1,120 +1,93 @@
-"""Writes xarray datasets into epochs, and imports and exports NetCDF files."""
+"""Writes xarray datasets into epochs, and imports and exports NetCDF files.
 
-import importlib.util
+Each conversion is exact, or raises an error that names the variable. A call that fails either has
+changed nothing, or has aborted its epoch.
+"""
+
+import contextlib
+import errno
 import os
-from collections.abc import Hashable, Iterator, Mapping
-from typing import Any
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
 
-import numpy as np
 import xarray
-from xarray import conventions
 
+from ._cf_encoding import encode_dataset
+from ._schema import read_snapshot_schema
+from ._schema_writer import write_schema
 from .errors import InvalidArgumentError
 from .reader import Snapshot
 from .writer import Epoch
-from .xarray_backend import EpochStoreBackendEntrypoint
 
-# The most data of a lazily loaded variable that is in memory at once.
+# The most data of a streamed variable that is in memory at once.
 _SLAB_BYTES = 64 << 20
-# Values and attributes stay as they are stored; only character arrays become strings.
-_NO_DECODING: dict[str, Any] = {
-    "mask_and_scale": False,
-    "decode_times": False,
-    "decode_timedelta": False,
-    "decode_coords": False,
-}
 
 
 def write_dataset(epoch: Epoch, dataset: xarray.Dataset) -> None:
     """Writes the variables and attributes of `dataset`, encoded by the CF conventions.
 
     Each variable replaces the object of its name. Other objects and container attributes stay.
+    Floating-point values are rounded to the precision that a variable's `encoding` declares (a
+    `scale_factor` or a narrower floating-point `dtype`); any other change of a value is refused.
     """
-    variables, attributes = conventions.cf_encoder(*conventions.encode_dataset_coordinates(dataset))
-    _write_variables(epoch, variables, attributes)
+    write_schema(epoch, encode_dataset(dataset, _SLAB_BYTES), _SLAB_BYTES)
 
 
 def import_netcdf(epoch: Epoch, path: str | os.PathLike[str]) -> None:
-    """Writes the root group of the NetCDF file `path`, as write_dataset() does."""
-    with xarray.open_dataset(path, cache=False, **_NO_DECODING) as dataset:
-        _write_variables(epoch, dataset.variables, dataset.attrs)
+    """Writes the raw variables and attributes of all groups of the NetCDF file `path`.
 
-
-def export_netcdf(snapshot: Snapshot, path: str | os.PathLike[str]) -> None:
-    """Writes the arrays and attributes of `snapshot` to the NetCDF file `path`.
-
-    With Dask installed the data is streamed; otherwise it must fit in memory.
+    Each variable replaces the object of its name; `sst` in the group `/ocean` is `ocean/sst`.
     """
-    dataset = xarray.open_dataset(snapshot, engine=EpochStoreBackendEntrypoint, **_NO_DECODING)  # type: ignore[arg-type]
-    has_dask = importlib.util.find_spec("dask") is not None
-    for name, variable in list(dataset.variables.items()):
-        if has_dask and variable.nbytes > _SLAB_BYTES and variable.dtype.kind != "O":
-            dataset[name] = variable.chunk("auto")
-    for variable in dataset.variables.values():
-        if variable.dtype.kind == "O":
-            variable.encoding.pop("dtype", None)  # It would make xarray encode text as ASCII.
-        if "_FillValue" not in variable.attrs:
-            variable.encoding["_FillValue"] = None  # Otherwise xarray adds one.
-    dataset.to_netcdf(path)
+    from ._netcdf_reader import open_netcdf  # write_dataset() works without the netCDF4 package.
+
+    with open_netcdf(_resolve_path(path), _SLAB_BYTES) as schema:
+        write_schema(epoch, schema, _SLAB_BYTES)
 
 
-def _write_variables(
-    epoch: Epoch, variables: Mapping[Hashable, xarray.Variable], attributes: Mapping[Any, Any]
+def export_netcdf(
+    snapshot: Snapshot,
+    path: str | os.PathLike[str],
+    *,
+    drop_variables: str | Iterable[str] | None = None,
 ) -> None:
-    for name, variable in variables.items():
-        if not isinstance(name, str):
-            raise InvalidArgumentError(f"variable name {name!r} is not a string")
-        _write_variable(epoch, name, _encode_strings(name, variable))
-    epoch.attrs.update(attributes)
+    """Writes `snapshot`, except the objects in `drop_variables`, to the NetCDF file `path`.
+
+    An existing file is replaced only once the new one is complete.
+    """
+    from ._netcdf_writer import write_netcdf
+
+    schema = read_snapshot_schema(snapshot, drop_variables, include_key_values=True)
+    with _replace_file(_resolve_path(path)) as temporary_path:
+        write_netcdf(temporary_path, schema, _SLAB_BYTES)
 
 
-def _encode_strings(name: str, variable: xarray.Variable) -> xarray.Variable:
-    """Converts text to fixed-width UTF-8, which xarray decodes by the `_Encoding` attribute."""
-    if variable.dtype.kind not in "OSTU":
-        return variable
-    items = variable.values.ravel().tolist()
-    attributes = dict(variable.attrs)
-    if variable.dtype.kind != "S" and all(isinstance(item, str) for item in items):
-        items = [item.encode() for item in items]
-        attributes["_Encoding"] = "utf-8"
-    elif not all(isinstance(item, bytes) for item in items):
-        raise InvalidArgumentError(
-            f"variable {name!r} has dtype {variable.dtype}; expected only str or only bytes values"
-        )
-    # xarray would decode the last dimension of an array of width 1 as the characters of a string.
-    width = max(2, max(map(len, items), default=0))
-    values = np.array(items, f"S{width}").reshape(variable.shape)
-    return xarray.Variable(variable.dims, values, attributes)
+def _resolve_path(path: str | os.PathLike[str]) -> str:
+    return os.path.realpath(os.path.expanduser(path))
 
 
-def _write_variable(epoch: Epoch, name: str, variable: xarray.Variable) -> None:
-    # Deletion also removes attributes such as scale_factor, which would change the new values.
-    epoch.delete_object(name)
-    array = epoch.require_array(
-        name,
-        variable.shape,
-        variable.dtype,
-        dimension_names=[str(dimension) for dimension in variable.dims],
-    )
-    array.attrs.update(variable.attrs)
-    if variable.chunks is not None:
-        # The epoch belongs to this process, so a distributed scheduler cannot write to it.
-        variable.data.store(array, lock=False, scheduler="threads")
-        return
-    for key in _list_slabs(variable.shape, variable.dtype.itemsize):
-        array[key] = variable[key].values
+@contextlib.contextmanager
+def _replace_file(path: str) -> Iterator[str]:
+    """Yields a temporary path, whose file atomically replaces `path` unless the block raises."""
+    if os.path.exists(path):
+        if not os.path.isfile(path):
+            raise InvalidArgumentError(f"path {path!r} exists and is not a regular file")
+        if not os.access(path, os.W_OK):
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
+    output_directory = os.path.dirname(path)
+    with tempfile.TemporaryDirectory(prefix=".epochstore-", dir=output_directory) as directory:
+        temporary_path = os.path.join(directory, "incomplete")
+        yield temporary_path
+        _sync_path(temporary_path)
+        if os.path.exists(path):
+            shutil.copymode(path, temporary_path)
+        os.replace(temporary_path, path)
+    _sync_path(output_directory)
 
 
-def _list_slabs(shape: tuple[int, ...], element_bytes: int) -> Iterator[tuple[Any, ...]]:
-    """Yields index expressions that cover `shape`, each of at most _SLAB_BYTES."""
-    axis, row_bytes = len(shape), element_bytes
-    while axis > 0 and row_bytes * shape[axis - 1] <= _SLAB_BYTES:
-        axis -= 1
-        row_bytes *= shape[axis]
-    if axis == 0:
-        yield (...,)
-        return
-    row_count = _SLAB_BYTES // row_bytes
-    for outer_index in np.ndindex(shape[: axis - 1]):
-        for start in range(0, shape[axis - 1], row_count):
-            yield (*outer_index, slice(start, start + row_count))
+def _sync_path(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,6 +1,6 @@
 """The back end behind `xarray.open_dataset(snapshot, engine="epochstore")`."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,9 @@ from xarray.backends import (
 )
 from xarray.core import indexing
 
+from ._casting import cast_values
+from ._dimensions import make_unique_name
+from ._schema import Schema, Variable, read_snapshot_schema
 from .errors import InvalidArgumentError
 from .reader import ArrayReader, Snapshot
 
@@ -22,6 +25,11 @@ class _LazyArray(BackendArray):
         self.shape = reader.shape
         self.dtype = reader.dtype
         self._reader = reader
+        self._masked_integers: list[Any] = []
+
+    def require_exact_masking(self, missing_values: Iterable[Any]) -> None:
+        """xarray masks integers in float64, so reads must refuse those that it would round."""
+        self._masked_integers = [item for value in missing_values for item in np.ravel(value)]
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         # xarray cannot decompose an empty slice with a negative step.
@@ -31,7 +39,12 @@ class _LazyArray(BackendArray):
         )
         key = type(key)(items)
         support = indexing.IndexingSupport.OUTER
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
+        values = indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
+        if self._masked_integers:
+            subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
+            is_valid = np.isin(values, self._masked_integers, invert=True)
+            cast_values(subject, values[is_valid], np.dtype("float64"))
+        return values
 
     def _read_outer(self, key: tuple[Any, ...]) -> Any:
         """Each array in `key` indexes its own axis; NumPy would broadcast them together."""
@@ -51,30 +64,50 @@ class _LazyArray(BackendArray):
         return self._reader[tuple(items)].squeeze(tuple(integer_axes))
 
 
-class _SnapshotStore(AbstractDataStore):
-    def __init__(self, snapshot: Snapshot, excluded_names: set[str]) -> None:
-        self._snapshot = snapshot
-        self._excluded_names = excluded_names
+class _SchemaStore(AbstractDataStore):
+    def __init__(self, schema: Schema) -> None:
+        self._schema = schema
+        self.arrays = {name: _LazyArray(item.data) for name, item in schema.variables.items()}
 
     def get_attrs(self) -> dict[str, Any]:
-        return dict(self._snapshot.attrs)
+        return self._schema.attributes
 
     def get_variables(self) -> dict[str, xarray.Variable]:
+        variables = self._schema.variables
+        used_names = set(variables).union(*(item.dimensions for item in variables.values()))
+        # Unlike NetCDF, xarray refuses a dimension that has the name of a scalar variable.
+        replacements = {
+            name: make_unique_name(f"{name}_dim", used_names)
+            for name, variable in variables.items()
+            if not variable.dimensions
+        }
         return {
-            name: _open_variable(self._snapshot.open_array(name))
-            for name, is_array in self._snapshot.list_objects()
-            if is_array and name not in self._excluded_names
+            name: _open_variable(
+                item, self.arrays[name], [replacements.get(key, key) for key in item.dimensions]
+            )
+            for name, item in variables.items()
         }
 
+    def get_encoding(self) -> dict[str, Any]:
+        layouts, variables = self._schema.dimensions, self._schema.variables.values()
+        names = {name for variable in variables for name in variable.dimensions if name in layouts}
+        return {"unlimited_dims": {name for name in names if layouts[name]["is_unlimited"]}}
 
-def _open_variable(reader: ArrayReader) -> xarray.Variable:
-    dimensions = reader.dimension_names or [f"{reader.name}_dim_{i}" for i in range(reader.ndim)]
-    return xarray.Variable(
-        dimensions,
-        indexing.LazilyIndexedArray(_LazyArray(reader)),
-        dict(reader.attrs),
-        {"preferred_chunks": dict(zip(dimensions, reader.chunk_shape, strict=True))},
-    )
+
+def _open_variable(variable: Variable, array: _LazyArray, dimensions: list[str]) -> xarray.Variable:
+    reader, attributes = variable.data, variable.attributes
+    encoding: dict[str, Any] = {
+        "preferred_chunks": dict(zip(dimensions, reader.chunk_shape, strict=True))
+    }
+    if reader.dtype.kind in "fc":
+        # xarray compares by value, and 1e20 in float64 differs from 1e20 in float32.
+        attributes = attributes | variable.cast_missing_values()
+    user_type = variable.layout.get("user_type")
+    if user_type is not None and "members" in user_type:
+        metadata = {"enum": user_type["members"], "enum_name": user_type["name"]}
+        encoding["dtype"] = np.dtype(reader.dtype, metadata=metadata)
+    data = indexing.LazilyIndexedArray(array)
+    return xarray.Variable(dimensions, data, attributes, encoding)
 
 
 class EpochStoreBackendEntrypoint(BackendEntrypoint):
@@ -92,7 +125,7 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
         drop_variables: str | Iterable[str] | None = None,
         mask_and_scale: bool = True,
         decode_times: bool = True,
-        concat_characters: bool = True,
+        concat_characters: bool | Mapping[str, bool] = True,
         decode_coords: bool = True,
         use_cftime: bool | None = None,
         decode_timedelta: bool | None = None,
@@ -101,13 +134,30 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
             raise InvalidArgumentError(
                 f"the epochstore engine received {filename_or_obj!r}; expected a Snapshot"
             )
-        excluded_names = [drop_variables] if isinstance(drop_variables, str) else drop_variables
-        return StoreBackendEntrypoint().open_dataset(
-            _SnapshotStore(filename_or_obj, set(excluded_names or ())),
+        schema = read_snapshot_schema(filename_or_obj, drop_variables, include_key_values=False)
+        should_concatenate = {
+            name: concat_characters is not False and not variable.layout.get("is_single_bytes")
+            for name, variable in schema.variables.items()
+        }
+        if isinstance(concat_characters, Mapping):
+            should_concatenate.update(concat_characters)
+        store = _SchemaStore(schema)
+        dataset = StoreBackendEntrypoint().open_dataset(
+            store,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,
-            concat_characters=concat_characters,
+            concat_characters=should_concatenate,
             decode_coords=decode_coords,
             use_cftime=use_cftime,
             decode_timedelta=decode_timedelta,
         )
+        for name, array in store.arrays.items():
+            if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
+                array.require_exact_masking(schema.variables[name].cast_missing_values().values())
+        # The store's close() refers to the snapshot, which a loaded dataset must not need.
+        dataset.set_close(_keep_snapshot)
+        return dataset
+
+
+def _keep_snapshot() -> None:
+    """Closing a dataset releases nothing, but open_mfdataset() requires a close function."""

@@ -1,0 +1,203 @@
+"""The model that xarray datasets, NetCDF files and snapshots are converted through.
+
+Names are paths: the variable, dimension or attribute `x` of the NetCDF group `/ocean` is called
+`ocean/x`, and the root group is "". A layout holds what the store's own types cannot express. It is
+stored as JSON in a reserved attribute. Every layout may be absent or outdated, because the array
+API and the other languages do not maintain it.
+"""
+
+import contextlib
+import dataclasses
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NotRequired, TypeAlias, TypedDict
+
+import numpy as np
+
+from ._casting import cast_values, is_missing_value_marker
+from ._conversion import RESERVED_PREFIX
+from ._dimensions import assign_dimension_names
+from .errors import InvalidArgumentError
+from .reader import ArrayReader, Snapshot
+
+Slab: TypeAlias = tuple[slice, ...]
+
+# The attributes that mark missing values, in order of precedence.
+MISSING_VALUE_ATTRIBUTES = ("_FillValue", "missing_value")
+_VARIABLE_LAYOUT_ATTRIBUTE = f"{RESERVED_PREFIX}layout"
+_DIMENSION_PREFIX = f"{RESERVED_PREFIX}dimension/"
+_GROUP_PREFIX = f"{RESERVED_PREFIX}group/"
+
+
+class UserType(TypedDict):
+    """A NetCDF enumeration, or the compound type of a complex `dtype`."""
+
+    name: str
+    dtype: str
+    members: NotRequired[dict[str, int]]
+
+
+class AttributeLayout(TypedDict, total=False):
+    is_string: bool  # NC_STRING instead of NC_CHAR.
+    trailing_nul_count: int
+    user_type: UserType
+
+
+class StorageLayout(TypedDict, total=False):
+    chunk_shape: list[int]
+    is_compact: bool
+    deflate_level: int
+    has_shuffle: bool
+    has_checksum: bool
+    is_big_endian: bool
+    has_no_fill: bool
+
+
+class VariableLayout(TypedDict, total=False):
+    index: int  # The position in the order of definition.
+    attributes: dict[str, AttributeLayout]  # In the order of definition.
+    user_type: UserType
+    storage: StorageLayout
+    is_string: bool  # The elements are NC_STRING values.
+    is_single_bytes: bool  # The dtype is S1, but the last dimension does not form strings.
+    is_global_coordinate: bool  # The container's `coordinates` attribute includes the variable.
+
+
+class DimensionLayout(TypedDict):
+    index: int
+    is_unlimited: bool
+    unused_length: NotRequired[int]  # Present if no variable of its file used the dimension.
+
+
+class GroupLayout(TypedDict, total=False):
+    index: int
+    attributes: dict[str, AttributeLayout]
+    user_types: list[UserType]
+    file_format: int  # Of the root group: an NC_FORMAT_* value.
+
+
+@dataclasses.dataclass
+class Variable:
+    dimensions: tuple[str, ...]
+    # Has `shape` and `dtype`, and is a Dask array or returns the values of a Slab when indexed.
+    data: Any
+    attributes: dict[str, Any]
+    layout: VariableLayout
+
+    def encode_attributes(self) -> dict[str, Any]:
+        """Returns the attributes to store, including the layout."""
+        reserved = {_VARIABLE_LAYOUT_ATTRIBUTE: json.dumps(self.layout)} if self.layout else {}
+        return self.attributes | reserved
+
+    def cast_missing_values(self) -> dict[str, Any]:
+        """Returns the MISSING_VALUE_ATTRIBUTES that the data's dtype represents, in that dtype."""
+        values = {}
+        for name in MISSING_VALUE_ATTRIBUTES:
+            with contextlib.suppress(KeyError, InvalidArgumentError):
+                values[name] = cast_values(name, self.attributes[name], self.data.dtype)[()]
+        return values
+
+    def find_missing_value(self) -> Any:
+        """Returns the element that stands for a missing value, or None."""
+        values = self.cast_missing_values().values()
+        return next((element for value in values for element in np.ravel(value)), None)
+
+
+@dataclasses.dataclass
+class KeyValueObject:
+    pairs: Iterable[tuple[str, bytes]]
+    attributes: dict[str, Any]
+
+
+@dataclasses.dataclass
+class Schema:
+    variables: dict[str, Variable] = dataclasses.field(default_factory=dict)
+    key_value_objects: dict[str, KeyValueObject] = dataclasses.field(default_factory=dict)
+    attributes: dict[str, Any] = dataclasses.field(default_factory=dict)  # Of all groups.
+    dimensions: dict[str, DimensionLayout] = dataclasses.field(default_factory=dict)
+    groups: dict[str, GroupLayout] = dataclasses.field(default_factory=dict)
+
+    def encode_attributes(self) -> dict[str, Any]:
+        """Returns the container attributes to store, including the layouts.
+
+        Each layout has its own attribute, so that separate calls and ranks keep each other's.
+        """
+        return {
+            **self.attributes,
+            **{_DIMENSION_PREFIX + key: json.dumps(item) for key, item in self.dimensions.items()},
+            **{_GROUP_PREFIX + key: json.dumps(item) for key, item in self.groups.items()},
+        }
+
+
+def join_path(group: str, name: str) -> str:
+    return f"{group}/{name}" if group else name
+
+
+def read_snapshot_schema(
+    snapshot: Snapshot, excluded_names: str | Iterable[str] | None, include_key_values: bool
+) -> Schema:
+    """Reads the metadata of `snapshot`. The result reads values on demand."""
+    excluded = {excluded_names} if isinstance(excluded_names, str) else set(excluded_names or ())
+    schema = Schema()
+    for name, value in snapshot._read_all_attributes("").items():
+        if name.startswith(_DIMENSION_PREFIX):
+            schema.dimensions[name.removeprefix(_DIMENSION_PREFIX)] = json.loads(value)
+        elif name.startswith(_GROUP_PREFIX):
+            schema.groups[name.removeprefix(_GROUP_PREFIX)] = json.loads(value)
+        else:
+            schema.attributes[name] = value
+
+    arrays = []
+    for name, is_array in snapshot.list_objects():
+        if name in excluded:
+            continue
+        if is_array:
+            arrays.append(snapshot.open_array(name))
+        elif include_key_values:
+            reader = snapshot.open_key_value(name)
+            schema.key_value_objects[name] = KeyValueObject(reader.list_items(), dict(reader.attrs))
+    dimensions = assign_dimension_names(arrays)
+    for array in arrays:
+        schema.variables[array.name] = _read_variable(array, dimensions[array.name])
+    _add_global_coordinates(schema.attributes, schema.variables)
+    return schema
+
+
+def _read_variable(array: ArrayReader, dimensions: tuple[str, ...]) -> Variable:
+    """Reconciles the array's fill_value with the attributes that mark missing values."""
+    attributes = array._snapshot._read_all_attributes(array.name)
+    layout = json.loads(attributes.pop(_VARIABLE_LAYOUT_ATTRIBUTE, "{}"))
+    variable = Variable(dimensions, array, attributes, layout)
+    if is_missing_value_marker(array.fill_value):
+        marker = variable.find_missing_value()
+        if marker is None or not np.array_equal(marker, array.fill_value, equal_nan=True):
+            attributes.setdefault("_FillValue", array.fill_value)
+    if (marker := variable.find_missing_value()) is not None:
+        variable.data = array._override_fill_value(marker)
+    return variable
+
+
+def _add_global_coordinates(attributes: dict[str, Any], variables: Mapping[str, Variable]) -> None:
+    names = [name for name, item in variables.items() if item.layout.get("is_global_coordinate")]
+    if names:
+        stored_names = str(attributes.get("coordinates", "")).split()
+        attributes["coordinates"] = " ".join(dict.fromkeys(stored_names + names))
+
+
+def list_slabs(shape: tuple[int, ...], element_bytes: int, slab_bytes: int) -> Iterator[Slab]:
+    """Yields selections that cover `shape`, each of one element or at most `slab_bytes`."""
+    if 0 in shape:
+        return
+    axis, row_bytes = len(shape), element_bytes
+    while axis > 0 and row_bytes * shape[axis - 1] <= slab_bytes:
+        axis -= 1
+        row_bytes *= shape[axis]
+    inner_slices = tuple(slice(0, length) for length in shape[axis:])
+    if axis == 0:
+        yield inner_slices
+        return
+    row_count, length = max(1, slab_bytes // row_bytes), shape[axis - 1]
+    for outer_index in np.ndindex(shape[: axis - 1]):
+        outer_slices = [slice(index, index + 1) for index in outer_index]
+        for start in range(0, length, row_count):
+            yield (*outer_slices, slice(start, min(start + row_count, length)), *inner_slices)

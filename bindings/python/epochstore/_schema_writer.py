@@ -1,0 +1,97 @@
+"""Writes a Schema into an epoch, either completely or not at all."""
+
+import math
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from . import _core
+from ._conversion import check_limit, check_name, encode_attribute, encode_dtype
+from ._schema import Schema, Slab, Variable, list_slabs
+from .writer import ArrayWriter, Epoch
+
+# The number of slabs' worth of Dask blocks that is fetched from other processes at once.
+_DASK_BATCH_SLAB_COUNT = 8
+
+
+def write_schema(epoch: Epoch, schema: Schema, slab_bytes: int) -> None:
+    """Invalid metadata is refused before the first update. A later failure aborts the epoch."""
+    _check_schema(schema)
+    with epoch._abort_on_failure("writing a dataset"):
+        for name, variable in schema.variables.items():
+            _write_variable(epoch, name, variable, slab_bytes)
+        for name, source in schema.key_value_objects.items():
+            epoch.delete_object(name)
+            writer = epoch.require_key_value(name)
+            writer.attrs.update(source.attributes)
+            writer.update(source.pairs)
+        epoch.attrs.update(schema.encode_attributes())
+
+
+def _check_schema(schema: Schema) -> None:
+    _check_attributes("", schema.encode_attributes())
+    for name, source in schema.key_value_objects.items():
+        check_name(f"object {name!r}", name)
+        _check_attributes(name, source.attributes)
+    for name, variable in schema.variables.items():
+        subject, dtype = f"variable {name!r}", variable.data.dtype
+        check_name(subject, name)
+        encode_dtype(subject, dtype)
+        check_limit(f"an element of {subject}", dtype.itemsize, _core.MAX_ELEMENT_BYTES)
+        check_limit(subject, len(variable.dimensions), _core.MAX_DIMENSION_COUNT, "dimensions")
+        for dimension in variable.dimensions:
+            check_name(f"dimension {dimension!r} of {subject}", dimension)
+        _check_attributes(name, variable.encode_attributes())
+
+
+def _check_attributes(object_name: str, attributes: Mapping[str, Any]) -> None:
+    for name, value in attributes.items():
+        encode_attribute(object_name, name, value)
+
+
+def _write_variable(epoch: Epoch, name: str, variable: Variable, slab_bytes: int) -> None:
+    data = variable.data
+    # Deletion also removes attributes such as scale_factor, which would change the new values.
+    epoch.delete_object(name)
+    array = epoch.require_array(
+        name,
+        data.shape,
+        data.dtype,
+        fill_value=variable.find_missing_value(),
+        dimension_names=variable.dimensions,
+    )
+    epoch._dataset_dimensions.update(variable.dimensions)
+    array.attrs.update(variable.encode_attributes())
+    if hasattr(data, "dask"):
+        _write_dask_array(array, data, slab_bytes * _DASK_BATCH_SLAB_COUNT)
+        return
+    for slab in list_slabs(data.shape, data.dtype.itemsize, slab_bytes):
+        array[slab] = data[slab]
+
+
+def _write_dask_array(array: ArrayWriter, data: Any, batch_bytes: int) -> None:
+    import dask.base
+    import dask.local
+    import dask.threaded
+
+    if dask.base.get_scheduler(collections=[data]) in (dask.threaded.get, dask.local.get_sync):
+        data.store(array, lock=False)
+        return
+    # The epoch belongs to this process, so other processes return the blocks that they compute.
+    for batch in _list_block_batches(data, batch_bytes):
+        slabs, blocks = zip(*batch, strict=True)
+        for slab, values in zip(slabs, dask.base.compute(*blocks), strict=True):
+            array[slab] = values
+
+
+def _list_block_batches(data: Any, batch_bytes: int) -> Iterator[list[tuple[Slab, Any]]]:
+    from dask.array.core import slices_from_chunks
+
+    batch, byte_count = [], 0
+    for slab, block in zip(slices_from_chunks(data.chunks), data.to_delayed().flat, strict=True):
+        batch.append((slab, block))
+        byte_count += data.dtype.itemsize * math.prod(item.stop - item.start for item in slab)
+        if byte_count >= batch_bytes:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch
