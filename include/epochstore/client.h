@@ -62,6 +62,8 @@ class Container {
   Result<std::vector<Epoch>> open_epochs(EpochNumber epoch,
                                          std::span<const EpochOptions> options) const;
 
+  // Fails with kNoSpace, naming the holders, if one more held epoch would leave no room for the
+  // next checkpoint. A container's first pin, and a pin of a pinned or named epoch, always succeed.
   Result<Snapshot> acquire_snapshot(const SnapshotOptions& options = {}) const;
   // Returns a snapshot that relies on a pin held elsewhere, for worker processes of one job.
   // Reads fail with kSnapshotReleased once `epoch` is no longer retained.
@@ -98,7 +100,9 @@ class Client {
                                      const ContainerOptions& options = {}) const;
   Result<Container> open_container(std::string_view name) const;
   Result<std::vector<std::string>> list_containers() const;
-  Status delete_container(std::string_view name) const;
+  // Fails with kConflict while the container has pins, and without `force` also while it has named
+  // snapshots or open epochs.
+  Status delete_container(std::string_view name, bool force = false) const;
 
   // This client's counters and gauges, by Prometheus series name.
   Result<std::map<std::string, double>> get_metrics() const;

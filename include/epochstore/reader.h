@@ -59,6 +59,9 @@ class Snapshot {
   // An empty `object_name` means the container itself.
   Result<Attributes> get_attributes(std::string_view object_name) const;
 
+  // Keeps the pin for at least `time_to_live` from now (default: that of acquire_snapshot()). It
+  // never shortens the pin's lifetime. Fails with kSnapshotReleased if the pin has ended.
+  Status renew(std::optional<std::chrono::milliseconds> time_to_live = {}) const;
   // Later reads fail with kSnapshotReleased. Idempotent.
   Status release();
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/session/pin_pruning.h"
 #include "client/session/validation.h"
 #include "protocol/data/catalog.h"
 
@@ -83,6 +84,7 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
                                              info.last_legacy_epoch());
   }
   state->observe_epoch(info.highest_committed_epoch());
+  co_await prune_listed_pins(context, info);
   co_return ContainerClient(context, state);
 }
 
@@ -266,6 +268,9 @@ Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions 
   }
   if (options.name) CO_RETURN_IF_ERROR(validate_name("snapshot name", *options.name));
   CO_RETURN_IF_ERROR(validate_timeout("time_to_live", options.time_to_live));
+  auto snapshot = co_await context_->dispatcher.call(acquire_pin(*context_, state_, options));
+  if (snapshot.status().code() != ErrorCode::kNoSpace) co_return snapshot;
+  CO_RETURN_IF_ERROR(co_await context_->dispatcher.run(prune_pins(*context_, state_->id)));
   co_return co_await context_->dispatcher.call(acquire_pin(*context_, state_, std::move(options)));
 }
 
@@ -355,6 +360,7 @@ Task<Result<ContainerClient>> ClientCore::open_container(std::string name) {
   CO_RETURN_IF_ERROR(validate_name("container name", name));
   wire::Message request;
   request.mutable_get_container()->set_name(std::move(name));
+  *request.mutable_get_container()->mutable_process() = context_->options.process;
   co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
 }
 
@@ -372,11 +378,12 @@ Task<Result<std::vector<std::string>>> ClientCore::list_containers() {
   co_return names;
 }
 
-Task<Status> ClientCore::delete_container(std::string name) {
+Task<Status> ClientCore::delete_container(std::string name, bool force) {
   const Result<ContainerClient> container = co_await open_container(std::move(name));
   CO_RETURN_IF_ERROR(container);
   wire::Message request;
   request.mutable_delete_container()->set_container(container->get_id().value);
+  request.mutable_delete_container()->set_force(force);
   co_return get_status(co_await context_->dispatcher.call(
       call_with_token(*context_, std::move(request), wire::Message::kEmpty)));
 }

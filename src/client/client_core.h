@@ -79,7 +79,7 @@ class ClientCore {
   Task<Result<ContainerClient>> create_container(std::string name, ContainerOptions options = {});
   Task<Result<ContainerClient>> open_container(std::string name);
   Task<Result<std::vector<std::string>>> list_containers();
-  Task<Status> delete_container(std::string name);
+  Task<Status> delete_container(std::string name, bool force = false);
 
  private:
   std::unique_ptr<Context> context_;

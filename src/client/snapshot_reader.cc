@@ -64,6 +64,23 @@ Task<Status> SnapshotReader::release() {
   co_return Status();
 }
 
+Task<Status> SnapshotReader::renew(std::optional<std::chrono::milliseconds> time_to_live) const {
+  CO_RETURN_IF_ERROR(check_held());
+  CO_RETURN_IF_ERROR(validate_timeout("time_to_live", time_to_live));
+  if (pin_ == 0) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the snapshot of epoch {} is borrowed, and has no pin to renew", epoch_);
+  }
+  wire::Message request;
+  wire::RenewPinRequest& body = *request.mutable_renew_pin();
+  body.set_container(container_->id.value);
+  body.set_pin(pin_);
+  body.set_client_id(context_.options.process.client_id());
+  if (time_to_live) body.set_time_to_live_ms(static_cast<uint64_t>(time_to_live->count()));
+  co_return get_status(co_await context_.dispatcher.call(
+      context_.monitor.call(std::move(request), wire::Message::kEmpty)));
+}
+
 Status SnapshotReader::check_held() const {
   if (!is_released_) return {};
   return make_error(ErrorCode::kSnapshotReleased, "the snapshot of epoch {} was released", epoch_);

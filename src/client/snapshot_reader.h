@@ -55,6 +55,7 @@ class SnapshotReader {
   Task<Result<Page<KeyValuePair>>> list_keys(const ReadableObject& object,
                                              ListOptions options) const;
 
+  Task<Status> renew(std::optional<std::chrono::milliseconds> time_to_live) const;
   Task<Status> release();
 
  private:

@@ -12,6 +12,7 @@
 #include "common/error.h"
 #include "common/file.h"
 #include "config/address.h"
+#include "config/spelling.h"
 
 namespace epochstore::cluster {
 namespace {
@@ -120,6 +121,7 @@ class ProcessCluster final : public LocalCluster {
     Config extended_config = config_;
     extended_config.servers.push_back(server);
     RETURN_IF_ERROR(validate_topology(extended_config));
+    RETURN_IF_ERROR(check_host_addresses(extended_config.servers));
     RETURN_IF_ERROR(register_server(node, server));
     RETURN_IF_ERROR(save_config(extended_config));
     config_ = std::move(extended_config);
@@ -234,7 +236,9 @@ class ProcessCluster final : public LocalCluster {
     if (!server.address.empty()) {
       const auto address = split_address(server.address);
       RETURN_IF_ERROR(address);
-      if (server.failure_domain.empty()) server.failure_domain = address->host;
+      if (server.failure_domain.empty()) {
+        server.failure_domain = choose_failure_domain(config_.servers, address->host);
+      }
       return {};
     }
     std::set<uint16_t> used_ports;

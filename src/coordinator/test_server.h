@@ -27,6 +27,7 @@ class TestServer {
   bool is_full = false;
   bool installs_late = false;  // Reports durable_through one heartbeat late.
   uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
+  uint64_t capacity_bytes = 0;  // Each retained epoch takes 1,000 bytes per group.
   std::string catalog_conflict;
   wire::ClusterMap map;
   wire::ContainerDirective container;
@@ -129,6 +130,15 @@ class TestServer {
     if (is_full) *report.mutable_error() = encode_error({ErrorCode::kNoSpace, "full"});
   }
 
+  void report_space(wire::ContainerReport& report) const {
+    report.set_checkpoint_bytes(uint64_t{1000} * report.groups_size());
+    for (const EpochNumber epoch : container.retained_epochs()) {
+      auto& entry = *report.add_retained_bytes();
+      entry.set_epoch(epoch);
+      entry.set_byte_count(report.checkpoint_bytes());
+    }
+  }
+
   void send_report(bool is_heartbeat) {
     wire::Message message;
     wire::ServerReport& report = *message.mutable_server_report();
@@ -162,6 +172,8 @@ class TestServer {
       }
     }
     if (is_heartbeat) previously_installed_ = installed;
+    report.set_capacity_bytes(capacity_bytes);
+    if (capacity_bytes != 0) report_space(progress);
     channel_->send(message);
   }
 

@@ -110,8 +110,8 @@ Result<std::vector<std::string>> Client::list_containers() const {
   return state_->run(state_->get_core().list_containers());
 }
 
-Status Client::delete_container(std::string_view name) const {
-  return state_->run(state_->get_core().delete_container(std::string(name)));
+Status Client::delete_container(std::string_view name, bool force) const {
+  return state_->run(state_->get_core().delete_container(std::string(name), force));
 }
 
 Result<std::map<std::string, double>> Client::get_metrics() const {

@@ -99,6 +99,10 @@ Result<Attributes> Snapshot::get_attributes(std::string_view object_name) const 
   return state_->client->run(state_->object->get_attributes(object_name));
 }
 
+Status Snapshot::renew(std::optional<std::chrono::milliseconds> time_to_live) const {
+  return state_->client->run(state_->object->renew(time_to_live));
+}
+
 Status Snapshot::release() { return state_->client->run(state_->object->release()); }
 
 }  // namespace epochstore

@@ -132,6 +132,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
   const double usable_fraction = server_count > kReplicaCount ? 1 - 1 / server_count : 1;
   const bool can_grow = is_retention_change || is_active(container);
   std::optional<stored::SpaceLimit> limit;
+  bool has_skipped_server = false;
   for (uint32_t server = 0; server < forecasts.size(); ++server) {
     const Forecast& forecast = forecasts[server];
     if (forecast.capacity_bytes == 0) continue;
@@ -143,6 +144,13 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
     const double epoch_bytes =
         space && can_grow ? kSpaceAmplification * static_cast<double>(space->checkpoint_bytes) : 0;
+    // No refusal helps a server that is full even without held epochs, and commits survive one.
+    const double held_bytes =
+        static_cast<double>(container.get_retention().get_held_count()) * epoch_bytes;
+    if (forecast.required_bytes - held_bytes > forecast.capacity_bytes &&
+        !std::exchange(has_skipped_server, true)) {
+      continue;
+    }
     const auto count = static_cast<uint32_t>(clamp_count(
         static_cast<double>(epoch_count) + count_fitting_items(free_bytes, epoch_bytes)));
     if (limit && limit->max_epoch_count() <= count) continue;

@@ -38,7 +38,6 @@ class Planner {
       if (is_settled(group)) {
         settled_groups.push_back(group);
       } else {
-        if (domains_.empty()) domains_ = number_domains(membership_.get_map());
         unsettled_groups.emplace_back(group, choose_kept_members(group));
       }
     }
@@ -46,6 +45,7 @@ class Planner {
     if (unsettled_groups.empty() && !may_rebalance) return std::move(plan_);
 
     ServerLoads loads(membership_.get_map());
+    loads.set_load_limits(monitor_.get_space().list_max_group_counts());
     for (const uint32_t group : settled_groups) {
       for (const auto& member : membership_.get_group(group).members()) {
         loads.add_load(member.server(), 1);
@@ -115,7 +115,9 @@ class Planner {
 
   bool is_settled(uint32_t group) const {
     const auto& members = membership_.get_group(group).members();
-    return members.size() == kReplicaCount &&
+    const auto get_domain = [&](int index) { return domains_[members[index].server()]; };
+    return members.size() == kReplicaCount && get_domain(0) != get_domain(1) &&
+           get_domain(0) != get_domain(2) && get_domain(1) != get_domain(2) &&
            std::ranges::none_of(members, [this](const wire::Member& member) {
              const Server& server = servers_[member.server()];
              return member.is_learner() || is_departing(member) || server.is_down ||
@@ -212,7 +214,8 @@ class Planner {
     for (const wire::Member& member : entry.members()) {
       if (!servers_[member.server()].is_down) peers.push_back(member.server());
     }
-    const bool blocks_commit = peers.size() == 1 && can_unblock_commits_;
+    const bool has_one_live_member = peers.size() == 1;
+    const bool blocks_commit = has_one_live_member && can_unblock_commits_;
     if (blocks_commit && urgent_learner_count_ >= kUrgentLearnersPerServer * servers_.size()) {
       return false;
     }
@@ -221,7 +224,9 @@ class Planner {
       peers.clear();
       for (const wire::Member* member : kept) peers.push_back(member->server());
     }
-    const auto server = loads.choose_server(entry, peers, std::numeric_limits<int>::max());
+    // A group with one live member stops all checkpoints, so it takes any space.
+    const auto server = loads.choose_server(entry, peers, std::numeric_limits<int>::max(),
+                                            /*may_exceed_limit=*/has_one_live_member);
     if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
     urgent_learner_count_ += blocks_commit;
@@ -297,7 +302,7 @@ class Planner {
   const ServerMonitor& monitor_;
   const Membership& membership_;
   std::vector<Server> servers_;
-  std::vector<uint32_t> domains_;
+  const std::vector<uint32_t> domains_ = number_domains(membership_.get_map());
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
   bool can_unblock_commits_ = false;  // By a learner in each group that has one live member.

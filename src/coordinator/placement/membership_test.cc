@@ -54,6 +54,16 @@ TEST_F(MembershipTest, ReplacesALostServerAfterTheDelayAndUsesItWhenItReturns) {
   EXPECT_LE(get_map().version(), 16);
 }
 
+TEST_F(MembershipTest, FailureDomainsThatDifferInLetterCaseShareNoGroup) {
+  start_cluster(3, 12);
+  expect_success(parse_text("add_server <address: 'server-3' failure_domain: 'DOMAIN-0'>"));
+  start_server();
+  wait_until_settled();
+  const wire::ClusterStatus status = get_cluster_status();
+  EXPECT_EQ(status.servers(0).group_count(), 6);
+  EXPECT_EQ(status.servers(3).group_count(), 6);
+}
+
 TEST_F(MembershipTest, GroupWithOneLiveMemberGetsALearnerAtOnce) {
   start_cluster(6, 40, 3);
   EXPECT_EQ(commit_epoch(1), 3);

@@ -7,15 +7,17 @@
 
 #include "common/error.h"
 #include "common/hash.h"
+#include "common/letter_case.h"
 #include "coordinator/state/membership.h"
 
 namespace epochstore::coordinator {
 
 std::vector<uint32_t> number_domains(const wire::ClusterMap& map) {
-  std::map<std::string_view, uint32_t> numbers;
+  std::map<std::string, uint32_t> numbers;
   std::vector<uint32_t> domains;
   for (const wire::ServerEntry& server : map.servers()) {
-    domains.push_back(numbers.try_emplace(server.failure_domain(), numbers.size()).first->second);
+    domains.push_back(
+        numbers.try_emplace(to_lower_case(server.failure_domain()), numbers.size()).first->second);
   }
   return domains;
 }
@@ -37,10 +39,11 @@ void ServerLoads::add_load(uint32_t server, int amount) {
 }
 
 std::optional<uint32_t> ServerLoads::choose_server(const wire::GroupEntry& group,
-                                                   std::span<const uint32_t> peers,
-                                                   int max_load) const {
+                                                   std::span<const uint32_t> peers, int max_load,
+                                                   bool may_exceed_limit) const {
   for (const auto& [load, hash, server] : candidates_) {
     if (load > max_load) break;
+    if (!may_exceed_limit && !limits_.empty() && load >= limits_[server]) continue;
     const auto get_domain = [this](uint32_t peer) { return domains_[peer]; };
     if (std::ranges::find(peers, domains_[server], get_domain) == peers.end() &&
         !find_member(group, server)) {

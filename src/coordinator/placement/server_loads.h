@@ -12,7 +12,8 @@
 
 namespace epochstore::coordinator {
 
-// Returns each server's failure domain as a small integer.
+// Returns each server's failure domain as a small integer. Letter case is ignored, since
+// earlier releases accepted two spellings of one domain.
 std::vector<uint32_t> number_domains(const wire::ClusterMap& map);
 
 // Chooses servers for replicas by their replica counts. Ties break by a hash that changes with the
@@ -30,10 +31,13 @@ class ServerLoads {
 
   void add_candidate(uint32_t server);
   void add_load(uint32_t server, int amount);
+  // From now on, no server is chosen that has its entry of `limits`, or a higher load.
+  void set_load_limits(std::vector<int> limits) { limits_ = std::move(limits); }
   // Returns the least loaded candidate that is not in `group` and shares no failure domain with
   // `peers`, if its load is at most `max_load`.
   std::optional<uint32_t> choose_server(const wire::GroupEntry& group,
-                                        std::span<const uint32_t> peers, int max_load) const;
+                                        std::span<const uint32_t> peers, int max_load,
+                                        bool may_exceed_limit = false) const;
   // Whether the candidates' loads differ by one at most.
   bool is_balanced() const;
   // Plans at most one move in each of `groups`, each to a server whose load is lower by two or
@@ -49,6 +53,7 @@ class ServerLoads {
   const wire::ClusterMap& map_;
   std::vector<uint32_t> domains_;
   std::vector<int> loads_;
+  std::vector<int> limits_;
   std::set<Key> candidates_;
 };
 
