@@ -80,6 +80,7 @@ def test_values_are_rounded_to_the_declared_precision(container, dtype, encoding
         ("x", np.array(["a", "b\0"], object)),
         ("x", ["a", "b" * 4097]),
         ("x", np.zeros(2, "f4,f4")),
+        ("x", np.array(["2300-01-01", "NaT"], "M8[s]")),
         ((7,), [1, 2]),
     ],
 )
@@ -115,6 +116,7 @@ def test_failed_computation_aborts_the_epoch(container):
         np.array([True, False, True]),
         np.array([1, -2, 3], ">i4"),
         np.array(["2000-01-01", "2000-01-01T00:00:00.000000001", "NaT"], "M8[ns]"),
+        np.array(["2000-01-01", "2000-01-01T00:00:01", "NaT"], "M8[s]"),
         np.array([86400, 1, "NaT"], "m8[s]"),
         xarray.date_range("0001-01-01", periods=3, freq="7s", calendar="noleap").values,
     ],

@@ -22,6 +22,7 @@ _VALUE_ENCODING_KEYS = (
     *("dtype", "scale_factor", "add_offset", "units", "_Unsigned", "_Encoding"),
 )
 _TIME_KEYS = {"units", "calendar"}
+_NANOSECOND_RANGE = np.array(["1677-09-22", "2262-04-11"], "datetime64[s]")
 
 
 def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
@@ -67,6 +68,8 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
         raise InvalidArgumentError(
             f"variable {name!r} has dtype {variable.dtype}; expected a NumPy dtype"
         )
+    if variable.dtype.kind == "M":
+        _check_missing_times(name, variable)
     if variable.dtype.kind == "b":
         variable = _remove_value_encoding(variable)
     if _is_time(variable) and (variable.chunks is None or variable.nbytes <= slab_bytes):
@@ -77,6 +80,16 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
             # Without an encoding, xarray chooses units in which every time is an integer.
             variable = _remove_value_encoding(variable)
     return _encode_numbers(name, variable, slab_bytes)
+
+
+def _check_missing_times(name: str, variable: xarray.Variable) -> None:
+    """xarray reads times beyond the range of datetime64[ns] as cftime objects, which lack NaT."""
+    if variable.dtype != "datetime64[ns]" and variable.isnull().any():
+        first, last = _NANOSECOND_RANGE
+        if ((variable < first) | (variable > last)).any():
+            raise InvalidArgumentError(
+                f"variable {name!r} has both NaT and a time outside {first} to {last}"
+            )
 
 
 def _encode_time_bounds(
