@@ -5,12 +5,23 @@
 
 namespace epochstore::server {
 
+namespace {
+
+// Empty if the config does not list this server; the cluster map then keeps its entry.
+ServerLocation find_location(const ServerOptions& options) {
+  const std::vector<ServerLocation>& servers = options.cluster.initial_servers;
+  return options.id.value < servers.size() ? servers[options.id.value] : ServerLocation();
+}
+
+}  // namespace
+
 LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& options,
                              Handlers handlers)
     : context_(context),
       handlers_(std::move(handlers)),
       start_nonce_(context.runtime.generate_random() | 1),
       pid_(options.identity.pid()),
+      location_(find_location(options)),
       channel_(context.runtime, options.cluster,
                {.on_message = [this](const Envelope& envelope) { handle_message(envelope); },
                 .on_disconnect = [this] { handle_disconnect(); }}) {
@@ -49,6 +60,8 @@ void LeaderSession::register_server() {
   request.set_start_nonce(start_nonce_);
   request.set_map_version(context_.cluster.get_map().version());
   request.set_pid(pid_);
+  request.set_address(location_.address);
+  request.set_failure_domain(location_.failure_domain);
   request.set_previous_incarnation(incarnation_);
   *request.mutable_revision() = context_.recorder.get_revision();
   request.set_has_state(context_.recorder.has_state());

@@ -44,6 +44,7 @@ class LeaderSession {
   Handlers handlers_;
   const uint64_t start_nonce_;
   const uint32_t pid_;
+  const ServerLocation location_;
   Phase phase_ = Phase::kDisconnected;
   Status registration_status_;
   uint64_t incarnation_ = 0;
