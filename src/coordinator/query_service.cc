@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "common/lookup.h"
+#include "coordinator/leader/replica_problems.h"
 #include "coordinator/state/request_traits.h"
 
 namespace epochstore::coordinator {
@@ -119,6 +120,11 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       return sessions_.make_map_response(request.get_cluster_map().known_version());
     case Message::kGetClusterStatus:
       *response.mutable_cluster_status() = monitor_.describe_cluster();
+      for (const auto& [id, container] : context_.state.get_containers()) {
+        for (wire::Problem& problem : find_replica_problems(monitor_, container)) {
+          *response.mutable_cluster_status()->add_problems() = std::move(problem);
+        }
+      }
       return response;
     case Message::kListContainers: {
       wire::ContainerList& list = *response.mutable_container_list();

@@ -4,6 +4,8 @@
 #include <deque>
 #include <tuple>
 
+#include "server/transfer_requests.h"
+
 namespace epochstore::server {
 namespace {
 
@@ -21,13 +23,8 @@ constexpr uint64_t kBurstPartCount = 16;
 // A replica that is still behind after this many transfers gains nothing on the commits at the
 // throttled rate.
 constexpr uint32_t kMaxThrottledTransferCount = 2;
-
-wire::Message make_part_request(uint64_t transfer_id, uint64_t part_index) {
-  wire::Message message;
-  message.mutable_read_transfer()->set_transfer_id(transfer_id);
-  message.mutable_read_transfer()->set_part_index(part_index);
-  return message;
-}
+// A failed salvage has read every copy, and is followed by this multiple of its duration.
+constexpr int kSalvagePauseFactor = 4;
 
 Status make_removed_error(ReplicaId replica) {
   return make_error(ErrorCode::kConflict, "group {} of container {} is no longer assigned",
@@ -49,6 +46,7 @@ void CatchUp::cancel_transfer(ReplicaId replica) {
   if (is_transferring(replica)) return;
   jobs_.erase(replica);
   finished_transfer_counts_.erase(replica);
+  context_.missing_data.erase(replica);
 }
 
 bool CatchUp::have_clients_written() const {
@@ -122,13 +120,18 @@ void CatchUp::rank_jobs() {
   std::erase_if(jobs_, [&](const auto& entry) {
     return !is_transferring(entry.first) && !context_.cluster.is_assigned(entry.first);
   });
-  std::erase_if(finished_transfer_counts_,
-                [&](const auto& entry) { return !context_.cluster.is_assigned(entry.first); });
+  const auto is_unassigned = [&](const auto& entry) {
+    return !context_.cluster.is_assigned(entry.first);
+  };
+  std::erase_if(finished_transfer_counts_, is_unassigned);
+  std::erase_if(context_.missing_data, is_unassigned);
   const Time now = context_.runtime.get_time();
   std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> ranks;
   for (auto& [replica, job] : jobs_) {
     job.is_urgent = is_urgent(replica);
     if (is_transferring(replica) || job.retry_time > now) continue;
+    // Each attempt would read the source up to its damage again.
+    if (job.has_damaged_source && !is_salvage_due(replica)) continue;
     ranks.emplace_back(!job.is_urgent, count_healthy_peers(replica.group), job.failure_count,
                        replica);
   }
@@ -212,27 +215,73 @@ std::vector<ServerId> CatchUp::list_sources(GroupId group) {
   return sources;
 }
 
-Task<> CatchUp::run_job(ReplicaId replica) {
-  Job& job = jobs_.at(replica);
-  running_jobs_[replica];
-  bool has_succeeded = false;
+// Fails with kCorruption if a source is damaged, else with kUnavailable if the cause is not local.
+Task<Status> CatchUp::copy_from_any_source(ReplicaId replica) {
+  const Job& job = jobs_.at(replica);
+  Status error(ErrorCode::kUnavailable, "no source has the replica");
   for (const ServerId source : list_sources(replica.group)) {
     const Status status = co_await copy_replica(replica, source);
     running_jobs_.at(replica).reset();
-    has_succeeded = status.is_ok();
-    if (has_succeeded || !context_.cluster.is_assigned(replica)) break;
+    if (status.is_ok() || !context_.cluster.is_assigned(replica)) co_return status;
     context_.increment_metric("failed_transfers_total");
     context_.runtime.log(job.failure_count == 3 ? LogLevel::kWarning : LogLevel::kDebug,
                          "transfer of group {} of container {} from server {} failed: {}",
                          replica.group, replica.container, source, status.to_string());
+    const bool is_local = status.code() == ErrorCode::kNoSpace ||
+                          status.code() == ErrorCode::kIoError ||
+                          status.code() == ErrorCode::kNotFound;
+    if (is_local) co_return status;
+    if (status.code() == ErrorCode::kCorruption) error = status;
+  }
+  co_return error;
+}
+
+bool CatchUp::is_salvage_due(ReplicaId replica) const {
+  const std::optional<Time>& salvage_time = jobs_.at(replica).salvage_time;
+  const auto missing = context_.missing_data.find(replica);
+  return (salvage_time && *salvage_time <= context_.runtime.get_time()) ||
+         (missing != context_.missing_data.end() && missing->second.acceptance);
+}
+
+Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
+  const Time start_time = context_.runtime.get_time();
+  const Result<Salvager::Copy> copy = co_await salvager_.salvage_replica(replica);
+  const Time now = context_.runtime.get_time();
+  jobs_.at(replica).salvage_time =
+      now +
+      std::max<Duration>(context_.settings.lag_timeout, kSalvagePauseFactor * (now - start_time));
+  CO_RETURN_IF_ERROR(copy);
+  // The copy has the views that this server knew to be retained, so it needs no newer directive.
+  wire::OpenTransferResponse transfer;
+  transfer.set_through_epoch(copy->through_epoch);
+  CO_RETURN_IF_ERROR(co_await install_transfer(replica, transfer, *copy->import));
+  context_.increment_metric("salvaged_replicas_total");
+  context_.runtime.log(
+      LogLevel::kWarning,
+      "group {} of container {} was rebuilt from the intact extents of its replicas", replica.group,
+      replica.container);
+  co_return Status();
+}
+
+Task<> CatchUp::run_job(ReplicaId replica) {
+  Job& job = jobs_.at(replica);
+  running_jobs_[replica];
+  Status status = co_await copy_from_any_source(replica);
+  job.has_damaged_source = status.code() == ErrorCode::kCorruption;
+  if (job.has_damaged_source || status.code() == ErrorCode::kUnavailable) {
+    // A source that only lags or restarts is usually ready soon.
+    const Duration delay = job.has_damaged_source ? Duration() : context_.settings.lag_timeout;
+    if (!job.salvage_time) job.salvage_time = context_.runtime.get_time() + delay;
+    if (is_salvage_due(replica)) status = co_await salvage_replica(replica);
   }
 
   pause_transfers(std::exchange(job.deferred_pause, {}));
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
-  if (has_succeeded) {
+  if (status.is_ok()) {
     jobs_.erase(replica);
+    context_.missing_data.erase(replica);
     ++finished_transfer_counts_[replica];
   }
   running_jobs_.erase(replica);
@@ -270,10 +319,8 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
       replica, {transfer.after_epoch(), transfer.through_epoch(), transfer.tombstone_horizon()});
   const Status status = co_await receive_parts(replica, source, transfer.transfer_id(), *target);
   if (!status.is_ok()) {
-    wire::Message cancellation = make_part_request(transfer.transfer_id(), 0);
-    cancellation.mutable_read_transfer()->set_is_cancelled(true);
-    std::ignore =
-        peers_.call_peer(source, std::move(cancellation), PeerClient::FailurePolicy::kFailFast);
+    std::ignore = peers_.call_peer(source, make_transfer_cancellation(transfer.transfer_id()),
+                                   PeerClient::FailurePolicy::kFailFast);
     co_return status;
   }
   co_return co_await install_transfer(replica, transfer, *target);

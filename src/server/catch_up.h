@@ -6,11 +6,12 @@
 
 #include "runtime/semaphore.h"
 #include "server/peer_client.h"
+#include "server/salvager.h"
 
 namespace epochstore::server {
 
 // The target side of transfers: brings lagging, new and damaged replicas up to date from one peer
-// each.
+// each, or by a salvage if no peer can.
 class CatchUp {
  public:
   // `on_finish` runs after each attempt and must not call back. A failed transfer is repeated
@@ -40,6 +41,8 @@ class CatchUp {
     uint32_t failure_count = 0;
     Time retry_time;
     Duration deferred_pause{};
+    std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
+    bool has_damaged_source = false;
   };
   struct ObservedSeal {
     EpochNumber epoch = 0;
@@ -65,6 +68,9 @@ class CatchUp {
   std::vector<ServerId> list_sources(GroupId group);
 
   Task<> run_job(ReplicaId replica);
+  Task<Status> copy_from_any_source(ReplicaId replica);
+  bool is_salvage_due(ReplicaId replica) const;
+  Task<Status> salvage_replica(ReplicaId replica);
   Task<Status> copy_replica(ReplicaId replica, ServerId source);
   Task<Status> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
                              storage::Import& target);
@@ -76,6 +82,7 @@ class CatchUp {
   ServerContext& context_;
   PeerClient& peers_;
   Callback<ReplicaId> on_finish_;
+  Salvager salvager_{context_, peers_};
   std::map<ReplicaId, Job> jobs_;
   std::map<ReplicaId, uint32_t> finished_transfer_counts_;  // Since the replica was last current.
   // The remaining bytes of each running job; known while its transfer is open.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/schema/replication_service.pb.h"
 #include "protocol/settings.h"
 #include "runtime/runtime.h"
 #include "server/cluster_state.h"
@@ -28,6 +29,13 @@ struct Limits {
   Duration peer_timeout;
 };
 
+// What the last salvage of a replica found no intact copy of.
+struct MissingData {
+  wire::LossReport report;
+  std::vector<uint32_t> awaited_servers;  // If any, they may have it, and `report` is partial.
+  std::optional<wire::AcceptLossRequest> acceptance;  // Until the next salvage has used it.
+};
+
 // The state that the components of one server share.
 struct ServerContext {
   Runtime& runtime;
@@ -42,6 +50,7 @@ struct ServerContext {
   Notifier state_changed;
   // Notified when the store's buffered bytes fell, and every heartbeat_interval.
   Notifier store_drained;
+  std::map<ReplicaId, MissingData> missing_data;
   uint64_t progress_counter = 0;
   uint64_t client_write_bytes = 0;  // Since the process started.
 

@@ -278,7 +278,8 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
       .start_key = request.start_key(),
       .limit = static_cast<uint32_t>(std::min(limit, 2 * limit / group_count + 16)),
       .include_values = request.include_values(),
-      .max_bytes = std::max(page_bytes / group_count, kMinItemBytes)};
+      .max_bytes = std::max(page_bytes / group_count, kMinItemBytes),
+      .may_omit_lost_keys = request.may_omit_lost_keys()};
   std::vector<Task<Result<Page<KeyValuePair>>>> listings;
   for (const auto& [group, view] : scope->views) {
     CO_RETURN_IF_ERROR(view);
@@ -304,6 +305,7 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
   wire::VerifyResponse& response = *reply.message.mutable_verify_response();
   *response.mutable_view_digest() = encode_digest(summary->digest);
   response.set_byte_count(summary->byte_count);
+  response.set_lost_extent_count(summary->lost_extent_count);
   co_return reply;
 }
 

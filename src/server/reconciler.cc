@@ -131,6 +131,15 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
     entry.set_group(group.value);
     entry.set_assignment(assignment);
     entry.set_durable_through(state.is_damaged ? 0 : state.durable_through);
+    entry.set_is_damaged(state.is_damaged);
+    if (const auto found = context_.missing_data.find({id, group});
+        found != context_.missing_data.end()) {
+      const MissingData& missing = found->second;
+      entry.mutable_missing_epochs()->set_first(missing.report.extents().begin()->epoch());
+      entry.mutable_missing_epochs()->set_last(missing.report.extents().rbegin()->epoch());
+      entry.mutable_awaited_servers()->Add(missing.awaited_servers.begin(),
+                                           missing.awaited_servers.end());
+    }
   }
   for (const auto& [epoch, byte_count] : context_.store.get_retained_bytes(id)) {
     auto& entry = *report.add_retained_bytes();

@@ -1,6 +1,8 @@
 #include "server/replication_service.h"
 
 #include "server/batch_keys.h"
+#include "server/salvager.h"
+#include "server/transfer_requests.h"
 
 namespace epochstore::server {
 namespace {
@@ -37,9 +39,12 @@ Task<Result<Reply>> ReplicationService::handle_fetch_batches(
   co_return reply;
 }
 
-Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& connection,
-                                                       const wire::OpenTransferRequest& request) {
+Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
+    const wire::OpenTransferRequest& request) {
   const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  if (const auto& epochs = request.salvage_epochs(); !epochs.empty()) {
+    return open_salvage_stream(context_, replica, {epochs.begin(), epochs.end()});
+  }
   // A damaged replica qualifies: its export fails if it touches the damage.
   const storage::ReplicaState state = context_.store.get_replica_state(replica);
   if (!context_.cluster.is_assigned(replica) ||
@@ -49,13 +54,20 @@ Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& 
                       "server {} is not complete through epoch {} in group {} of container {}",
                       context_.id, request.min_through_epoch(), replica.group, replica.container);
   }
+  return context_.store.open_export(replica, request.after_epoch());
+}
+
+Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& connection,
+                                                       const wire::OpenTransferRequest& request) {
   if (transfers_.size() >= kMaxOpenTransferCount) {
     return make_error(ErrorCode::kUnavailable, "server {} has {} open transfers", context_.id,
                       transfers_.size());
   }
+  auto source = open_export(request);
+  RETURN_IF_ERROR(source);
 
   auto transfer = std::make_shared<Transfer>(context_.runtime);
-  transfer->source = context_.store.open_export(replica, request.after_epoch());
+  transfer->source = *std::move(source);
   transfer->connection_id = connection.id;
   transfer->last_request_time = context_.runtime.get_time();
   // Random, so that a target which reconnects after this server restarted cannot continue
@@ -91,6 +103,7 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
 
   const std::shared_ptr<Transfer> transfer = found->second;
   transfer->last_request_time = context_.runtime.get_time();
+  if (request.part_index() == kKeepAlivePartIndex) co_return reply;
   const auto lock = co_await transfer->mutex.acquire_permit();
   const auto permit = co_await transfer_reads_.acquire_permit();
   if (!transfers_.contains(id)) co_return make_unknown_transfer_error(id);
@@ -105,6 +118,39 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
   response.set_is_last(part->empty());
   if (!part->empty()) reply.payload.push_back(*std::move(part));
   co_return reply;
+}
+
+Result<Reply> ReplicationService::handle_list_losses(const wire::ListLossesRequest& request) const {
+  Reply reply;
+  wire::LossList& list = *reply.message.mutable_loss_list();
+  for (const auto& [replica, missing] : context_.missing_data) {
+    if (replica.container.value == request.container() && missing.awaited_servers.empty()) {
+      *list.add_reports() = missing.report;
+    }
+  }
+  return reply;
+}
+
+Result<Reply> ReplicationService::handle_accept_loss(const wire::AcceptLossRequest& request) {
+  for (const std::string& object : request.objects()) {
+    if (object.size() == sizeof(ObjectId)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "an object id has {} bytes; expected {}",
+                      object.size(), sizeof(ObjectId));
+  }
+  const auto found =
+      context_.missing_data.find({ContainerId(request.container()), GroupId(request.group())});
+  if (found == context_.missing_data.end() || !found->second.awaited_servers.empty() ||
+      found->second.report.fingerprint() != request.fingerprint()) {
+    return make_error(ErrorCode::kConflict, "server {} no longer reports this loss in group {}",
+                      context_.id, request.group());
+  }
+  context_.runtime.log(LogLevel::kWarning,
+                       "an operator accepted the loss in group {} of container {}", request.group(),
+                       request.container());
+  found->second.acceptance = request;
+  Reply reply;
+  reply.message.mutable_empty();
+  return reply;
 }
 
 void ReplicationService::remove_connection(uint64_t connection_id) {

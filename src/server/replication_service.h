@@ -22,6 +22,9 @@ class ReplicationService {
   Task<Result<Reply>> handle_read_transfer(const InboundConnection& connection,
                                            const wire::ReadTransferRequest& request);
 
+  Result<Reply> handle_list_losses(const wire::ListLossesRequest& request) const;
+  Result<Reply> handle_accept_loss(const wire::AcceptLossRequest& request);
+
   void remove_connection(uint64_t connection_id);
   // Called every heartbeat_interval.
   void expire_transfers();
@@ -38,6 +41,8 @@ class ReplicationService {
     uint64_t next_part_index = 0;
     Time last_request_time;
   };
+
+  Result<std::unique_ptr<storage::Export>> open_export(const wire::OpenTransferRequest& request);
 
   ServerContext& context_;
   // Separate, so that a repair, which blocks a commit, never queues behind a rebuild.

@@ -115,6 +115,10 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
           context_.recorder.build_inventory(message.get_inventory().first_container());
       co_return reply;
     }
+    case wire::Message::kListLosses:
+      co_return replication_.handle_list_losses(message.list_losses());
+    case wire::Message::kAcceptLoss:
+      co_return replication_.handle_accept_loss(message.accept_loss());
     case wire::Message::kGetNodeStatus: {
       Reply reply;
       *reply.message.mutable_node_status() = get_node_status_();

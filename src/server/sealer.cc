@@ -14,10 +14,21 @@ constexpr size_t kMaxConcurrentLookupCount = 64;
 
 using CatalogUpdates = std::map<std::string, std::vector<CatalogUpdate>>;
 
+bool replaces_any_base(const CatalogUpdate& update) {
+  wire::CatalogValue value;
+  return value.ParseFromString(update.value) && value.replaces_any_base();
+}
+
 // Returns the message of the name's conflict, or an empty one. An error is a failed read.
 Task<Result<std::string>> check_name(storage::View& base, const CatalogUpdates::value_type& entry) {
   const auto& [name, updates] = entry;
   const Result<std::optional<Buffer>> value = co_await base.get_value(kCatalogObject, name);
+  if (value.status().code() == ErrorCode::kDataLost) {
+    if (std::ranges::all_of(updates, replaces_any_base))
+      co_return check_catalog_updates(name, {}, updates).message();
+    co_return fmt::format("the definition of object {} was lost after a rank had looked it up",
+                          quote_text(name));
+  }
   CO_RETURN_IF_ERROR(value);
   std::optional<std::string> previous;
   if (value->has_value()) previous.emplace((*value)->view());

@@ -4,6 +4,8 @@
 #include <optional>
 #include <set>
 
+#include "protocol/problem.h"
+#include "server/disk_monitor.h"
 #include "server/leader_session.h"
 #include "server/reconciler.h"
 #include "server/request_router.h"
@@ -15,8 +17,9 @@ namespace {
 // Connects the components that run on an open store.
 class ServerCore {
  public:
-  ServerCore(Runtime& runtime, storage::Store& store, ServerOptions options)
+  ServerCore(Runtime& runtime, DiskMonitor& disk, storage::Store& store, ServerOptions options)
       : options_(std::move(options)),
+        disk_(disk),
         context_{runtime, store, options_.cluster.settings, options_.id},
         peers_(context_),
         reconciler_(context_, peers_, [this](ContainerId id) { schedule_update(id); }),
@@ -122,6 +125,7 @@ class ServerCore {
     report.set_transferred_bytes(reconciler_.get_catch_up().get_transferred_bytes());
     report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
     report.set_progress_counter(context_.progress_counter);
+    report.set_disk_error(disk_.get_failure());
   }
 
   void schedule_tick() {
@@ -132,6 +136,7 @@ class ServerCore {
   }
 
   void handle_tick() {
+    disk_.handle_tick();
     if (session_) session_->handle_tick();
     peers_.check_timeouts();
     reconciler_.get_catch_up().handle_tick();
@@ -159,6 +164,12 @@ class ServerCore {
     status.set_is_ready(context_.cluster.is_synchronized());
     if (!status.is_ready()) status.set_detail("waiting for the coordinator leader");
     if (session_) session_->describe_registration(status);
+    if (!disk_.get_failure().empty()) {
+      *status.add_problems() = make_problem(
+          "disk_failed", "its disk has failed: " + disk_.get_failure(),
+          "repair or replace the drive; the server's groups are rebuilt elsewhere after "
+          "rebuild_delay_ms, or at once after `epochstore node remove`");
+    }
     for (const auto& [name, value] : metrics.get_values()) {
       auto& metric = *status.add_metrics();
       metric.set_name(name);
@@ -168,6 +179,7 @@ class ServerCore {
   }
 
   const ServerOptions options_;
+  DiskMonitor& disk_;
   ServerContext context_;
   std::set<ContainerId> outdated_containers_;
   std::set<ContainerId> unreported_containers_;
@@ -199,10 +211,13 @@ class StorageServer final : public Server {
     store_options.on_drain = [this] {
       if (core_) core_->handle_drain();
     };
-    auto store = co_await storage::Store::open(runtime, disk, std::move(store_options));
+    disk_ = std::make_unique<DiskMonitor>(runtime, disk, settings);
+    auto store = co_await storage::Store::open(runtime, *disk_, std::move(store_options));
+    // Leaves the stack of the monitor's task, so that an error may destroy the monitor.
+    co_await runtime.sleep_for({});
     CO_RETURN_IF_ERROR(store);
     store_ = *std::move(store);
-    core_ = std::make_unique<ServerCore>(runtime, *store_, std::move(options));
+    core_ = std::make_unique<ServerCore>(runtime, *disk_, *store_, std::move(options));
     co_return core_->start_serving();
   }
 
@@ -212,6 +227,7 @@ class StorageServer final : public Server {
   }
 
  private:
+  std::unique_ptr<DiskMonitor> disk_;
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<ServerCore> core_;  // Its tasks are destroyed before the store.
 };

@@ -4,6 +4,7 @@
 #include "storage/aggregation/aggregator.h"
 #include "storage/read/view.h"
 #include "storage/recovery.h"
+#include "storage/salvage/salvage_export.h"
 #include "storage/transfer.h"
 
 namespace epochstore::storage {
@@ -110,6 +111,10 @@ class SegmentStore final : public Store {
   }
   std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) override {
     return make_export(context_.runtime, {table_, reader_, replica}, after_epoch);
+  }
+  std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
+    return make_salvage_export(context_.runtime, {table_, reader_, replica}, pending_,
+                               std::move(request));
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range) override {
     return make_import(context_, table_, pending_, replica, range,

@@ -61,12 +61,15 @@ struct ListQuery {
   std::string start_key;  // Inclusive.
   uint32_t limit = 0;
   bool include_values = false;
-  size_t max_bytes = 0;  // Ends the page early, after at least one entry.
+  size_t max_bytes = 0;             // Ends the page early, after at least one entry.
+  bool may_omit_lost_keys = false;  // Instead of failing with kDataLost; a lost value is empty.
 };
 
 struct ViewSummary {
   Digest digest;
   uint64_t byte_count = 0;
+  // Lost regions and values, and the key ranges that were lost at exactly the view's epoch.
+  uint64_t lost_extent_count = 0;
 };
 
 // One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops
@@ -99,6 +102,13 @@ struct TransferRange {
   EpochNumber after_epoch = 0;  // 0 for a full copy.
   EpochNumber through_epoch = 0;
   EpochNumber tombstone_horizon = 0;  // The highest epoch of any tombstone that was dropped.
+};
+
+struct SalvageRequest {
+  std::vector<EpochNumber> epochs;  // Ascending; the last is at least `installed_through`.
+  // As in wire::GroupHistory. They tell which committed epochs the replica has not installed.
+  EpochNumber digest_floor = 0;
+  std::map<EpochNumber, Digest> commit_digests;
 };
 
 // The source of a transfer; it keeps its segments alive.
@@ -179,6 +189,10 @@ class Store {
   // Exports through `installed_through`; everything if `after_epoch` is below the tombstone
   // horizon.
   virtual std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) = 0;
+  // Exports what is readable of the views at `request.epochs`, as salvage_stream.h describes. The
+  // caller guarantees that aggregation has preserved those views.
+  virtual std::unique_ptr<Export> open_salvage_export(ReplicaId replica,
+                                                      SalvageRequest request) = 0;
   virtual std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range) = 0;
 
   // Lets aggregation merge the container's versions at or below `highest_committed_epoch`. It

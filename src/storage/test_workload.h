@@ -56,7 +56,9 @@ class Workload {
     for (size_t index = 0; index < kObjectCount; ++index) {
       const auto values = model.list_values(get_object(false, index), epoch);
       for (const auto& [key, value] : values) byte_count += value.size();
-      RETURN_IF_ERROR(check_values(view, get_object(false, index), values));
+      for (size_t key_index = 0; key_index < kKeyCount; ++key_index) {
+        RETURN_IF_ERROR(check_value(view, get_object(false, index), key_index, values));
+      }
       RETURN_IF_ERROR(check_listing(view, get_object(false, index), values));
       for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
         const ObjectId object = get_object(true, index);
@@ -73,6 +75,40 @@ class Workload {
     EXPECT_EQ(summaries_.try_emplace({&model, epoch}, summary->digest).first->second,
               summary->digest);
     return {};
+  }
+
+  // The same for a view with accepted losses. Returns how many of the reads fail with kDataLost.
+  size_t count_lost_reads(View& view, const GroupModel& model, EpochNumber epoch) {
+    size_t lost_count = 0;
+    const auto count_loss = [&](const Status& status) {
+      EXPECT_TRUE(status.is_ok() || status.code() == ErrorCode::kDataLost) << status.to_string();
+      lost_count += !status.is_ok();
+    };
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      const auto values = model.list_values(get_object(false, index), epoch);
+      count_loss(check_listing(view, get_object(false, index), values));
+      for (size_t key_index = 0; key_index < kKeyCount; ++key_index) {
+        count_loss(check_value(view, get_object(false, index), key_index, values));
+      }
+      for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
+        const ObjectId object = get_object(true, index);
+        const std::string key = get_chunk_key(chunk_index);
+        const auto chunk = model.read_chunk(object, key, chunk_bytes_, epoch);
+        const uint32_t row_bytes = kChunkLength * element_bytes_;
+        for (uint32_t offset = 0; offset < chunk_bytes_; offset += row_bytes) {
+          count_loss(check_chunk(view, object, key, chunk, {{offset, row_bytes}}));
+        }
+      }
+    }
+    return lost_count;
+  }
+
+  static std::vector<ObjectId> list_objects() {
+    std::vector<ObjectId> objects;
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      objects.insert(objects.end(), {get_object(true, index), get_object(false, index)});
+    }
+    return objects;
   }
 
  private:
@@ -132,18 +168,16 @@ class Workload {
     return {};
   }
 
-  Status check_values(View& view, const ObjectId& object,
-                      const std::map<std::string, std::string>& expected) {
-    for (size_t index = 0; index < kKeyCount; ++index) {
-      const auto value = simulation_.run_task(view.get_value(object, get_value_key(index)));
-      RETURN_IF_ERROR(value);
-      const auto entry = expected.find(get_value_key(index));
-      EXPECT_TRUE(entry == expected.end() ? !*value : *value && (*value)->view() == entry->second)
-          << "key " << index << " of object " << object.high << " differs";
-      const auto size = simulation_.run_task(view.get_value_size(object, get_value_key(index)));
-      RETURN_IF_ERROR(size);
-      EXPECT_EQ(*size, entry == expected.end() ? 0 : entry->second.size());
-    }
+  Status check_value(View& view, const ObjectId& object, size_t index,
+                     const std::map<std::string, std::string>& expected) {
+    const auto value = simulation_.run_task(view.get_value(object, get_value_key(index)));
+    RETURN_IF_ERROR(value);
+    const auto entry = expected.find(get_value_key(index));
+    EXPECT_TRUE(entry == expected.end() ? !*value : *value && (*value)->view() == entry->second)
+        << "key " << index << " of object " << object.high << " differs";
+    const auto size = simulation_.run_task(view.get_value_size(object, get_value_key(index)));
+    RETURN_IF_ERROR(size);
+    EXPECT_EQ(*size, entry == expected.end() ? 0 : entry->second.size());
     return {};
   }
 

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
+#include "storage/format/transfer_part.h"
 #include "storage/read/visibility.h"
 
-// part:   checksum (8 bytes, of the rest), then records
-// record: sort key, kind (1 byte), varints epoch, rank and sequence, region, payload; the strings
-//         have varint lengths
 namespace epochstore::storage {
 namespace {
 
-constexpr size_t kChecksumBytes = 8;
 constexpr size_t kKeysPerYield = 4096;
 
 TransferRange choose_range(const Replica& replica, EpochNumber after_epoch) {
@@ -38,13 +35,7 @@ class ReplicaExport final : public Export {
 
   TransferRange get_range() const override { return range_; }
 
-  uint64_t get_estimated_bytes() const override {
-    uint64_t byte_count = 0;
-    for (const auto& segment : segments_) {
-      byte_count += segment->get_size() / std::max(1U, segment->info.group_count());
-    }
-    return byte_count;
-  }
+  uint64_t get_estimated_bytes() const override { return estimate_group_bytes(segments_); }
 
   Task<Result<Buffer>> read_part(size_t max_bytes) override {
     return source_.watch_for_damage(read_records(max_bytes));
@@ -56,7 +47,6 @@ class ReplicaExport final : public Export {
     std::vector<std::string> sort_keys;
     BufferList blocks = versions_.blocks;
     size_t read_cost = 0;
-    size_t max_encoded_bytes = kChecksumBytes;
     for (size_t key_count = 1;;) {
       if (next_entry_index_ == versions_.entries.size()) {
         const Result<bool> has_key = co_await cursor_.read_next(versions_);
@@ -74,8 +64,6 @@ class ReplicaExport final : public Export {
         }
         entries.push_back(entry);
         sort_keys.push_back(versions_.sort_key);
-        max_encoded_bytes += versions_.sort_key.size() + entry.region.size() + entry.payload_bytes +
-                             7 * kMaxVarintBytes;
       }
       ++next_entry_index_;
     }
@@ -84,17 +72,17 @@ class ReplicaExport final : public Export {
     const Result<BufferList> payloads =
         co_await read_whole_payloads(source_.reader, entries, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
-    const Buffer part = Buffer::allocate(max_encoded_bytes);
-    char* output = part.data() + kChecksumBytes;
+    std::vector<TransferRecord> records;
+    records.reserve(entries.size());
     for (size_t index = 0; index < entries.size(); ++index) {
       const Entry& entry = entries[index];
-      output = write_fixed(write_length_prefixed(output, sort_keys[index]), entry.kind);
-      output = write_varint(write_varint(output, entry.order.epoch), entry.order.rank);
-      output = write_length_prefixed(write_varint(output, entry.order.sequence), entry.region);
-      output = write_length_prefixed(output, (*payloads)[index].view());
+      records.push_back({sort_keys[index],
+                         {.kind = entry.kind,
+                          .order = entry.order,
+                          .region = entry.region,
+                          .payload = (*payloads)[index].view()}});
     }
-    write_fixed(part.data(), compute_hash64({part.data() + kChecksumBytes, output}));
-    co_return part.slice(0, static_cast<size_t>(output - part.data()));
+    co_return encode_transfer_part(records);
   }
 
   Runtime& runtime_;
@@ -160,28 +148,15 @@ class ReplicaImport final : public Import {
  private:
   Task<Status> store_part(Buffer part) {
     if (part.empty()) co_return Status();
-    ByteReader reader(part.view());
-    const auto checksum = reader.read_fixed<uint64_t>();
-    if (reader.has_failed() || checksum != compute_hash64(reader.get_remaining())) {
-      co_return make_error(ErrorCode::kCorruption, "transfer part of {} bytes fails its checksum",
-                           part.size());
-    }
+    const Result<std::vector<TransferRecord>> records = decode_transfer_part(part, id_.group);
+    CO_RETURN_IF_ERROR(records);
     if (part.size() > context_.get_available_bytes()) {
       co_return make_error(ErrorCode::kNoSpace, "no space for a transfer part of {} bytes",
                            part.size());
     }
-    const std::string group_prefix = make_group_prefix(id_.group);
-    while (!reader.is_at_end()) {
-      const std::string_view sort_key = reader.read_length_prefixed();
-      Record record;
-      record.kind = static_cast<RecordKind>(reader.read_fixed<uint8_t>());
-      record.order = {reader.read_varint(), reader.read_varint<uint32_t>(), reader.read_varint()};
-      record.region = reader.read_length_prefixed();
-      record.payload = reader.read_length_prefixed();
-      record.key = sort_key.substr(std::min(sort_key.size(), kObjectPrefixBytes));
-      if (reader.has_failed() || sort_key.size() < kObjectPrefixBytes ||
-          !sort_key.starts_with(group_prefix) || !is_valid_record(record) ||
-          record.order.epoch <= range_.after_epoch || record.order.epoch > range_.through_epoch) {
+    for (const auto& [sort_key, record] : *records) {
+      if (!is_valid_record(record) || record.order.epoch <= range_.after_epoch ||
+          record.order.epoch > range_.through_epoch) {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
@@ -203,6 +178,14 @@ class ReplicaImport final : public Import {
 };
 
 }  // namespace
+
+uint64_t estimate_group_bytes(const SegmentList& segments) {
+  uint64_t byte_count = 0;
+  for (const auto& segment : segments) {
+    byte_count += segment->get_size() / std::max(1U, segment->info.group_count());
+  }
+  return byte_count;
+}
 
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source,
                                     EpochNumber after_epoch) {

@@ -5,6 +5,9 @@
 
 namespace epochstore::storage {
 
+// One group's share of `segments`.
+uint64_t estimate_group_bytes(const SegmentList& segments);
+
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source,
                                     EpochNumber after_epoch);
 

@@ -200,7 +200,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "object_tombstone_dropped_early": [
-        Edit("src/storage/aggregation/liveness.cc", "is_eraser_needed_[index], key", "false, key")
+        Edit("src/storage/aggregation/liveness.cc", "is_eraser_needed_[index] ||", "")
     ],
     "block_checksum": [
         Edit(

@@ -35,7 +35,8 @@ struct ReadTarget {
 // Whether every replica would give the same answer as the one that sent this error.
 inline bool is_final_read_error(ErrorCode code) {
   return code == ErrorCode::kSnapshotReleased || code == ErrorCode::kNotFound ||
-         code == ErrorCode::kInvalidArgument || code == ErrorCode::kLimitExceeded;
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kLimitExceeded ||
+         code == ErrorCode::kDataLost;
 }
 
 // Whether retries are useless once every replica has been tried.

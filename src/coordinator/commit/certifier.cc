@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/lookup.h"
+#include "coordinator/leader/replica_problems.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -242,10 +243,11 @@ std::string Certifier::describe_wait() const {
   const size_t server_count = servers.size();
   servers.resize(std::min(server_count, kMaxListedServerCount));
   return fmt::format(
-      "waits for {} servers {}: replicas reported {} of {} batches, and {} groups have fewer than "
-      "{} copies",
-      server_count, servers, tally_->get_sum().batch_count, expected_.batch_count,
-      tally_->get_short_group_count(), kMinCopyCount);
+      "waits for {}: replicas reported {} of {} batches, and {} groups have fewer than {} copies{}",
+      servers.empty() ? "replicas to catch up"
+                      : fmt::format("{} servers {}", server_count, servers),
+      tally_->get_sum().batch_count, expected_.batch_count, tally_->get_short_group_count(),
+      kMinCopyCount, describe_replica_problems(context_, monitor_, get_container()));
 }
 
 }  // namespace epochstore::coordinator

@@ -60,7 +60,7 @@ void ServerMonitor::start_session(uint32_t id) {
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
   if (!std::exchange(server.was_seen, true)) first_contact_time_ = context_.get_time();
-  std::erase(suspected_servers_, id);
+  if (!server.disk_failure_time) std::erase(suspected_servers_, id);
 }
 
 void ServerMonitor::end_session(uint32_t server) { servers_[server].session.reset(); }
@@ -73,6 +73,13 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
   server.suspect_timeout.record_silence(report_time_ - server.contact_time, report_time_);
   server.contact_time = report_time_;
   server.reported_incarnation = session.incarnation;
+  if (report.disk_error().empty()) {
+    server.disk_failure_time.reset();
+  } else if (!server.disk_failure_time) {
+    server.disk_failure_time = report_time_;
+    context_.runtime.log(LogLevel::kWarning, "the disk of server {} has failed: {:?}", id,
+                         report.disk_error());
+  }
   if (std::exchange(session.progress_counter, report.progress_counter()) !=
       report.progress_counter()) {
     server.progress_time = server.contact_time;
@@ -98,8 +105,11 @@ void ServerMonitor::record_container(
     absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const {
   ContainerProgress& progress = session.containers[report.container()];
   const auto previous_replicas = std::exchange(progress.replicas, {});
+  progress.impaired_replicas.clear();
   for (const auto& group : report.groups()) {
     if (group.group() >= context_.get_membership().get_group_count()) continue;
+    if (group.is_damaged() || group.has_missing_epochs())
+      progress.impaired_replicas.push_back(group);
     const Replica* previous = find_or_null(previous_replicas, group.group());
     if (!previous && group.durable_through() == 0) continue;
     Replica& replica = progress.replicas[group.group()];
@@ -135,6 +145,7 @@ void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
 
 bool ServerMonitor::is_suspected(uint32_t id) const {
   const Server& server = servers_[id];
+  if (server.disk_failure_time) return true;
   const Duration silence = context_.get_time() - server.contact_time;
   if (server.session) return silence >= server.suspect_timeout.get_timeout();
   // A server needs up to suspect_timeout to notice that the previous leader is gone.
@@ -151,7 +162,7 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
   const bool may_be_starting =
       !servers_[server].was_seen && now - first_contact_time_ < context_.settings.lag_timeout;
   if (may_be_starting || !is_suspected(server)) return {};
-  return now - servers_[server].contact_time;
+  return now - servers_[server].disk_failure_time.value_or(servers_[server].contact_time);
 }
 
 Duration ServerMonitor::get_sole_down_duration(uint32_t server) const {
@@ -217,6 +228,14 @@ std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() con
     }
   }
   return masks;
+}
+
+std::span<const wire::ContainerReport::Group> ServerMonitor::list_impaired_replicas(
+    uint32_t server, uint64_t container) const {
+  const std::optional<Session>& session = servers_[server].session;
+  const auto* progress = session ? find_or_null(session->containers, container) : nullptr;
+  if (!progress || !is_up(server)) return {};
+  return progress->impaired_replicas;
 }
 
 stored::Witness ServerMonitor::make_witness(uint32_t group, const wire::Member& member) const {

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <map>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -31,8 +32,13 @@ class ServerMonitor {
                      absl::FunctionRef<void(uint64_t, uint32_t)> on_progress);
   void record_commit(const stored::CommitEpoch& commit);
 
-  // Its connection closed, or it has been silent for suspect_timeout; for longer if it recently
-  // outlived that.
+  size_t get_server_count() const { return servers_.size(); }
+  // According to its last report.
+  bool has_failed_disk(uint32_t server) const {
+    return servers_[server].disk_failure_time.has_value();
+  }
+  // Its connection closed, its disk has failed, or it has been silent for suspect_timeout; for
+  // longer if it recently outlived that.
   bool is_suspected(uint32_t server) const;
   // It has reported in its current session, and is not suspected.
   bool is_up(uint32_t server) const;
@@ -70,6 +76,9 @@ class ServerMonitor {
   // The same for all groups, in time proportional to the groups that containers have written. Bit i
   // of a group's mask is set if its member i is not caught up.
   std::vector<MemberMask> find_lagging_members() const;
+  // The server's last reports of the replicas that are damaged or miss data.
+  std::span<const wire::ContainerReport::Group> list_impaired_replicas(uint32_t server,
+                                                                       uint64_t container) const;
   stored::Witness make_witness(uint32_t group, const wire::Member& member) const;
 
   const SpaceMonitor& get_space() const { return space_; }
@@ -84,6 +93,7 @@ class ServerMonitor {
   };
   struct ContainerProgress {
     std::unordered_map<uint32_t, Replica> replicas;  // By group; never iterated.
+    std::vector<wire::ContainerReport::Group> impaired_replicas;
   };
   struct Session {
     uint64_t incarnation = 0;
@@ -103,6 +113,7 @@ class ServerMonitor {
     uint64_t reported_incarnation = 0;
     Duration contact_time{};
     Duration progress_time{};
+    std::optional<Duration> disk_failure_time;
   };
 
   void record_container(Session& session, const wire::ContainerReport& report,

@@ -27,6 +27,13 @@ inline ObjectId get_legacy_attribute_object_id(std::string_view name) {
   return compute_hash128(name, 2);
 }
 
+// The catalog and the container's attributes, which no epoch can delete as a whole.
+inline bool is_permanent_object(const ObjectId& object) {
+  static const ObjectId kAttributeObject = get_attribute_object_id({});
+  static const ObjectId kLegacyAttributeObject = get_legacy_attribute_object_id({});
+  return object == kCatalogObject || object == kAttributeObject || object == kLegacyAttributeObject;
+}
+
 inline GroupId get_group(const ObjectId& object, std::string_view key, uint32_t group_count) {
   return GroupId(static_cast<uint32_t>(compute_hash64(key, object.low) % group_count));
 }

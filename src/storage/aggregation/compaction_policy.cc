@@ -164,7 +164,8 @@ std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages) {
   // Below the limit, a segment may still die as a whole, and its file be recycled.
   const SpaceTotals totals = sum_analyzed_space(usages);
-  if (!context.can_punch_holes || totals.stored_bytes <= get_space_limit(context, totals)) {
+  if (context.runtime.get_time() < context.earliest_punch_time ||
+      totals.stored_bytes <= get_space_limit(context, totals)) {
     return {};
   }
   std::vector<SegmentUsage> chosen;

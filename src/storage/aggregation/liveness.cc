@@ -1,6 +1,7 @@
 #include "storage/aggregation/liveness.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/error.h"
 #include "common/hash.h"
@@ -57,21 +58,33 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
     object_versions_ = versions_;
     std::erase_if(object_versions_.entries, std::not_fn(is_object_eraser));
     is_eraser_needed_.assign(object_versions_.entries.size(), false);
+    has_lost_keys_ = std::ranges::any_of(
+        object_versions_.entries, [this](const Entry& eraser) { return is_live_loss(eraser); });
   }
   evaluate_key(key);
   co_return true;
+}
+
+bool LivenessScan::is_live_loss(const Entry& eraser) const {
+  if (eraser.kind != RecordKind::kLostKeys) return false;
+  const int view_index = get_view_index(eraser.order.epoch);
+  return view_index >= 0 && is_loss_visible(eraser, object_versions_, views_[view_index]);
 }
 
 void LivenessScan::finish_object(LiveKey& key) {
   key.sort_key = object_versions_.sort_key;
   key.blocks = object_versions_.blocks;
   key.can_merge = false;
+  std::set<std::pair<EpochNumber, std::string_view>> losses;  // Every rank may have sent the same.
   for (size_t index = 0; index < object_versions_.entries.size(); ++index) {
     const Entry& eraser = object_versions_.entries[index];
+    const bool is_first_loss =
+        is_live_loss(eraser) && losses.emplace(eraser.order.epoch, eraser.region).second;
     keep_or_drop_tombstone({.entry = eraser, .view_index = get_view_index(eraser.order.epoch)},
-                           is_eraser_needed_[index], key);
+                           is_eraser_needed_[index] || is_first_loss, key);
   }
   object_versions_ = {};
+  has_lost_keys_ = false;
 }
 
 void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key) {
@@ -100,13 +113,14 @@ std::vector<int> LivenessScan::list_changing_views() const {
 }
 
 bool LivenessScan::hides_older_version(const Entry& tombstone, const RunList& runs) const {
+  const auto is_hidden = [&](const Entry& older) {
+    if (older.kind == tombstone.kind) return false;
+    if (tombstone.kind == RecordKind::kDeleteKey) return is_key_update(older);
+    return is_chunk_update(older) && !intersect_runs(runs, get_runs(older)).empty();
+  };
   return std::any_of(&tombstone + 1, versions_.entries.data() + versions_.entries.size(),
-                     [&](const Entry& older) {
-                       return tombstone.kind == RecordKind::kDeleteKey
-                                  ? older.kind == RecordKind::kPut
-                                  : older.kind == RecordKind::kWrite &&
-                                        !intersect_runs(runs, get_runs(older)).empty();
-                     });
+                     is_hidden) ||
+         has_lost_keys_;
 }
 
 // `entry` is the element of versions_.entries that `version` copies.
@@ -238,7 +252,7 @@ void LivenessScan::evaluate_key(LiveKey& key) {
   for (const Entry& entry : entries) {
     const LiveVersion whole{entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)};
     if (entry.kind == RecordKind::kEraseKey) {
-      keep_or_drop_tombstone(whole, affects_any_version(entry), key);
+      keep_or_drop_tombstone(whole, affects_any_version(entry) || has_lost_keys_, key);
     } else if (whole.view_index < 0 && !is_object_eraser(entry)) {
       key.versions.push_back(whole);
     }

@@ -82,6 +82,7 @@ class LivenessScan {
   void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);
   bool hides_older_version(const Entry& tombstone, const RunList& runs) const;
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
+  bool is_live_loss(const Entry& eraser) const;
   void finish_object(LiveKey& key);
 
   VersionCursor cursor_;
@@ -90,6 +91,8 @@ class LivenessScan {
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
   KeyVersions object_versions_;
+  // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.
+  bool has_lost_keys_ = false;
   std::vector<bool> is_eraser_needed_;  // Parallel to object_versions_.entries.
   // Parallel to versions_.entries, for the view being evaluated and the one before it.
   std::vector<uint64_t> visible_bytes_;

@@ -11,6 +11,7 @@ namespace epochstore::storage {
 
 inline constexpr size_t kMaxEntryOverheadBytes = 1 + 6 * kMaxVarintBytes;
 
+// These bits are 0 for a higher kind, which then follows in a byte of its own.
 inline constexpr uint8_t kKindMask = 0x07;
 // The payload, with a varint length, replaces its offset, size and checksums.
 inline constexpr uint8_t kInlineFlag = 0x80;
@@ -24,7 +25,8 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
 [[gnu::always_inline]] inline char* write_entry(char* output, const Entry& entry,
                                                 const EntryContext* previous) {
   const bool is_inline = is_inline_size(entry.payload_bytes);
-  unsigned tag = static_cast<uint8_t>(entry.kind) | (is_inline ? kInlineFlag : 0);
+  const auto kind = static_cast<uint8_t>(entry.kind);
+  unsigned tag = (kind <= kKindMask ? kind : 0) | (is_inline ? kInlineFlag : 0);
   if (previous != nullptr) {
     const bool has_payloads = !is_inline && previous->payload_bytes != 0;
     if (entry.order.epoch == previous->epoch) tag |= kSameEpochFlag;
@@ -36,6 +38,7 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
     if (has_payloads && entry.payload_offset == previous->payload_end) tag |= kAdjacentFlag;
   }
   output = write_fixed(output, static_cast<uint8_t>(tag));
+  if (kind > kKindMask) output = write_fixed(output, kind);
   if ((tag & kSameEpochFlag) == 0) output = write_varint(output, entry.order.epoch);
   if ((tag & kSameRankFlag) == 0) output = write_varint(output, entry.order.rank);
   output = write_varint(output, entry.order.sequence);
@@ -51,6 +54,7 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
   const auto tag = reader.read_fixed<uint8_t>();
   const bool has_same_extent = (tag & kSameExtentFlag) != 0;
   entry = {.kind = static_cast<RecordKind>(tag & kKindMask)};
+  if ((tag & kKindMask) == 0) entry.kind = static_cast<RecordKind>(reader.read_fixed<uint8_t>());
   entry.order.epoch = (tag & kSameEpochFlag) != 0 ? previous.epoch : reader.read_varint();
   entry.order.rank = (tag & kSameRankFlag) != 0 ? previous.rank : reader.read_varint<uint32_t>();
   entry.order.sequence = reader.read_varint();

@@ -92,7 +92,16 @@ struct EntryContext {
 };
 
 inline bool erases_object(RecordKind kind) {
-  return kind == RecordKind::kEraseObject || kind == RecordKind::kTruncate;
+  return kind == RecordKind::kEraseObject || kind == RecordKind::kTruncate ||
+         kind == RecordKind::kLostKeys;
+}
+inline bool updates_chunk(RecordKind kind) {
+  return kind == RecordKind::kWrite || kind == RecordKind::kPunch ||
+         kind == RecordKind::kLostRegion;
+}
+inline bool updates_key(RecordKind kind) {
+  return kind == RecordKind::kPut || kind == RecordKind::kDeleteKey ||
+         kind == RecordKind::kLostValue;
 }
 
 // The space that a version is taken to occupy, for deciding what to compact.

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kMinSyncedDeletionBytes = uint64_t{1} << 20;
 // A commit changes the metadata of every server, and must not cost a sync where it wrote nothing.
 constexpr auto kMetadataDelay = std::chrono::seconds(1);
+// Beyond this many failed deletions, the next restart deletes the files.
+constexpr size_t kMaxUndeletedFileCount = size_t{1} << 17;
+constexpr auto kPunchRetryDelay = std::chrono::minutes(60);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -218,15 +221,32 @@ void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
 
 Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
   Status status;
-  if (!co_await context_.spare_pool.add_file(file))
-    status = co_await context_.disk.remove_file(file.name);
-  if (status.code() == ErrorCode::kNotFound) {
-    // An abandoned writer's creation of the file may still be in flight.
-    co_await context_.runtime.sleep_for(kRetryDelay);
+  if (!co_await context_.spare_pool.add_file(file)) {
     status = co_await context_.disk.remove_file(file.name);
   }
-  context_.used_bytes -= file.size;
-  if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+  const bool is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
+  if (is_absent) context_.used_bytes -= file.size;
+  if (status.is_ok()) co_return context_.count_event("storage_deleted_segments_total");
+  // Also after kNotFound, since an abandoned writer's creation of the file may still be in flight.
+  if (undeleted_files_.size() == kMaxUndeletedFileCount) co_return;
+  undeleted_files_.push_back({file.name, is_absent ? 0 : file.size});
+  if (undeleted_files_.size() == 1) tasks_.spawn(retry_deletions());
+}
+
+Task<> ReplicaTable::retry_deletions() {
+  while (!undeleted_files_.empty()) {
+    size_t file_count = undeleted_files_.size();
+    co_await context_.runtime.sleep_for(kRetryDelay);
+    for (bool is_absent = true; is_absent && file_count != 0; --file_count) {
+      const FileInfo file = undeleted_files_.front();
+      const Status status = co_await context_.disk.remove_file(file.name);
+      undeleted_files_.pop_front();
+      is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
+      if (is_absent) context_.used_bytes -= file.size;
+      if (!is_absent) undeleted_files_.push_back(file);
+      if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+    }
+  }
 }
 
 Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
@@ -240,9 +260,10 @@ Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
   }
   file.punched_segment->restore_hole_bytes(file.size);
   context_.on_failed_punch(ContainerId(info.container()));
-  if (!std::exchange(context_.can_punch_holes, false)) co_return;
-  context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes until the next start",
-                       status.to_string());
+  if (context_.runtime.get_time() < context_.earliest_punch_time) co_return;
+  context_.earliest_punch_time = context_.runtime.get_time() + kPunchRetryDelay;
+  context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes for {} minutes",
+                       status.to_string(), kPunchRetryDelay.count());
 }
 
 Task<> ReplicaTable::run_deletions() {

@@ -51,7 +51,9 @@ class ReplicaTable {
   void release_file(ReleasedFile file);
   // Schedules StoreOptions::on_change.
   void report_change(ContainerId container);
-  bool is_idle() const { return !is_persisting_ && deletable_files_.empty(); }
+  bool is_idle() const {
+    return !is_persisting_ && deletable_files_.empty() && undeleted_files_.empty();
+  }
   // Waits for the next attempt to make the changes so far durable.
   Task<Status> persist_changes();
 
@@ -63,6 +65,7 @@ class ReplicaTable {
   void start_deleting(const std::vector<ReleasedFile>& files);
   Task<> run_deletions();
   Task<> delete_file(const ReleasedFile& file);
+  Task<> retry_deletions();
   Task<> punch_holes(const ReleasedFile& file);
 
   StoreContext& context_;
@@ -76,6 +79,7 @@ class ReplicaTable {
   bool is_persisting_ = true;                 // Until start().
   std::vector<ReleasedFile> released_files_;  // Wait for the next manifest.
   std::deque<ReleasedFile> deletable_files_;
+  std::deque<FileInfo> undeleted_files_;  // Each with its part of `used_bytes`.
   std::vector<Callback<Status>> waiters_;
   std::set<ContainerId> changed_containers_;
   std::unique_ptr<Timer> change_timer_;

@@ -84,6 +84,10 @@ Task<Status> VersionCursor::load_next_block(Source& source) {
   }
   const IndexDirectory& directory = *source.directory;
   const int block_index = source.next_block_index++;
+  if (range_.skipped_blocks != nullptr &&
+      range_.skipped_blocks->contains({source.segment->info.id(), block_index})) {
+    co_return Status();
+  }
   if (source.prefetched_blocks.empty()) {
     Result<Buffer> block =
         co_await reader_.load_block(*source.segment, directory.get_block(block_index));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/format/hole_map.h"
 #include "storage/read/entry_merger.h"
 #include "storage/segment/segment_reader.h"
@@ -18,10 +20,13 @@ struct KeyVersions {
   }
 };
 
+using BlockSet = std::set<std::pair<uint64_t /*segment id*/, int /*block index*/>>;
+
 struct KeyRange {
   std::string prefix;
   std::string start_key;  // Inclusive; not below `prefix`.
   AccessPattern pattern = AccessPattern::kLookup;
+  const BlockSet* skipped_blocks = nullptr;  // Unreadable ones; only with kLookup.
 };
 
 // Inclusive.

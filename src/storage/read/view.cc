@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/data/catalog.h"
+#include "protocol/data/placement.h"
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/key_lookup.h"
 
@@ -59,6 +61,18 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return {make_sort_key(source_.id.group, object, key)};
   }
 
+  Status make_loss_error(std::string_view subject) const {
+    return make_error(ErrorCode::kDataLost,
+                      "at epoch {}, group {} has lost {}; it stays unreadable until a later epoch "
+                      "overwrites or deletes it",
+                      epoch_, source_.id.group, subject);
+  }
+  Status make_lost_key_error(const KeyVersions& versions) const {
+    const bool is_name = get_sort_key_object(versions.sort_key) == kCatalogObject;
+    return make_loss_error((is_name ? "the definition of object " : "the value of ") +
+                           quote_text(versions.get_key()));
+  }
+
   Task<Status> add_versions(EpochRange epochs, KeyVersions& versions) {
     KeyVersions* const key = &versions;
     co_return co_await find_versions(source_.reader, source_.replica.segments, epochs, {&key, 1},
@@ -83,13 +97,20 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     ChunkOverlay overlay(*object_versions, epoch_, runs);
     ChunkAssembler assembler;
     assembler.begin_region(runs);
-    const auto add_part = [&](const VisiblePart& part) { assembler.add_part(part); };
+    bool has_lost_region = false;
+    const auto add_part = [&](const VisiblePart& part) {
+      has_lost_region |= part.entry->kind == RecordKind::kLostRegion;
+      assembler.add_part(part);
+    };
     overlay.add_versions(newest_versions, add_part);
     KeyVersions older_versions;
     if (!overlay.is_complete()) {
       older_versions.sort_key = newest_versions.sort_key;
       CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[1], older_versions));
       overlay.add_versions(older_versions, add_part);
+    }
+    if (has_lost_region || overlay.claim_lost_bytes(newest_versions.get_key())) {
+      co_return make_loss_error("part of the selection");
     }
     if (assembler.is_empty()) co_return false;
     if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
@@ -167,11 +188,6 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return output;
   }
 
-  const Entry* find_put(const KeyVersions& versions, const KeyVersions& object_versions) const {
-    const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
-    return entry != nullptr && entry->kind == RecordKind::kPut ? entry : nullptr;
-  }
-
   // Returns each key's visible put, which points into `blocks`, or nothing.
   Task<Result<std::vector<std::optional<Entry>>>> find_puts(const ObjectId& object,
                                                             std::span<const std::string_view> keys,
@@ -199,7 +215,12 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     std::vector<std::optional<Entry>> puts(keys.size());
     for (size_t index = 0; index < keys.size(); ++index) {
       const auto key = std::ranges::lower_bound(versions, keys[index], {}, &KeyVersions::get_key);
-      if (const Entry* const put = find_put(*key, *object_versions)) puts[index] = *put;
+      const Entry* const entry = find_visible_update(*key, *object_versions, epoch_);
+      if (entry != nullptr ? entry->kind == RecordKind::kLostValue
+                           : find_key_loss(*key, *object_versions, epoch_) != nullptr) {
+        co_return make_lost_key_error(*key);
+      }
+      if (entry != nullptr && entry->kind == RecordKind::kPut) puts[index] = *entry;
     }
     co_return puts;
   }
@@ -243,9 +264,20 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return values;
   }
 
+  // No deletion can end the loss of a permanent object's keys, so later epochs list the known ones.
+  bool is_key_list_lost(const ObjectId& object, const KeyVersions& object_versions) const {
+    return std::ranges::any_of(object_versions.entries, [&](const Entry& loss) {
+      return loss.kind == RecordKind::kLostKeys && is_loss_visible(loss, object_versions, epoch_) &&
+             (loss.order.epoch == epoch_ || !is_permanent_object(object));
+    });
+  }
+
   Task<Result<Page<KeyValuePair>>> read_page(ListQuery query) {
     const Result<KeyVersions> object_versions = co_await find_object_erasers(query.object);
     CO_RETURN_IF_ERROR(object_versions);
+    if (!query.may_omit_lost_keys && is_key_list_lost(query.object, *object_versions)) {
+      co_return make_loss_error("part of the listing");
+    }
     const GroupId group = source_.id.group;
     VersionCursor cursor(
         source_.reader, source_.replica.segments,
@@ -262,8 +294,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       CO_RETURN_IF_ERROR(has_key);
       if (!*has_key) break;
       if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
-      const Entry* const entry = find_put(versions, *object_versions);
-      if (entry == nullptr) continue;
+      const Entry* const entry = find_visible_update(versions, *object_versions, epoch_);
+      if (entry == nullptr || entry->kind == RecordKind::kDeleteKey) continue;
+      if (entry->kind == RecordKind::kLostValue && !query.may_omit_lost_keys)
+        co_return make_lost_key_error(versions);
       page_bytes += versions.get_key().size() + (query.include_values ? entry->payload_bytes : 0);
       if (!page.entries.empty() &&
           (page.entries.size() >= query.limit || page_bytes > query.max_bytes)) {
@@ -289,6 +323,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                          ViewSummary& summary) {
     const std::vector<VisiblePart> parts =
         find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions.entries));
+    for (const VisiblePart& part : parts) {
+      summary.lost_extent_count += part.entry->kind == RecordKind::kLostRegion;
+    }
     const RunList runs = unite_written_runs(parts);
     if (runs.empty()) co_return Status();
     const Buffer data = Buffer::allocate(count_bytes(runs));
@@ -333,7 +370,13 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
       track_object(versions, object_versions);
       CO_RETURN_IF_ERROR(co_await add_chunk(versions, object_versions, summary));
-      if (const Entry* const entry = find_put(versions, object_versions)) {
+      summary.lost_extent_count += std::ranges::count_if(versions.entries, [&](const Entry& loss) {
+        return loss.kind == RecordKind::kLostKeys && loss.order.epoch == epoch_ &&
+               !loss.region.empty();
+      });
+      const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
+      summary.lost_extent_count += entry != nullptr && entry->kind == RecordKind::kLostValue;
+      if (entry != nullptr && entry->kind == RecordKind::kPut) {
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
         value_bytes += get_read_cost(*entry);
       }

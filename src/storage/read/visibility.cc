@@ -11,18 +11,30 @@ namespace {
 // For a smaller record, remembering its region costs more than expanding it again.
 constexpr uint32_t kMinRememberedPayloadBytes = 512;
 
-bool is_erased(const Entry& entry, const KeyVersions& erasers, RecordKind kind, EpochNumber epoch) {
+// Whether `eraser` removes all of `entry`, a version of `key`.
+bool is_removed_by(const Entry& entry, const Entry& eraser, std::string_view key) {
+  if (!is_erased_by(entry.order, eraser.order)) return false;
+  if (eraser.kind == RecordKind::kEraseKey) {
+    return is_key_update(entry) && is_within_epoch_limit(eraser.region, entry.order.epoch);
+  }
+  if (eraser.kind == RecordKind::kLostKeys) {
+    return entry.kind != RecordKind::kLostKeys && is_in_key_range(eraser.region, key);
+  }
+  return eraser.kind == RecordKind::kEraseObject;
+}
+
+// Considers the `erasers` of at most `epoch` that satisfy `is_eraser`.
+bool is_erased(const Entry& entry, std::string_view key, const KeyVersions& erasers, auto is_eraser,
+               EpochNumber epoch) {
   for (const Entry& eraser : erasers.entries) {
     if (eraser.order.epoch < entry.order.epoch) break;
-    if (eraser.kind == kind && eraser.order.epoch <= epoch &&
-        is_erased_by(entry.order, eraser.order) &&
-        (kind != RecordKind::kEraseKey ||
-         is_within_epoch_limit(eraser.region, entry.order.epoch))) {
+    if (is_eraser(eraser) && eraser.order.epoch <= epoch && is_removed_by(entry, eraser, key))
       return true;
-    }
   }
   return false;
 }
+
+bool is_key_eraser(const Entry& entry) { return entry.kind == RecordKind::kEraseKey; }
 
 RegionBounds get_bounds(const Entry& entry) {
   const Result<RegionBounds> bounds = get_region_bounds(entry.region);
@@ -37,22 +49,41 @@ RunList get_runs(const Entry& entry) {
 }
 
 bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key) {
-  if (!is_erased_by(entry.order, eraser.order)) return false;
-  if (eraser.kind == RecordKind::kEraseKey) {
-    return is_key_update(entry) && is_within_epoch_limit(eraser.region, entry.order.epoch);
+  const bool is_loss = entry.kind == RecordKind::kLostKeys;
+  if (eraser.kind != RecordKind::kTruncate) {
+    return (is_key_update(entry) || is_chunk_update(entry) || is_loss) &&
+           is_removed_by(entry, eraser, key);
   }
-  if (eraser.kind == RecordKind::kEraseObject)
-    return is_key_update(entry) || is_chunk_update(entry);
-  return eraser.kind == RecordKind::kTruncate && is_chunk_update(entry) &&
-         !subtract_runs(get_runs(entry), get_kept_runs(eraser.region, key)).empty();
+  if (!is_erased_by(entry.order, eraser.order)) return false;
+  return is_loss || (is_chunk_update(entry) &&
+                     !subtract_runs(get_runs(entry), get_kept_runs(eraser.region, key)).empty());
+}
+
+bool is_loss_visible(const Entry& loss, const KeyVersions& object_versions, EpochNumber epoch) {
+  return loss.order.epoch <= epoch &&
+         !is_erased(loss, {}, object_versions, is_object_eraser, epoch);
+}
+
+const Entry* find_key_loss(const KeyVersions& versions, const KeyVersions& object_versions,
+                           EpochNumber epoch) {
+  const std::string_view key = versions.get_key();
+  for (const Entry& loss : object_versions.entries) {
+    if (loss.kind != RecordKind::kLostKeys || !is_in_key_range(loss.region, key)) continue;
+    const Entry lost_value{.kind = RecordKind::kLostValue, .order = loss.order};
+    if (is_loss_visible(loss, object_versions, epoch) &&
+        !is_erased(lost_value, key, versions, is_key_eraser, epoch)) {
+      return &loss;
+    }
+  }
+  return nullptr;
 }
 
 const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions& object_versions,
                                  EpochNumber epoch) {
   for (const Entry& entry : versions.entries) {
     if (entry.order.epoch <= epoch && is_key_update(entry) &&
-        !is_erased(entry, versions, RecordKind::kEraseKey, epoch) &&
-        !is_erased(entry, object_versions, RecordKind::kEraseObject, epoch)) {
+        !is_erased(entry, versions.get_key(), versions, is_key_eraser, epoch) &&
+        !is_erased(entry, versions.get_key(), object_versions, is_object_eraser, epoch)) {
       return &entry;
     }
   }
@@ -67,7 +98,7 @@ void ChunkOverlay::add_versions(std::string_view key, std::span<const Entry> ver
     const bool is_remembered = entry.payload_bytes >= kMinRememberedPayloadBytes;
     if ((is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
         (is_remembered && claimed_regions_.contains(entry.region)) ||
-        is_erased(entry, object_versions_, RecordKind::kEraseObject, epoch_) ||
+        is_erased(entry, key, object_versions_, is_object_eraser, epoch_) ||
         !decode_region(entry.region, part_.entry_runs)) {
       continue;
     }
@@ -77,6 +108,21 @@ void ChunkOverlay::add_versions(std::string_view key, std::span<const Entry> ver
     unclaimed_.claim_runs(kept_runs ? *kept_runs : part_.entry_runs, part_.runs);
     if (!part_.runs.empty()) visit(part_);
   }
+}
+
+bool ChunkOverlay::claim_lost_bytes(std::string_view key) {
+  for (const Entry& loss : object_versions_.entries) {
+    if (is_complete()) break;
+    if (loss.kind != RecordKind::kLostKeys || !is_in_key_range(loss.region, key) ||
+        !is_loss_visible(loss, object_versions_, epoch_)) {
+      continue;
+    }
+    part_.entry = &loss;
+    part_.entry_runs = {{0, kMaxChunkBytes}};
+    unclaimed_.claim_runs(apply_truncations(key).value_or(part_.entry_runs), part_.runs);
+    if (!part_.runs.empty()) return true;
+  }
+  return false;
 }
 
 std::optional<RunList> ChunkOverlay::apply_truncations(std::string_view key) const {

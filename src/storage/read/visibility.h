@@ -12,12 +12,8 @@
 // Which versions a view shows. Reads and aggregation share these rules.
 namespace epochstore::storage {
 
-inline bool is_chunk_update(const Entry& entry) {
-  return entry.kind == RecordKind::kWrite || entry.kind == RecordKind::kPunch;
-}
-inline bool is_key_update(const Entry& entry) {
-  return entry.kind == RecordKind::kPut || entry.kind == RecordKind::kDeleteKey;
-}
+inline bool is_chunk_update(const Entry& entry) { return updates_chunk(entry.kind); }
+inline bool is_key_update(const Entry& entry) { return updates_key(entry.kind); }
 inline bool is_object_eraser(const Entry& entry) { return erases_object(entry.kind); }
 
 // Regions were validated when they were written, and are checksummed since.
@@ -29,12 +25,19 @@ bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view ke
 // In the functions below, `object_versions` are the versions of the object's empty key, which
 // include its erasing records.
 
-// Returns the kPut or kDeleteKey that is visible at `epoch`, or null.
+// Whether the kLostKeys record `loss` applies at `epoch`. A deletion of its object ends it.
+bool is_loss_visible(const Entry& loss, const KeyVersions& object_versions, EpochNumber epoch);
+// Returns the kLostKeys record that makes a key without a visible update lost rather than absent,
+// or null.
+const Entry* find_key_loss(const KeyVersions& versions, const KeyVersions& object_versions,
+                           EpochNumber epoch);
+
+// Returns the kPut, kDeleteKey or kLostValue that is visible at `epoch`, or null.
 const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions& object_versions,
                                  EpochNumber epoch);
 
 struct VisiblePart {
-  const Entry* entry = nullptr;  // A kWrite or a kPunch.
+  const Entry* entry = nullptr;  // A kWrite, kPunch or kLostRegion.
   RunList entry_runs;            // Its whole region.
   RunList runs;                  // The part that is visible.
 
@@ -58,6 +61,8 @@ class ChunkOverlay {
   }
   // Whether no older version can be visible.
   bool is_complete() const { return unclaimed_.is_empty(); }
+  // After all versions: whether a kLostKeys record covers a byte that none of them supplies.
+  bool claim_lost_bytes(std::string_view key);
 
  private:
   // Returns what is left of `part_.entry_runs`, or nothing if no truncation applies.

@@ -37,7 +37,7 @@ struct StoreContext {
   // Since the start. The capacity shrinks while other stores fill a shared file system.
   uint64_t max_capacity_bytes = 0;
   size_t buffered_bytes = 0;
-  bool can_punch_holes = true;  // Until an attempt fails.
+  Time earliest_punch_time = Time::min();  // Postponed when punching holes fails.
   SparePool spare_pool{*this};
   Time last_append_time = Time::min();
   Time last_read_time = Time::min();

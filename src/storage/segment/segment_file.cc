@@ -131,6 +131,7 @@ Task<> SegmentFile::create_file(AllocationPolicy policy) {
     write_limit_ = spare->size;
     has_tail_ = true;
     record_result(co_await context_.disk.rename_file(spare->name, segment_->get_name()));
+    if (has_failed()) context_.spare_pool.release_file(*spare);
   } else {
     record_result(co_await context_.disk.create_file(segment_->get_name()));
   }

@@ -65,6 +65,11 @@ std::optional<SparePool::File> SparePool::take_file(const disk::SegmentInfo& inf
   return file;
 }
 
+void SparePool::release_file(File file) {
+  context_.used_bytes += file.size;
+  context_.on_release({.name = std::move(file.name), .size = file.size});
+}
+
 void SparePool::add_tail(Segment& segment, uint64_t byte_count, Time expiry_time) {
   if (byte_count == 0) return;
   tails_[segment.info.id()] = {&segment, byte_count, expiry_time};
@@ -89,8 +94,7 @@ Task<> SparePool::release_unneeded_space() {
   if (!is_needed()) {
     for (File& file : std::exchange(files_, {})) {
       byte_count_ -= file.size;
-      context_.used_bytes += file.size;
-      context_.on_release({.name = std::move(file.name), .size = file.size});
+      release_file(std::move(file));
     }
   }
   // The tails of long-lived segments must not keep whole files out of the pool.

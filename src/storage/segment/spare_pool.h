@@ -34,6 +34,8 @@ class SparePool {
   // Takes the file whose size is nearest to `expected_bytes`, or the largest if that is 0.
   // Returns nothing if no file is suitable.
   std::optional<File> take_file(const disk::SegmentInfo& info, uint64_t expected_bytes);
+  // Deletes a file that is no longer in the pool.
+  void release_file(File file);
   // Records that the file of a durable `segment` has `byte_count` unused bytes after it.
   void add_tail(Segment& segment, uint64_t byte_count, Time expiry_time = Time::max());
   void move_tail(Segment& successor);

@@ -1,0 +1,119 @@
+#include "coordinator/leader/replica_problems.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "protocol/data/catalog.h"
+#include "protocol/problem.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr size_t kMaxListedIdCount = 8;
+
+std::string format_ids(const std::set<uint32_t>& ids) {
+  std::vector<uint32_t> listed(ids.begin(), ids.end());
+  listed.resize(std::min(ids.size(), kMaxListedIdCount));
+  if (listed.size() == ids.size()) return fmt::format("{}", listed);
+  return fmt::format("{} and {} more", listed, ids.size() - listed.size());
+}
+
+struct AffectedReplicas {
+  std::set<uint32_t> groups;
+  std::set<uint32_t> servers;
+  std::set<EpochNumber> epochs;
+
+  void add_missing_data(const wire::ContainerReport::Group& replica) {
+    groups.insert(replica.group());
+    servers.insert(replica.awaited_servers().begin(), replica.awaited_servers().end());
+    epochs.insert({replica.missing_epochs().first(), replica.missing_epochs().last()});
+  }
+
+  std::string format_epochs() const {
+    if (epochs.size() == 1) return fmt::format("epoch {}", *epochs.begin());
+    return fmt::format("epochs {} to {}", *epochs.begin(), *epochs.rbegin());
+  }
+};
+
+}  // namespace
+
+std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
+                                                 const Container& container) {
+  AffectedReplicas lost;
+  AffectedReplicas unreachable;
+  AffectedReplicas damaged;
+  const auto is_up = [&](uint32_t server) {
+    return server >= monitor.get_server_count() || monitor.is_up(server);
+  };
+  for (uint32_t server = 0; server < monitor.get_server_count(); ++server) {
+    for (const auto& replica : monitor.list_impaired_replicas(server, container.get_id())) {
+      if (!replica.has_missing_epochs()) {
+        damaged.groups.insert(replica.group());
+        damaged.servers.insert(server);
+      } else if (replica.awaited_servers().empty()) {
+        lost.add_missing_data(replica);
+      } else if (std::ranges::none_of(replica.awaited_servers(), is_up)) {
+        unreachable.add_missing_data(replica);
+      }
+    }
+  }
+  const std::string name = quote_text(container.get_name());
+  std::vector<wire::Problem> problems;
+  if (!lost.groups.empty()) {
+    problems.push_back(make_problem(
+        "data_lost",
+        fmt::format("container {}: no replica of groups {} has all data of {}, so these groups "
+                    "commit nothing",
+                    name, format_ids(lost.groups), lost.format_epochs()),
+        fmt::format("`epochstore loss show {0}` names the objects; put the original disks back, or "
+                    "go on without the data with `epochstore loss accept {0}`",
+                    name)));
+  }
+  if (!unreachable.groups.empty()) {
+    problems.push_back(make_problem(
+        "data_unreachable",
+        fmt::format("container {}: some data of {} in groups {} can exist only on servers {}, "
+                    "which are down",
+                    name, unreachable.format_epochs(), format_ids(unreachable.groups),
+                    format_ids(unreachable.servers)),
+        "bring one of these servers back with its disk; only if their disks are destroyed, retire "
+        "them with `epochstore node remove`"));
+  }
+  if (!damaged.groups.empty()) {
+    problems.push_back(make_problem(
+        "replicas_damaged",
+        fmt::format("container {}: servers {} have damaged data in groups {}", name,
+                    format_ids(damaged.servers), format_ids(damaged.groups)),
+        "the servers repair it from the intact copies; if it recurs, replace their drives"));
+  }
+  return problems;
+}
+
+std::string describe_replica_problems(const LeaderContext& context, const ServerMonitor& monitor,
+                                      const Container& container) {
+  std::vector<wire::Problem> problems = find_replica_problems(monitor, container);
+  std::set<uint32_t> failed_servers;
+  std::set<uint32_t> down_servers;
+  for (const uint32_t server : monitor.get_suspected_servers()) {
+    if (context.get_membership().get_groups_of(server).empty()) continue;
+    (monitor.has_failed_disk(server) ? failed_servers : down_servers).insert(server);
+  }
+  std::string text;
+  for (const wire::Problem& problem : problems) {
+    text += fmt::format("; {} (remedy: {})", problem.cause(), problem.remedy());
+  }
+  if (!failed_servers.empty()) {
+    text +=
+        fmt::format("; the disks of servers {} have failed (remedy: repair or replace the drives)",
+                    format_ids(failed_servers));
+  }
+  if (!down_servers.empty()) {
+    text += fmt::format("; servers {} are down (remedy: start them)", format_ids(down_servers));
+  }
+  return text;
+}
+
+}  // namespace epochstore::coordinator

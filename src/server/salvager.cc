@@ -1,0 +1,207 @@
+#include "server/salvager.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "server/transfer_requests.h"
+
+namespace epochstore::server {
+namespace {
+
+using FailurePolicy = PeerClient::FailurePolicy;
+
+// The group looks the same at its last written epoch and at every later one.
+std::vector<EpochNumber> list_distinct_views(const ContainerState& container, GroupId group) {
+  const wire::GroupHistory& history = container.get_history(group);
+  const EpochNumber last_written =
+      history.digests().empty() ? history.digest_floor() : history.digests().rbegin()->epoch();
+  std::vector<EpochNumber> epochs = container.retained_epochs;
+  std::erase_if(epochs, [&](EpochNumber epoch) { return epoch == 0 || epoch >= last_written; });
+  epochs.push_back(last_written);
+  return epochs;
+}
+
+wire::LossReport encode_loss(GroupId group, const storage::SalvageLoss& loss) {
+  wire::LossReport report;
+  report.set_group(group.value);
+  report.set_fingerprint(loss.fingerprint);
+  for (const auto& [extent, size] : loss.extents) {
+    wire::LossReport::Extent& encoded = *report.add_extents();
+    encoded.set_first_object(extent.first_object);
+    encoded.set_last_object(extent.last_object);
+    encoded.set_epoch(extent.epoch);
+    encoded.set_is_key_range(extent.is_key_range);
+    encoded.set_key_count(size.key_count);
+    encoded.set_byte_count(size.byte_count);
+  }
+  for (const std::string& name : loss.object_names) report.add_object_names(name);
+  return report;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
+                                                             ReplicaId replica,
+                                                             std::vector<EpochNumber> epochs) {
+  if (epochs.empty() || epochs.front() == 0 ||
+      std::ranges::adjacent_find(epochs, std::greater_equal()) != epochs.end()) {
+    return Status(ErrorCode::kInvalidArgument, "salvage_epochs must be positive and ascending");
+  }
+  const ContainerState* container = context.cluster.find_container(replica.container);
+  // Aggregation preserves the retained views, and that at `installed_through`.
+  if (container == nullptr || !context.cluster.is_assigned(replica) ||
+      container->highest_committed_epoch < epochs.back() ||
+      context.store.get_replica_state(replica).installed_through > epochs.back() ||
+      !std::ranges::includes(container->retained_epochs,
+                             std::span(epochs).first(epochs.size() - 1))) {
+    return make_error(ErrorCode::kUnavailable,
+                      "server {} has other views of group {} of container {}", context.id,
+                      replica.group, replica.container);
+  }
+  const wire::GroupHistory& history = container->get_history(replica.group);
+  storage::SalvageRequest request{std::move(epochs), history.digest_floor()};
+  for (const auto& commit : history.digests()) {
+    request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
+  }
+  return context.store.open_salvage_export(replica, std::move(request));
+}
+
+Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  if (container == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "container {} does not exist", replica.container);
+  }
+  const std::vector<EpochNumber> epochs = list_distinct_views(*container, replica.group);
+  auto local_stream = open_salvage_stream(context_, replica, epochs);
+  CO_RETURN_IF_ERROR(local_stream);
+  Attempt attempt{replica, *std::move(local_stream)};
+  wire::Message request;
+  request.mutable_open_transfer()->set_container(replica.container.value);
+  request.mutable_open_transfer()->set_group(replica.group.value);
+  request.mutable_open_transfer()->mutable_salvage_epochs()->Add(epochs.begin(), epochs.end());
+  co_await open_streams(attempt, request);
+
+  TaskScope tasks;
+  tasks.spawn(keep_streams_open(attempt.streams));
+  Result<Copy> copy = co_await merge_streams(attempt);
+  for (const Stream& stream : attempt.streams) {
+    std::ignore = peers_.call_peer(stream.server, make_transfer_cancellation(stream.transfer_id),
+                                   FailurePolicy::kFailFast);
+  }
+  co_return copy;
+}
+
+Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
+  const ClusterState& cluster = context_.cluster;
+  std::erase_if(failed_sources_, [&](ServerId server) { return !cluster.is_suspected(server); });
+  std::map<ServerId, std::optional<Completion<Response>>> calls;
+  for (const auto& member :
+       cluster.get_map().groups(static_cast<int>(attempt.replica.group.value)).members()) {
+    const ServerId server(member.server());
+    if (server == context_.id) continue;
+    auto& call = calls[server];
+    if (!failed_sources_.contains(server))
+      call = peers_.call_peer(server, request, FailurePolicy::kFailFast);
+  }
+  for (auto& [server, call] : calls) {
+    bool is_open = false;
+    if (call) {
+      const Response response = co_await *call;
+      is_open = response.is_ok();
+      if (is_open)
+        attempt.streams.push_back(
+            {server, response->message.open_transfer_response().transfer_id()});
+    }
+    // A suspected server that answers may have a disk that has failed only for now.
+    const bool is_removed = cluster.get_map().servers(static_cast<int>(server.value)).state() ==
+                            wire::ServerEntry::REMOVED;
+    if (cluster.is_suspected(server) ? !is_removed : !is_open) {
+      attempt.awaited_servers.push_back(server.value);
+    }
+  }
+}
+
+// The merge does not read a stream with few records for long periods.
+Task<> Salvager::keep_streams_open(const std::vector<Stream>& streams) {
+  while (true) {
+    co_await context_.runtime.sleep_for(context_.limits.peer_timeout / 4);
+    for (const Stream& stream : streams) {
+      std::ignore = peers_.call_peer(stream.server,
+                                     make_part_request(stream.transfer_id, kKeepAlivePartIndex),
+                                     FailurePolicy::kFailFast);
+    }
+  }
+}
+
+Task<Result<Buffer>> Salvager::read_part(Stream& stream) {
+  Response response = co_await peers_.call_peer(
+      stream.server, make_part_request(stream.transfer_id, stream.next_part_index++),
+      FailurePolicy::kTolerateStall);
+  if (!response.is_ok()) failed_sources_.insert(stream.server);
+  CO_RETURN_IF_ERROR(response);
+  if (response->message.read_transfer_response().is_last() != response->payload.empty()) {
+    co_return Status(ErrorCode::kCorruption, "only the last transfer part may be empty");
+  }
+  ++context_.progress_counter;
+  context_.increment_metric("salvaged_bytes_total", response->payload.size());
+  co_return std::move(response->payload);
+}
+
+Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
+  const ReplicaId replica = attempt.replica;
+  const size_t part_bytes = context_.limits.part_bytes;
+  std::vector<storage::SalvageMerger::PartReader> readers;
+  readers.emplace_back([&] { return attempt.local_stream->read_part(part_bytes); });
+  for (Stream& stream : attempt.streams)
+    readers.emplace_back([this, &stream] { return read_part(stream); });
+
+  std::optional<wire::AcceptLossRequest> acceptance;
+  std::set<std::string> objects;
+  if (const auto missing = context_.missing_data.find(replica);
+      missing != context_.missing_data.end() && attempt.awaited_servers.empty()) {
+    acceptance = std::exchange(missing->second.acceptance, {});
+  }
+  if (acceptance) objects.insert(acceptance->objects().begin(), acceptance->objects().end());
+
+  storage::SalvageMerger merger(replica.group, std::move(readers), std::move(objects));
+  const storage::SalvageLoss& loss = merger.get_loss();
+  const storage::TransferRange range = attempt.local_stream->get_range();
+  Copy copy{context_.store.open_import(replica, range), range.through_epoch};
+  // The whole extent of a loss matters only once every member has answered.
+  while (loss.extents.empty() || attempt.awaited_servers.empty()) {
+    const Result<Buffer> part = co_await merger.read_part(part_bytes);
+    CO_RETURN_IF_ERROR(part);
+    if (part->empty()) break;
+    if (!loss.extents.empty() && !acceptance) copy.import.reset();
+    if (copy.import) CO_RETURN_IF_ERROR(co_await copy.import->add_part(*part));
+  }
+  if (loss.extents.empty()) co_return copy;
+  if (!acceptance || acceptance->fingerprint() != loss.fingerprint)
+    co_return report_loss(attempt, loss);
+  context_.increment_metric("accepted_losses_total");
+  co_return copy;
+}
+
+Status Salvager::report_loss(const Attempt& attempt, const storage::SalvageLoss& loss) {
+  const ReplicaId replica = attempt.replica;
+  Status error =
+      make_error(ErrorCode::kDataLost,
+                 "no intact copy of some data of epoch {} was found; members awaited: {}",
+                 loss.extents.begin()->first.epoch, attempt.awaited_servers);
+  MissingData& missing = context_.missing_data[replica];
+  if (missing.report.fingerprint() != loss.fingerprint ||
+      missing.awaited_servers != attempt.awaited_servers) {
+    const bool is_lost = attempt.awaited_servers.empty();
+    if (is_lost) context_.increment_metric("detected_losses_total");
+    context_.runtime.log(is_lost ? LogLevel::kError : LogLevel::kInfo,
+                         "group {} of container {}: {}", replica.group, replica.container,
+                         error.message());
+  }
+  missing.report = encode_loss(replica.group, loss);
+  missing.awaited_servers = attempt.awaited_servers;
+  if (!missing.awaited_servers.empty()) missing.acceptance.reset();
+  return error;
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/peer_client.h"
+#include "storage/salvage/salvage_merger.h"
+
+namespace epochstore::server {
+
+// The target side of salvages: rebuilds a replica that no single peer can supply from the intact
+// extents of all members, its own included. What none of them has is listed in
+// ServerContext::missing_data, and the replica stays as it is until the operator accepts the loss.
+class Salvager {
+ public:
+  Salvager(ServerContext& context, PeerClient& peers) : context_(context), peers_(peers) {}
+
+  struct Copy {
+    std::unique_ptr<storage::Import> import;  // Complete, but not installed.
+    EpochNumber through_epoch = 0;
+  };
+  // One call at a time per replica.
+  Task<Result<Copy>> salvage_replica(ReplicaId replica);
+
+ private:
+  struct Stream {
+    ServerId server;
+    uint64_t transfer_id = 0;
+    uint64_t next_part_index = 0;
+  };
+  struct Attempt {
+    ReplicaId replica;
+    std::unique_ptr<storage::Export> local_stream;
+    std::vector<Stream> streams;
+    std::vector<uint32_t> awaited_servers;
+  };
+
+  Task<> open_streams(Attempt& attempt, const wire::Message& request);
+  Task<Result<Buffer>> read_part(Stream& stream);
+  Task<> keep_streams_open(const std::vector<Stream>& streams);
+  Task<Result<Copy>> merge_streams(Attempt& attempt);
+  Status report_loss(const Attempt& attempt, const storage::SalvageLoss& loss);
+
+  ServerContext& context_;
+  PeerClient& peers_;
+  // Their last stream broke off, as that of a hung disk does. They are skipped while suspected.
+  std::set<ServerId> failed_sources_;
+};
+
+// Opens this server's salvage stream, if its replica still has the views at `epochs`.
+Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
+                                                             ReplicaId replica,
+                                                             std::vector<EpochNumber> epochs);
+
+}  // namespace epochstore::server

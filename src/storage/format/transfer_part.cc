@@ -1,0 +1,75 @@
+#include "storage/format/transfer_part.h"
+
+#include "common/error.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kChecksumBytes = 8;
+
+size_t get_max_encoded_bytes(std::string_view sort_key, const Record& record) {
+  return sort_key.size() + record.region.size() + record.payload.size() + 7 * kMaxVarintBytes;
+}
+
+char* write_record(char* output, std::string_view sort_key, const Record& record) {
+  output = write_fixed(write_length_prefixed(output, sort_key), record.kind);
+  output = write_varint(write_varint(output, record.order.epoch), record.order.rank);
+  output = write_length_prefixed(write_varint(output, record.order.sequence), record.region);
+  return write_length_prefixed(output, record.payload);
+}
+
+Buffer finish_part(const Buffer& part, const char* end) {
+  write_fixed(part.data(), compute_hash64({part.view().data() + kChecksumBytes, end}));
+  return part.slice(0, static_cast<size_t>(end - part.data()));
+}
+
+}  // namespace
+
+Buffer encode_transfer_part(std::span<const TransferRecord> records) {
+  size_t max_bytes = kChecksumBytes;
+  for (const auto& [sort_key, record] : records)
+    max_bytes += get_max_encoded_bytes(sort_key, record);
+  const Buffer part = Buffer::allocate(max_bytes);
+  char* output = part.data() + kChecksumBytes;
+  for (const auto& [sort_key, record] : records) output = write_record(output, sort_key, record);
+  return finish_part(part, output);
+}
+
+Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, GroupId group) {
+  ByteReader reader(part.view());
+  const auto checksum = reader.read_fixed<uint64_t>();
+  if (reader.has_failed() || checksum != compute_hash64(reader.get_remaining())) {
+    return make_error(ErrorCode::kCorruption, "transfer part of {} bytes fails its checksum",
+                      part.size());
+  }
+  const std::string group_prefix = make_group_prefix(group);
+  std::vector<TransferRecord> records;
+  while (!reader.is_at_end()) {
+    auto& [sort_key, record] = records.emplace_back();
+    sort_key = reader.read_length_prefixed();
+    record.kind = static_cast<RecordKind>(reader.read_fixed<uint8_t>());
+    record.order = {reader.read_varint(), reader.read_varint<uint32_t>(), reader.read_varint()};
+    record.region = reader.read_length_prefixed();
+    record.payload = reader.read_length_prefixed();
+    if (reader.has_failed() || sort_key.size() < kObjectPrefixBytes ||
+        !sort_key.starts_with(group_prefix)) {
+      return make_error(ErrorCode::kCorruption, "transfer of group {} has a malformed record",
+                        group);
+    }
+    record.key = sort_key.substr(kObjectPrefixBytes);
+  }
+  return records;
+}
+
+void TransferPartBuilder::add_record(std::string_view sort_key, const Record& record) {
+  const size_t offset = records_.size();
+  records_.resize(offset + get_max_encoded_bytes(sort_key, record));
+  records_.resize(write_record(records_.data() + offset, sort_key, record) - records_.data());
+}
+
+Buffer TransferPartBuilder::take_part() {
+  const Buffer part = Buffer::allocate(kChecksumBytes + records_.size());
+  return finish_part(part, write_bytes(part.data() + kChecksumBytes, std::exchange(records_, {})));
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,308 @@
+#include "storage/salvage/salvage_export.h"
+
+#include <algorithm>
+#include <set>
+
+#include "storage/read/visibility.h"
+#include "storage/salvage/salvage_stream.h"
+#include "storage/transfer.h"
+
+namespace epochstore::storage {
+namespace {
+
+constexpr size_t kStepsPerYield = 1024;
+// A part ends early after this long, so that slow reads of a damaged disk time out no request.
+constexpr auto kMaxPartDuration = std::chrono::milliseconds(20);
+
+// Sorts after every key of the object or group with this `prefix`.
+std::string make_upper_bound(std::string prefix) {
+  prefix.resize(kObjectPrefixBytes + kMaxKeyBytes + 1, '\xff');
+  return prefix;
+}
+
+// Splits `part` at the boundaries of its payload's checksummed pieces.
+std::vector<VisiblePart> split_into_pieces(const VisiblePart& part) {
+  std::map<size_t, RunList> runs_by_piece;
+  auto entry_run = part.entry_runs.begin();
+  size_t entry_run_start = 0;
+  for (Run run : part.runs) {
+    for (; entry_run->get_end() <= run.offset; ++entry_run) entry_run_start += entry_run->length;
+    while (run.length != 0) {
+      const size_t offset = entry_run_start + run.offset - entry_run->offset;
+      const auto length = std::min<uint32_t>(run.length, kPieceBytes - offset % kPieceBytes);
+      append_run(runs_by_piece[offset / kPieceBytes], run.offset, length);
+      run = {run.offset + length, run.length - length};
+    }
+  }
+  std::vector<VisiblePart> pieces;
+  pieces.reserve(runs_by_piece.size());
+  for (auto& [index, runs] : runs_by_piece) pieces.push_back({part.entry, {}, std::move(runs)});
+  return pieces;
+}
+
+class SalvageExport final : public Export {
+ public:
+  SalvageExport(Runtime& runtime, ReplicaReader source, const PendingBatches& pending,
+                SalvageRequest request)
+      : runtime_(runtime),
+        source_(std::move(source)),
+        epochs_(std::move(request.epochs)),
+        all_keys_{make_sort_key(source_.id.group, {}),
+                  make_upper_bound(make_group_prefix(source_.id.group))},
+        segments_(source_.replica.segments) {
+    const EpochNumber installed_through = source_.replica.state.installed_through;
+    if (installed_through < request.digest_floor) {
+      add_gap(all_keys_, {installed_through + 1, request.digest_floor});
+    }
+    // The pending batches of a committed epoch above a missing one can be its last copy.
+    for (const auto& [epoch, digest] : request.commit_digests) {
+      if (epoch <= installed_through) continue;
+      if (const auto segments = pending.find_matching_segments(source_.id, epoch, digest)) {
+        segments_.insert(segments_.end(), segments->begin(), segments->end());
+      } else {
+        add_gap(all_keys_, {epoch, epoch});
+      }
+    }
+  }
+
+  TransferRange get_range() const override { return {0, epochs_.back(), epochs_.back()}; }
+  uint64_t get_estimated_bytes() const override { return estimate_group_bytes(segments_); }
+
+  Task<Result<Buffer>> read_part(size_t max_bytes) override {
+    if (is_finished_) co_return Buffer();
+    const Time deadline = runtime_.get_time() + kMaxPartDuration;
+    for (size_t step_count = 1;
+         !is_finished_ && part_.get_size() < max_bytes && runtime_.get_time() < deadline;
+         ++step_count) {
+      CO_RETURN_IF_ERROR(co_await source_.watch_for_damage(run_step()));
+      if (step_count % kStepsPerYield == 0) co_await runtime_.sleep_for({});
+    }
+    co_return part_.take_part();
+  }
+
+ private:
+  // Records of these keys and epochs may exist without this copy knowing of them.
+  struct Gap {
+    SortKeyRange keys;
+    EpochRange epochs;
+  };
+
+  void add_gap(const SortKeyRange& keys, EpochRange epochs) {
+    const auto is_same = [&](const Gap& gap) {
+      return gap.epochs.first == epochs.first && gap.epochs.last == epochs.last && gap.keys == keys;
+    };
+    if (std::ranges::any_of(gaps_, is_same)) return;
+    gaps_.push_back({keys, epochs});
+    for (auto epoch = std::ranges::lower_bound(epochs_, epochs.first); epoch != epochs_.end();
+         ++epoch) {
+      part_.add_record(keys.first, {.kind = RecordKind::kLostKeys,
+                                    .order = make_salvage_order(*epoch, SalvageTag::kGap,
+                                                                std::min(*epoch, epochs.last)),
+                                    .payload = keys.last});
+      if (*epoch >= epochs.last) break;
+    }
+  }
+
+  // Returns the highest epoch in `epochs` at which the current key may have unknown records, or 0.
+  EpochNumber find_last_unknown_epoch(EpochRange epochs) const {
+    EpochNumber last_epoch = 0;
+    for (const Gap& gap : gaps_) {
+      if (gap.epochs.first <= epochs.last && gap.epochs.last >= epochs.first &&
+          gap.keys.contains(versions_.sort_key)) {
+        last_epoch = std::max(last_epoch, std::min(gap.epochs.last, epochs.last));
+      }
+    }
+    return last_epoch;
+  }
+
+  Task<Status> run_step() {
+    if (checked_segment_count_ < segments_.size()) {
+      co_await check_index(*segments_[checked_segment_count_]);
+    } else if (!changed_epoch_indexes_.empty()) {
+      const size_t index = changed_epoch_indexes_.extract(changed_epoch_indexes_.begin()).value();
+      const EpochRange epochs{index == 0 ? 1 : epochs_[index - 1] + 1, epochs_[index]};
+      add_erasers(epochs);
+      co_await add_value_change(epochs);
+      co_await add_chunk_change(epochs);
+    } else {
+      co_return co_await read_next_key();
+    }
+    co_return Status();
+  }
+
+  // Checks the next index block of `segment`, and turns an unreadable one into a gap.
+  Task<> check_index(const Segment& segment) {
+    const EpochRange epochs{segment.info.min_epoch(), segment.get_max_epoch()};
+    const auto loaded = co_await source_.watch_for_damage(source_.reader.load_directory(segment));
+    if (!loaded.is_ok()) {
+      add_gap(all_keys_, epochs);
+      segments_.erase(segments_.begin() + static_cast<ptrdiff_t>(checked_segment_count_));
+      co_return;
+    }
+    const IndexDirectory& directory = **loaded;
+    const int index = directory.find_block(all_keys_.first) + checked_block_count_++;
+    const std::string_view previous_key =
+        index == 0 ? std::string_view() : directory.get_block(index - 1).last_key;
+    if (index == directory.get_block_count() || previous_key > all_keys_.last) {
+      ++checked_segment_count_;
+      checked_block_count_ = 0;
+      co_return;
+    }
+    const IndexDirectory::Block& block = directory.get_block(index);
+    const Result<Buffer> bytes =
+        co_await source_.watch_for_damage(source_.reader.load_block(segment, block));
+    if (bytes.is_ok()) co_return;
+    skipped_blocks_.emplace(segment.info.id(), index);
+    SortKeyRange keys{std::max(all_keys_.first, std::string(previous_key)),
+                      std::min(all_keys_.last, std::string(block.last_key))};
+    // An erasing record in the block would affect all keys of its object.
+    if (segment.info.has_object_erasers()) {
+      keys.last = make_upper_bound(keys.last.substr(0, kObjectPrefixBytes));
+    }
+    add_gap(keys, epochs);
+  }
+
+  Task<Status> read_next_key() {
+    if (!cursor_) {
+      const std::string prefix = make_group_prefix(source_.id.group);
+      cursor_.emplace(source_.reader, segments_,
+                      KeyRange{prefix, prefix, AccessPattern::kLookup, &skipped_blocks_});
+    }
+    const Result<bool> has_key = co_await cursor_->read_next(versions_);
+    CO_RETURN_IF_ERROR(has_key);
+    is_finished_ = !*has_key;
+    if (is_finished_) co_return Status();
+    track_object(versions_, object_versions_);
+    for (const Entry& entry : versions_.entries) {
+      const auto epoch = std::ranges::lower_bound(epochs_, entry.order.epoch);
+      if (epoch != epochs_.end()) changed_epoch_indexes_.insert(epoch - epochs_.begin());
+    }
+    co_return Status();
+  }
+
+  // `record.order.epoch` is the written epoch.
+  void add_record(Record record, EpochRange epochs, SalvageTag tag = SalvageTag::kChange) {
+    record.order = make_salvage_order(epochs.last, tag, record.order.epoch);
+    part_.add_record(versions_.sort_key, record);
+  }
+
+  // They are passed on, since they also apply to keys that only other copies know.
+  void add_erasers(EpochRange epochs) {
+    for (const Entry& entry : versions_.entries) {
+      if (is_object_eraser(entry) && epochs.contains(entry.order.epoch) &&
+          (entry.kind != RecordKind::kLostKeys || is_loss_visible(entry, versions_, epochs.last))) {
+        add_record({.kind = entry.kind, .order = entry.order, .region = entry.region}, epochs);
+      }
+    }
+  }
+
+  // Turns the kEraseKey records that leave no visible update into a kDeleteKey.
+  void add_key_erasure(EpochRange epochs) {
+    const Entry* const loss = find_key_loss(versions_, object_versions_, epochs.last);
+    const EpochNumber unknown_epoch = find_last_unknown_epoch({0, epochs.last});
+    const Entry unknown_put{.kind = RecordKind::kPut, .order = {unknown_epoch}};
+    bool has_eraser = false;
+    for (const Entry& eraser : versions_.entries) {
+      if (eraser.kind != RecordKind::kEraseKey || !epochs.contains(eraser.order.epoch)) continue;
+      has_eraser = true;
+      if (loss == nullptr && eraser.order.epoch > unknown_epoch &&
+          is_affected_by(unknown_put, eraser, versions_.get_key())) {
+        return add_record({.kind = RecordKind::kDeleteKey, .order = {epochs.last}}, epochs);
+      }
+    }
+    if (has_eraser && unknown_epoch != 0) {
+      add_record({.kind = RecordKind::kLostValue, .order = {epochs.last}}, epochs,
+                 SalvageTag::kUnreadable);
+    }
+  }
+
+  Task<> add_value_change(EpochRange epochs) {
+    const Entry* const entry = find_visible_update(versions_, object_versions_, epochs.last);
+    if (entry == nullptr) co_return add_key_erasure(epochs);
+    const OrderKey& order = entry->order;
+    if (order.epoch < epochs.first || order.epoch <= find_last_unknown_epoch(epochs)) co_return;
+    const Result<BufferList> payloads = co_await source_.watch_for_damage(
+        read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup));
+    if (payloads.is_ok()) {
+      add_record({.kind = entry->kind, .order = order, .payload = payloads->front().view()},
+                 epochs);
+    } else {
+      add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
+    }
+  }
+
+  // Adds one kWrite with the data of `parts`, unless some of it is unreadable.
+  Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
+    const RunList runs = unite_written_runs(parts);
+    if (runs.empty()) co_return true;
+    const Buffer data = Buffer::allocate(count_bytes(runs));
+    const Status status = co_await source_.watch_for_damage(
+        read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
+    if (!status.is_ok()) co_return false;
+    add_record({.kind = RecordKind::kWrite, .region = encode_region(runs), .payload = data.view()},
+               epochs);
+    co_return true;
+  }
+
+  // Finds the unreadable pieces of `part` by bisection.
+  Task<> add_pieces(const VisiblePart& part, std::span<const VisiblePart> pieces,
+                    EpochRange epochs) {
+    const VisiblePart united{part.entry, part.entry_runs, unite_written_runs(pieces)};
+    if (co_await add_write({&united, 1}, epochs)) co_return;
+    if (pieces.size() == 1) {
+      co_return add_record({.kind = RecordKind::kLostRegion, .region = encode_region(united.runs)},
+                           epochs, SalvageTag::kUnreadable);
+    }
+    co_await add_pieces(part, pieces.first(pieces.size() / 2), epochs);
+    co_await add_pieces(part, pieces.subspan(pieces.size() / 2), epochs);
+  }
+
+  Task<> add_writes(std::span<const VisiblePart> parts, EpochRange epochs) {
+    if (co_await add_write(parts, epochs)) co_return;
+    if (parts.size() == 1) {
+      const std::vector<VisiblePart> pieces = split_into_pieces(parts.front());
+      co_return co_await add_pieces(parts.front(), pieces, epochs);
+    }
+    co_await add_writes(parts.first(parts.size() / 2), epochs);
+    co_await add_writes(parts.subspan(parts.size() / 2), epochs);
+  }
+
+  Task<> add_chunk_change(EpochRange epochs) {
+    // An unknown record may hide any record of its own epoch or an earlier one.
+    const EpochNumber first_epoch = std::max(epochs.first, find_last_unknown_epoch(epochs) + 1);
+    std::vector<VisiblePart> parts = find_visible_parts(versions_, object_versions_, epochs.last,
+                                                        get_enclosing_runs(versions_.entries));
+    std::erase_if(parts, [&](const auto& part) { return part.entry->order.epoch < first_epoch; });
+    for (const VisiblePart& part : parts) {
+      if (part.entry->kind == RecordKind::kWrite) continue;
+      add_record({.kind = part.entry->kind, .region = encode_region(part.runs)}, epochs);
+    }
+    co_await add_writes(parts, epochs);
+  }
+
+  Runtime& runtime_;
+  ReplicaReader source_;
+  const std::vector<EpochNumber> epochs_;
+  const SortKeyRange all_keys_;
+  SegmentList segments_;  // The checked ones, whose directories are readable, come first.
+  size_t checked_segment_count_ = 0;
+  int checked_block_count_ = 0;  // Of the next segment.
+  BlockSet skipped_blocks_;
+  std::vector<Gap> gaps_;
+  std::optional<VersionCursor> cursor_;
+  KeyVersions versions_;
+  KeyVersions object_versions_;
+  std::set<size_t> changed_epoch_indexes_;  // Those of `versions_` that are not yet in the stream.
+  TransferPartBuilder part_;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Export> make_salvage_export(Runtime& runtime, ReplicaReader source,
+                                            const PendingBatches& pending, SalvageRequest request) {
+  EPOCHSTORE_CHECK(!request.epochs.empty() && std::ranges::is_sorted(request.epochs));
+  return std::make_unique<SalvageExport>(runtime, std::move(source), pending, std::move(request));
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "common/task.h"
+#include "storage/salvage/salvage_stream.h"
+
+namespace epochstore::storage {
+
+// The changes that no source of a salvage could supply. Objects are big-endian ids.
+struct SalvageLoss {
+  struct Extent {
+    EpochNumber epoch = 0;
+    std::string first_object;
+    std::string last_object;
+    bool is_key_range = false;  // No source knows which keys changed.
+
+    auto operator<=>(const Extent&) const = default;
+  };
+  struct Size {
+    uint64_t key_count = 0;
+    uint64_t byte_count = 0;  // Of chunks.
+  };
+
+  std::map<Extent, Size> extents;
+  uint64_t fingerprint = 0;            // Of the exact keys, bytes and epochs.
+  std::set<std::string> object_names;  // All keys of the catalog that a source knows.
+};
+
+// Combines salvage streams into the parts of a full transfer. It takes each byte and value from any
+// source that has it, and writes a kLostRegion, kLostValue or kLostKeys record where none has.
+class SalvageMerger {
+ public:
+  // Returns a stream's next part; an empty one at its end.
+  using PartReader = absl::AnyInvocable<Task<Result<Buffer>>()>;
+
+  // A lost key range gets a kLostKeys record for each of `objects`, and of the objects that a
+  // source mentions, that it overlaps.
+  SalvageMerger(GroupId group, std::vector<PartReader> readers, std::set<std::string> objects);
+
+  // Returns the next part, of about `max_bytes`; an empty one at the end. One call at a time.
+  Task<Result<Buffer>> read_part(size_t max_bytes);
+  // Covers the parts returned so far.
+  const SalvageLoss& get_loss() const { return loss_; }
+
+ private:
+  struct GapSet {
+    std::vector<SortKeyRange> ranges;  // Ascending and disjoint.
+    EpochNumber last_epoch = 0;        // No unknown change was written later.
+  };
+  using Gaps = std::map<EpochNumber, GapSet>;  // By requested epoch.
+  struct Source {
+    PartReader read_part;
+    bool is_finished = false;
+    BufferList parts;                     // What `records` and `change` point into.
+    std::vector<TransferRecord> records;  // The unread ones, the next one last.
+    Gaps gaps;
+    std::vector<Record> change;  // Its records of `sort_key_` and `epoch_`.
+  };
+
+  Task<Status> load_records(Source& source);
+  Task<Status> read_gaps();
+  // Moves to the lowest sort key and epoch of any source. Returns false at the end.
+  Task<Result<bool>> read_change();
+  void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
+  void add_lost_keys(const std::string& object);
+  void finish_known_name(std::string_view next_sort_key, EpochNumber next_epoch);
+  void record_lost_key(const RunList& runs);
+  std::vector<const Source*> list_sources_without_gap() const;
+  void merge_erasers();
+  void merge_value();
+  void merge_chunk();
+
+  const GroupId group_;
+  std::vector<Source> sources_;
+  std::set<std::string> objects_;  // Those that add_lost_keys() has yet to see.
+  bool has_read_gaps_ = false;
+  bool has_read_changes_ = false;
+  Gaps common_gaps_;
+  std::string sort_key_;
+  EpochNumber epoch_ = 0;
+  EpochNumber name_epoch_ = 0;  // See finish_known_name().
+  TransferPartBuilder part_;
+  SalvageLoss loss_;
+};
+
+}  // namespace epochstore::storage

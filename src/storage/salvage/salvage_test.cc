@@ -1,0 +1,272 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "protocol/data/placement.h"
+#include "storage/salvage/salvage_merger.h"
+#include "storage/test_workload.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ReplicaId kReplica{kContainer, GroupId(1)};
+constexpr ObjectId kArray{3, 3};
+constexpr uint32_t kChunkBytes = 4 * kPieceBytes;
+
+// Three replicas of one group, and the coordinator's knowledge of it.
+class Group {
+ public:
+  explicit Group(uint64_t seed) : simulation(seed) {
+    for (const char* name : {"first", "second", "third"}) {
+      stores.emplace_back(
+          simulation, name,
+          TestOptions{.segment_bytes = random.pick_value<uint64_t>({16 << 10, 8 << 20})});
+    }
+  }
+
+  // The stores from `store_count` on miss the epoch.
+  void commit_records(std::vector<OwnedRecord> records, size_t store_count = 3) {
+    ++epoch;
+    std::vector<Batch> batches;
+    for (uint32_t index = 0; index < records.size(); ++index) {
+      std::vector record{records[index]};
+      const BatchKey key{static_cast<uint32_t>(random.generate_below(2)), 1, index};
+      batches.push_back(make_batch({kContainer, epoch, kReplica.group, key}, record, index));
+      model.add_record(record.front());
+    }
+    digests_[epoch] = compute_digest(batches);
+    retained_epochs.push_back(epoch);
+    for (size_t index = 0; index < store_count; ++index) {
+      ASSERT_TRUE(stores[index].commit_batches(kReplica, epoch, batches).is_ok());
+    }
+  }
+
+  void commit_random_epochs(size_t store_count = 3) {
+    for (uint64_t count = random.generate_between(1, 8); count != 0; --count) {
+      if (!retained_epochs.empty() && random.generate_bool(0.6)) retained_epochs.pop_back();
+      std::vector<OwnedRecord> records(random.generate_between(1, 20));
+      for (OwnedRecord& record : records) record = workload.generate_record();
+      commit_records(std::move(records), store_count);
+      // The replicas aggregate at different times, so their records differ.
+      random.pick_element(stores)->set_retained_epochs(kContainer, epoch, retained_epochs);
+      if (random.generate_bool()) simulation.run_for(5s);
+    }
+  }
+
+  void damage_store(TestStore& store) {
+    store.wait_until_idle();
+    store.crash_node();
+    simulation::DiskImage image = store.get_disk().capture_image();
+    const double probability = random.pick_value({0.2, 0.9});
+    for (auto& [name, contents] : image) {
+      if (!name.ends_with(".segment") || !random.generate_bool(probability)) continue;
+      const size_t size = contents.find_last_not_of('\0') + 1;
+      for (int count = random.pick_value({1, 4}); size != 0 && count != 0; --count)
+        contents[random.generate_below(size)] ^= 1;
+      if (random.generate_bool(0.1)) contents.clear();
+    }
+    store.get_disk().restore_image(image);
+    store.restart_node();
+  }
+
+  // Salvages the first store, accepts any loss, and copies the result to the others.
+  SalvageLoss salvage_stores() {
+    std::vector<std::unique_ptr<Export>> streams;
+    std::vector<SalvageMerger::PartReader> readers;
+    const auto part_bytes = random.pick_value<size_t>({1, 4096, 1 << 20});
+    for (const TestStore& store : stores) {
+      streams.push_back(store->open_salvage_export(kReplica, {retained_epochs, 0, digests_}));
+      readers.emplace_back(
+          [&stream = *streams.back(), part_bytes] { return stream.read_part(part_bytes); });
+    }
+    std::set<std::string> objects;
+    for (const ObjectId& object : Workload::list_objects()) {
+      objects.insert(make_sort_key(kReplica.group, object).substr(kGroupPrefixBytes));
+    }
+    SalvageMerger merger(kReplica.group, std::move(readers), std::move(objects));
+    const std::unique_ptr<Import> import =
+        stores[0]->open_import(kReplica, streams[0]->get_range());
+    for (Buffer part; !(part = *simulation.run_task(merger.read_part(part_bytes))).empty();) {
+      EXPECT_EQ(simulation.run_task(import->add_part(part)).to_string(), "ok");
+    }
+    EXPECT_EQ(simulation.run_task(import->install()).to_string(), "ok");
+    for (const size_t index : {1, 2})
+      EXPECT_TRUE(stores[index].import_replica(stores[0], kReplica, 0).is_ok());
+    return merger.get_loss();
+  }
+
+  // Returns the bytes or the name of the error.
+  std::string read_array(EpochNumber view_epoch, Run run) {
+    const auto view = stores[2]->open_view(kReplica, view_epoch);
+    const Result<Buffer> data = simulation.run_task(view->read_chunk(kArray, "k", {run}, "f"));
+    return std::string(data.is_ok() ? data->view() : get_error_name(data.status().code()));
+  }
+
+  // Returns the joined keys or the name of the error.
+  std::string list_keys(const ObjectId& object) {
+    const auto view = stores[2]->open_view(kReplica, epoch);
+    const auto page =
+        simulation.run_task(view->list_keys({.object = object, .limit = 9, .max_bytes = 99}));
+    if (!page.is_ok()) return std::string(get_error_name(page.status().code()));
+    std::string keys;
+    for (const KeyValuePair& entry : page->entries) keys += entry.key;
+    return keys;
+  }
+
+  void set_digest(const Digest& digest) { digests_[epoch] = digest; }
+
+  simulation::Simulation simulation;
+  simulation::Random& random = simulation.get_random();
+  Workload workload{simulation};
+  GroupModel model;
+  std::deque<TestStore> stores;
+  EpochNumber epoch = 0;
+  std::vector<EpochNumber> retained_epochs;
+
+ private:
+  std::map<EpochNumber, Digest> digests_;
+};
+
+OwnedRecord make_write(uint32_t offset, const std::string& data) {
+  return {RecordKind::kWrite, kArray, "k",
+          encode_region({{offset, static_cast<uint32_t>(data.size())}}), data};
+}
+
+TEST(SalvageTest, CombinesTheIntactPiecesOfOneRecord) {
+  Group group(1);
+  const std::string data = generate_bytes(group.random, kChunkBytes);
+  group.commit_records({make_write(0, data)});
+  for (size_t index = 0; index < 3; ++index)
+    group.stores[index].flip_bit_in(data.substr(index * kPieceBytes, 16));
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, kChunkBytes}) == data);
+}
+
+TEST(SalvageTest, LostPieceIsAnErrorUntilItIsOverwritten) {
+  Group group(1);
+  group.commit_records({make_write(0, std::string(kChunkBytes, 'o'))});
+  const std::string data = generate_bytes(group.random, kChunkBytes);
+  group.commit_records({make_write(0, data)});
+  for (const TestStore& store : group.stores) store.flip_bit_in(data.substr(kPieceBytes, 16));
+  const SalvageLoss loss = group.salvage_stores();
+  ASSERT_EQ(loss.extents.size(), 1);
+  EXPECT_EQ(loss.extents.begin()->first.epoch, 2);
+  EXPECT_EQ(loss.extents.begin()->second.byte_count, kPieceBytes);
+  EXPECT_EQ(group.read_array(1, {kPieceBytes, 2}), "oo");
+  EXPECT_EQ(group.read_array(2, {kPieceBytes, 2}), "data_lost");
+
+  group.commit_records({make_write(kPieceBytes, "nn"),
+                        {RecordKind::kPunch, kArray, "k", encode_region({{kPieceBytes + 2, 1}})}});
+  group.stores[2]->set_retained_epochs(kContainer, 3, {3});
+  group.simulation.run_for(10s);
+  EXPECT_GT(group.stores[2].get_metric("storage_compactions_total") +
+                group.stores[2].get_metric("storage_punched_segments_total") +
+                group.stores[2].get_metric("storage_dead_segment_removals_total"),
+            0);
+  EXPECT_EQ(group.read_array(3, {kPieceBytes - 1, 4}), data[kPieceBytes - 1] + std::string("nnf"));
+  EXPECT_EQ(group.read_array(3, {kPieceBytes + 3, 1}), "data_lost");
+  EXPECT_TRUE(group.salvage_stores().extents.empty()) << "the loss is accepted already";
+  EXPECT_EQ(group.read_array(3, {kPieceBytes + 3, 1}), "data_lost");
+}
+
+TEST(SalvageTest, LostEpochHidesOlderAndUnwrittenData) {
+  Group group(1);
+  const auto make_put = [](const ObjectId& object, const std::string& key) {
+    return OwnedRecord{RecordKind::kPut, object, key, {}, "value"};
+  };
+  group.commit_records(
+      {make_write(0, "old"), make_put(kPutObject, "a"), make_put(kCatalogObject, "a")});
+  group.commit_records({make_write(0, "lost")}, 0);
+  EXPECT_TRUE(group.salvage_stores().extents.begin()->first.is_key_range);
+  EXPECT_EQ(group.read_array(1, {0, 4}), "oldf");
+  EXPECT_EQ(group.read_array(2, {0, 1}), "data_lost");
+  EXPECT_EQ(group.read_array(2, {3, 1}), "data_lost");
+
+  group.commit_records(
+      {make_write(0, "n"), make_put(kPutObject, "a"), make_put(kCatalogObject, "b")});
+  EXPECT_EQ(group.read_array(3, {0, 1}), "n");
+  EXPECT_EQ(group.read_array(3, {0, 2}), "data_lost");
+  EXPECT_EQ(group.list_keys(kPutObject), "data_lost");
+  EXPECT_EQ(group.list_keys(kCatalogObject), "data_lost") << "the name a is still lost";
+  EXPECT_EQ(group.list_keys({9, 9}), "") << "an object that did not exist has lost nothing";
+
+  group.commit_records({{RecordKind::kEraseObject, kArray},
+                        {RecordKind::kEraseObject, kPutObject},
+                        make_put(kCatalogObject, "a")});
+  EXPECT_EQ(group.read_array(4, {0, 2}), "ff");
+  EXPECT_EQ(group.list_keys(kPutObject), "");
+  EXPECT_EQ(group.list_keys(kCatalogObject), "ab");
+}
+
+TEST(SalvageTest, UsesThePendingBatchesOfACommittedEpoch) {
+  Group group(1);
+  group.commit_records({make_write(0, "lost")}, 0);
+  std::vector records{make_write(0, "new")};
+  group.commit_records(records, 0);
+  const Batch batch = make_batch({kContainer, 2, kReplica.group, {0, 1, 0}}, records);
+  group.set_digest(compute_digest({batch}));
+  ASSERT_TRUE(group.stores[1]->append_batch(batch).is_ok());
+  ASSERT_TRUE(group.simulation.run_task(group.stores[1]->flush_epoch(kContainer, 2)).is_ok());
+  EXPECT_EQ(group.salvage_stores().extents.size(), 1);
+  EXPECT_EQ(group.read_array(2, {0, 3}), "new");
+  EXPECT_EQ(group.read_array(2, {3, 1}), "data_lost");
+}
+
+// Returns whether the salvage lost data.
+bool check_random_damage(Group& group) {
+  simulation::Random& random = group.random;
+  group.commit_random_epochs();
+  if (random.generate_bool(0.3)) group.commit_random_epochs(2);
+  const bool has_intact_copy = random.generate_bool(0.2);
+  for (const size_t index : {0, 1, 2}) {
+    if (index != 1 || !has_intact_copy) group.damage_store(group.stores[index]);
+  }
+  const bool has_loss = !group.salvage_stores().extents.empty();
+  EXPECT_FALSE(has_loss && has_intact_copy);
+  if (random.generate_bool()) group.commit_random_epochs();
+  return has_loss;
+}
+
+TEST(SalvageTest, RandomDamageGivesRightAnswersOrReportedLosses) {
+  const char* const count_text = std::getenv("STORAGE_TEST_SEED_COUNT");
+  const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 60;
+  size_t lossless_count = 0;
+  size_t lost_read_count = 0;
+  for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Group group(seed);
+    bool has_loss = false;
+    for (int round = 0; round < 2; ++round) {
+      has_loss |= check_random_damage(group);
+      lossless_count += !has_loss;
+      for (const EpochNumber epoch : group.retained_epochs) {
+        const auto view = group.random.pick_element(group.stores)->open_view(kReplica, epoch);
+        if (has_loss) {
+          lost_read_count += group.workload.count_lost_reads(*view, group.model, epoch);
+        } else {
+          EXPECT_EQ(group.workload.check_view(*view, group.model, epoch).to_string(), "ok");
+        }
+      }
+    }
+    // Deleting the objects ends every loss, and frees their space.
+    std::vector<OwnedRecord> deletions;
+    for (const ObjectId& object : Workload::list_objects())
+      deletions.push_back({RecordKind::kEraseObject, object});
+    deletions.push_back({RecordKind::kEraseObject, kCatalogObject});
+    group.commit_records(deletions);
+    TestStore& store = group.stores[0];
+    EXPECT_EQ(group.workload.count_lost_reads(*store->open_view(kReplica, group.epoch), group.model,
+                                              group.epoch),
+              0);
+    store->set_retained_epochs(kContainer, group.epoch, {group.epoch});
+    group.simulation.run_for(30s);
+    EXPECT_LT(store->get_usage().used_bytes, 128 << 10);
+  }
+  EXPECT_GT(lossless_count, seed_count / 4);
+  EXPECT_GT(lost_read_count, 0);
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing
