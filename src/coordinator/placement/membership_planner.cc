@@ -113,11 +113,25 @@ class Planner {
     return live_count == kMinCopyCount && has_learner;
   }
 
+  // A server that changed its address may have moved into another member's failure domain.
+  bool has_shared_domain(const wire::GroupEntry& group) const {
+    const auto get_domain = [&](int index) -> const std::string& {
+      return membership_.get_server(group.members(index).server()).failure_domain();
+    };
+    for (int index = 1; index < group.members_size(); ++index) {
+      for (int other = 0; other < index; ++other) {
+        if (get_domain(index) == get_domain(other)) return true;
+      }
+    }
+    return false;
+  }
+
   bool is_settled(uint32_t group) const {
     const auto& members = membership_.get_group(group).members();
     const auto get_domain = [&](int index) { return domains_[members[index].server()]; };
-    return members.size() == kReplicaCount && get_domain(0) != get_domain(1) &&
-           get_domain(0) != get_domain(2) && get_domain(1) != get_domain(2) &&
+    return members.size() == kReplicaCount && !has_shared_domain(membership_.get_group(group)) &&
+           get_domain(0) != get_domain(1) && get_domain(0) != get_domain(2) &&
+           get_domain(1) != get_domain(2) &&
            std::ranges::none_of(members, [this](const wire::Member& member) {
              const Server& server = servers_[member.server()];
              return member.is_learner() || is_departing(member) || server.is_down ||

@@ -62,23 +62,45 @@ Status Membership::register_server(const stored::RegisterServer& command) {
                       request.previous_incarnation(), request.server(), process.incarnation(),
                       process.pid());
   }
+  RETURN_IF_ERROR(update_location(request));
   process.set_incarnation(process.incarnation() + 1);
   process.set_start_nonce(request.start_nonce());
   process.set_pid(request.pid());
   return {};
 }
 
+// The failure domain changes only with the address, as when a drive moves to another host.
+Status Membership::update_location(const wire::RegisterServerRequest& request) {
+  wire::ServerEntry entry = get_server(request.server());
+  if (request.address().empty() || request.address() == entry.address()) return {};
+  RETURN_IF_ERROR(validate_name("address", request.address()));
+  RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
+  if (const std::optional<uint32_t> owner = find_server_by_address(request.address())) {
+    return make_error(ErrorCode::kConflict,
+                      "server {} cannot move to address {}, which belongs to server {}",
+                      request.server(), quote_text(request.address()), *owner);
+  }
+  entry.set_address(request.address());
+  entry.set_failure_domain(request.failure_domain());
+  return set_server_entry(request.server(), std::move(entry));
+}
+
+std::optional<uint32_t> Membership::find_server_by_address(std::string_view address) const {
+  for (uint32_t server = 0; server < get_server_count(); ++server) {
+    const wire::ServerEntry& entry = get_server(server);
+    if (entry.address() == address && entry.state() != wire::ServerEntry::REMOVED) return server;
+  }
+  return std::nullopt;
+}
+
 Result<uint32_t> Membership::add_server(const wire::AddServerRequest& request) {
   RETURN_IF_ERROR(validate_name("address", request.address()));
   RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
-  for (uint32_t server = 0; server < get_server_count(); ++server) {
-    const wire::ServerEntry& entry = get_server(server);
-    if (entry.address() != request.address() || entry.state() == wire::ServerEntry::REMOVED) {
-      continue;
-    }
-    if (entry.failure_domain() == request.failure_domain()) return server;
+  if (const std::optional<uint32_t> server = find_server_by_address(request.address())) {
+    const wire::ServerEntry& entry = get_server(*server);
+    if (entry.failure_domain() == request.failure_domain()) return *server;
     return make_error(ErrorCode::kConflict, "address {} belongs to server {} in failure_domain {}",
-                      quote_text(entry.address()), server, quote_text(entry.failure_domain()));
+                      quote_text(entry.address()), *server, quote_text(entry.failure_domain()));
   }
   if (map_.servers_size() >= kMaxServerCount) {
     return make_error(ErrorCode::kLimitExceeded, "all {} server ids are used", kMaxServerCount);
@@ -96,23 +118,30 @@ Status Membership::set_server_state(const wire::SetServerStateRequest& request) 
     return make_error(ErrorCode::kInvalidArgument, "server state {} is not defined",
                       static_cast<int>(request.state()));
   }
-  wire::ServerEntry& entry = *map_.mutable_servers(request.server());
+  wire::ServerEntry entry = get_server(request.server());
   if (entry.state() == request.state()) return {};
   if (entry.state() == wire::ServerEntry::REMOVED) {
     return make_error(ErrorCode::kConflict, "server {} was removed from the cluster",
                       request.server());
   }
+  entry.set_state(request.state());
+  return set_server_entry(request.server(), std::move(entry));
+}
+
+Status Membership::set_server_entry(uint32_t server, wire::ServerEntry entry) {
   std::set<std::string_view> domains;
-  for (const wire::ServerEntry& other : map_.servers()) {
-    const auto state = &other == &entry ? request.state() : other.state();
-    if (state == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
+  for (uint32_t index = 0; index < get_server_count(); ++index) {
+    const wire::ServerEntry& other = index == server ? entry : get_server(index);
+    if (other.state() == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
   }
   if (domains.size() < kReplicaCount) {
     return make_error(ErrorCode::kConflict,
-                      "without server {}, {} failure domains would remain, and {} are required",
-                      request.server(), domains.size(), kReplicaCount);
+                      "without server {} in failure_domain {}, {} failure domains would remain, "
+                      "and {} are required",
+                      server, quote_text(get_server(server).failure_domain()), domains.size(),
+                      kReplicaCount);
   }
-  entry.set_state(request.state());
+  *map_.mutable_servers(server) = std::move(entry);
   publish_map();
   return {};
 }

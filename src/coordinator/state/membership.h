@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -59,6 +60,11 @@ class Membership {
 
  private:
   Status check_server_id(uint32_t server) const;
+  // Ignores removed servers.
+  std::optional<uint32_t> find_server_by_address(std::string_view address) const;
+  // Refuses an entry with which fewer than three failure domains would be active.
+  Status set_server_entry(uint32_t server, wire::ServerEntry entry);
+  Status update_location(const wire::RegisterServerRequest& request);
   bool add_learner(const stored::ChangeMembers::Addition& addition);
   wire::Member* find_mutable_member(uint32_t group, uint32_t server);
   bool set_departure(const stored::ChangeMembers::Departure& departure);
