@@ -35,6 +35,8 @@ class CommandTable {
     CLI::App& parser = *parent.add_subcommand(name, description);
     add_config_option(parser);
     parser.callback([this, options, run] {
+      if (selected_command_) return;  // A subcommand of this command was selected.
+
       selected_command_ = [this, options, run] {
         Session session(global_options_);
         return run(session, *options);
@@ -88,6 +90,7 @@ inline constexpr uint64_t kMaxTimeoutValue = 4'000'000'000;
 
 void add_cluster_commands(CommandTable& table);
 void add_node_process_commands(CommandTable& table);
+void add_replace_coordinator_command(CommandTable& table, CLI::App& parent);
 void add_membership_commands(CommandTable& table);
 // These two extend the groups `node` and `cluster`.
 void add_format_command(CommandTable& table);

@@ -43,6 +43,13 @@ wire::NodeStatus get_identity(const NodeConfig& node) {
   return identity;
 }
 
+std::vector<uint64_t> list_generations(const Config& config) {
+  std::vector<uint64_t> generations;
+  generations.reserve(config.coordinators.size());
+  for (const NodeConfig& node : config.coordinators) generations.push_back(node.generation);
+  return generations;
+}
+
 // Runs one node until a termination signal or a fatal error.
 class NodeProcess {
  public:
@@ -77,7 +84,8 @@ class NodeProcess {
                                                    {.cluster = config.get_cluster_definition(),
                                                     .index = id.index,
                                                     .listen_address = address,
-                                                    .identity = get_identity(node)});
+                                                    .identity = get_identity(node),
+                                                    .generations = list_generations(config)});
       CO_RETURN_IF_ERROR(coordinator);
       coordinator_ = *std::move(coordinator);
     }
@@ -151,8 +159,14 @@ void add_node_process_commands(CommandTable& table) {
         table.add_command(table.get_root(), name, fmt::format("Run one {} in the foreground", name),
                           run_node_process);
     options.node.role = role;
-    add_number(parser, "--id", options.node.index, "The node's id in the config", 0, UINT32_MAX)
-        ->required();
+    CLI::Option* id_option =
+        add_number(parser, "--id", options.node.index, "The node's id in the config", 0, UINT32_MAX)
+            ->required();
+    if (role == Role::kCoordinator) {
+      add_replace_coordinator_command(table, parser);
+      parser.get_subcommand("replace")->preparse_callback(
+          [id_option](size_t) { id_option->required(false); });
+    }
     parser.add_option("--log-level", options.log_level)
         ->check(CLI::IsMember(get_log_levels()))
         ->envname("EPOCHSTORE_LOG_LEVEL")

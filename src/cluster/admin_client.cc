@@ -153,6 +153,10 @@ Result<wire::ClusterStatus> AdminClient::get_cluster_status(Duration timeout) {
 ClusterHealth AdminClient::get_health(Duration timeout) {
   ClusterHealth health{.cluster_status = get_cluster_status(timeout)};
   health.nodes = list_expected_nodes(config_, health.cluster_status);
+  // The config may predate the replacement of a coordinator.
+  for (NodeHealth& node : health.nodes) {
+    if (node.id.role == Role::kCoordinator) node.address = leader_.get_addresses()[node.id.index];
+  }
   wire::Message request;
   request.mutable_get_node_status();
   std::vector<NodeCall> calls;

@@ -3,26 +3,62 @@
 #include <fmt/ranges.h>
 
 #include "protocol/problem.h"
+#include "protocol/quorum.h"
+#include "runtime/network/refusal.h"
 
 namespace epochstore::cluster {
 namespace {
 
 using Problems = std::vector<wire::Problem>;
 
+std::string describe_down_node_remedy(const NodeHealth& node) {
+  const std::string name = get_node_name(node.id);
+  if (is_handshake_refusal(node.status.status())) {
+    return fmt::format("restart {} with the key file, config and version of the other nodes", name);
+  }
+  if (node.id.role == Role::kServer)
+    return "start the server, or retire it with `epochstore node remove`";
+  return fmt::format(
+      "start {0}, or if its host or disk is lost, run `epochstore coordinator replace {0} "
+      "--address HOST:PORT`",
+      name);
+}
+
+std::string describe_missing_leader(const ClusterHealth& health) {
+  size_t coordinator_count = 0;
+  size_t running_count = 0;
+  size_t ready_count = 0;
+  for (const NodeHealth& node : health.nodes) {
+    if (node.id.role != Role::kCoordinator) continue;
+    ++coordinator_count;
+    running_count += node.status.is_ok();
+    ready_count += node.status.is_ok() && node.status->is_ready();
+  }
+  std::string cause =
+      fmt::format("{}: {} of {} coordinators answer", health.cluster_status.status().message(),
+                  running_count, coordinator_count);
+  const size_t majority = coordinator_count / 2 + 1;
+  if (running_count < majority) cause += fmt::format("; an election needs {}", majority);
+  const size_t recovery_count = get_recovery_quorum(coordinator_count) + 1;
+  if (ready_count < majority && running_count < recovery_count) {
+    cause +=
+        fmt::format("; a restarted coordinator recovers only once {} are running", recovery_count);
+  }
+  return cause;
+}
+
 std::string describe_leader_remedy(const ClusterHealth& health) {
-  std::vector<std::string> down_names;
+  std::vector<std::string> remedies;
   for (const NodeHealth& node : health.nodes) {
     if (node.status.is_ok() && node.status->has_no_log() && !node.status->problems().empty()) {
       return node.status->problems(0).remedy();
     }
     if (node.id.role == Role::kCoordinator && !node.status.is_ok()) {
-      down_names.push_back(get_node_name(node.id));
+      remedies.push_back(describe_down_node_remedy(node));
     }
   }
-  if (down_names.empty()) return "if it persists, check the links to and between the coordinators";
-  return fmt::format(
-      "start {}; if its disk is lost, start it on an empty data directory at the same address",
-      fmt::join(down_names, ", "));
+  if (remedies.empty()) return "if it persists, check the links to and between the coordinators";
+  return fmt::format("{}", fmt::join(remedies, "; "));
 }
 
 void add_node_problems(const ClusterHealth& health, const NodeHealth& node, Problems& problems) {
@@ -31,8 +67,7 @@ void add_node_problems(const ClusterHealth& health, const NodeHealth& node, Prob
   if (!node.status.is_ok()) {
     problems.push_back(make_problem(
         "node_down", fmt::format("{} is down: {}", name, node.status.status().message()),
-        is_server ? "start the server, or retire it with `epochstore node remove`"
-                  : describe_leader_remedy(health)));
+        describe_down_node_remedy(node)));
     return;
   }
   bool is_explained = false;
@@ -80,7 +115,7 @@ std::vector<wire::Problem> find_problems(const ClusterHealth& health) {
     problems.assign(status->problems().begin(), status->problems().end());
   } else {
     problems.push_back(
-        make_problem("no_leader", status.status().message(), describe_leader_remedy(health)));
+        make_problem("no_leader", describe_missing_leader(health), describe_leader_remedy(health)));
   }
   for (const NodeHealth& node : health.nodes) add_node_problems(health, node, problems);
   if (!status.is_ok()) return problems;

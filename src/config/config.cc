@@ -109,6 +109,8 @@ Status parse_nodes(const toml::array* tables, bool are_servers, const fs::path& 
     if (are_servers) {
       node.failure_domain = reader.get_string("failure_domain", kRequired);
       node.is_removed = reader.get_flag("removed");
+    } else {
+      node.generation = reader.get_unsigned("generation", kOptional, UINT32_MAX);
     }
     RETURN_IF_ERROR(reader.get_final_status());
   }
@@ -200,6 +202,7 @@ toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& d
       table.insert("data_directory", format_path(node.data_directory, directory));
     }
     if (node.is_removed) table.insert("removed", true);
+    if (node.generation != 0) table.insert("generation", static_cast<int64_t>(node.generation));
     tables.push_back(std::move(table));
   }
   return tables;

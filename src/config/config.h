@@ -21,6 +21,7 @@ struct NodeConfig {
   std::string failure_domain;  // Servers only.
   std::string listen_address;  // Empty: `address`.
   bool is_removed = false;     // The entry only reserves a retired server id.
+  uint64_t generation = 0;     // Coordinators only: the number of replacements.
 };
 
 // The contents of cluster.toml and of the key file that it names.

@@ -15,10 +15,12 @@ namespace {
 // Connects the network, the replicated log, the state machine and, while it leads, a Leader.
 class ReplicatedCoordinator final : public Coordinator, private consensus::LogListener {
  public:
-  ReplicatedCoordinator(Runtime& runtime, CoordinatorOptions options)
+  ReplicatedCoordinator(Runtime& runtime, Disk& disk, CoordinatorOptions options)
       : runtime_(runtime),
         options_(std::move(options)),
-        peers_(runtime, options_.cluster),
+        roster_(runtime, disk, options_,
+                [this] { connections_.set_announcement(describe_replacements()); }),
+        peers_(runtime, options_.cluster, roster_),
         handover_(runtime, options_.cluster.settings),
         connections_(runtime, options_.cluster.settings,
                      {.on_message =
@@ -31,6 +33,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                           }}) {}
 
   Task<Status> open_log_and_listen(Disk& disk) {
+    CO_RETURN_IF_ERROR(co_await roster_.load_replacements());
     const ClusterDefinition& cluster = options_.cluster;
     const consensus::LogOptions log_options{
         .voter = options_.index,
@@ -53,8 +56,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
     if (const auto contact = identify_contact(requester, message)) record_contact(*contact);
-    const bool is_local =
-        message.has_consensus() || message.has_install_log() || message.has_get_node_status();
+    const bool is_local = message.has_consensus() || message.has_replace_coordinators() ||
+                          message.has_install_log() || message.has_get_node_status();
     if (!is_local && !leader_) {
       if (message.has_register_server() && requester.principal.access == Access::kCluster) {
         creation_.record_registration(message.register_server());
@@ -66,7 +69,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       runtime_.get_metrics().increment("refused_requests_total");
       connections_.send_response(requester, std::move(status));
     } else if (message.has_consensus()) {
-      log_->receive_message(message.consensus());
+      receive_consensus(message);
+    } else if (message.has_replace_coordinators()) {
+      connections_.send_response(requester, replace_coordinators(message.replace_coordinators()));
     } else if (message.has_install_log()) {
       connections_.send_response(requester, install_log(message.install_log()));
     } else if (message.has_redirect_report()) {
@@ -83,6 +88,24 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     wire::Message reply;
     reply.mutable_empty();
     return reply;
+  }
+
+  void receive_consensus(const wire::Message& message) {
+    if (roster_.merge_replacements(message.sender_replacements()).is_ok() &&
+        roster_.may_receive_consensus(message.sender_replacements())) {
+      log_->receive_message(message.consensus());
+    }
+  }
+
+  Reply replace_coordinators(const wire::CoordinatorReplacements& replacements) {
+    RETURN_IF_ERROR(roster_.merge_replacements(replacements));
+    return describe_replacements();
+  }
+
+  wire::Message describe_replacements() const {
+    wire::Message message;
+    *message.mutable_coordinator_replacements() = roster_.get_stored_replacements();
+    return message;
   }
 
   // See HandoverPolicy. A new writer's first request is for the cluster map.
@@ -147,7 +170,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   // The message is the leader's address, or empty.
   Status make_redirect() const {
     const std::optional<uint32_t> leader = log_->get_leader();
-    return {ErrorCode::kNotLeader, leader ? options_.cluster.coordinator_addresses[*leader] : ""};
+    return {ErrorCode::kNotLeader, leader ? roster_.get_address(*leader) : ""};
   }
 
   wire::Message describe_node() {
@@ -227,9 +250,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   bool may_create_log() const override { return creation_.may_create_log(); }
 
   void send_message(uint32_t voter, std::string bytes) override {
-    wire::Message message;
-    message.set_consensus(std::move(bytes));
-    peers_.send_message(voter, message);
+    peers_.send_consensus(voter, std::move(bytes));
   }
 
   void stop_with_error(const Status& error) {
@@ -244,6 +265,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   StateMachine state_;
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;
+  Roster roster_;
   PeerLinks peers_;
   HandoverPolicy handover_;
   std::optional<uint32_t> known_leader_;  // The one to which the contacts in `handover_` refer.
@@ -263,7 +285,7 @@ Task<Result<std::unique_ptr<Coordinator>>> Coordinator::start(Runtime& runtime, 
                          "coordinator {} does not exist: the cluster has {} coordinators",
                          options.index, options.cluster.coordinator_addresses.size());
   }
-  auto coordinator = std::make_unique<ReplicatedCoordinator>(runtime, std::move(options));
+  auto coordinator = std::make_unique<ReplicatedCoordinator>(runtime, disk, std::move(options));
   CO_RETURN_IF_ERROR(co_await coordinator->open_log_and_listen(disk));
   co_return std::unique_ptr<Coordinator>(std::move(coordinator));
 }

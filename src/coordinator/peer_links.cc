@@ -11,13 +11,17 @@ constexpr int kConnectAttemptsPerElectionTimeout = 10;
 
 }  // namespace
 
-PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster)
-    : runtime_(runtime), cluster_(cluster), links_(cluster.coordinator_addresses.size()) {
+PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster, Roster& roster)
+    : runtime_(runtime),
+      cluster_(cluster),
+      roster_(roster),
+      links_(cluster.coordinator_addresses.size()) {
   check_links();
 }
 
 void PeerLinks::send_message(uint32_t peer, const wire::Message& message) {
   Link& link = links_[peer];
+  if (link.address != roster_.get_address(peer)) link.channel.reset();
   if ((!link.channel || link.channel->is_closed()) && runtime_.get_time() >= link.retry_time) {
     connect_link(peer);
   }
@@ -29,11 +33,24 @@ void PeerLinks::send_message(uint32_t peer, const wire::Message& message) {
   link.channel->send(message);
 }
 
+void PeerLinks::send_consensus(uint32_t peer, std::string bytes) {
+  if (!roster_.may_send_consensus()) return;
+  wire::Message message;
+  message.set_consensus(std::move(bytes));
+  *message.mutable_sender_replacements() = roster_.get_stored_replacements();
+  send_message(peer, message);
+}
+
 void PeerLinks::connect_link(uint32_t peer) {
   Link& link = links_[peer];
-  link.channel = std::make_unique<Channel>(
-      runtime_, runtime_.get_network().connect(cluster_.coordinator_addresses[peer]),
-      cluster_.settings, Channel::Handlers{});
+  link.address = roster_.get_address(peer);
+  // A replaced coordinator learns of its replacement only here, since no peer connects to it.
+  const auto merge_replacements = [this](const Envelope& envelope) {
+    std::ignore = roster_.merge_replacements(envelope.message.coordinator_replacements());
+  };
+  link.channel = std::make_unique<Channel>(runtime_, runtime_.get_network().connect(link.address),
+                                           cluster_.settings,
+                                           Channel::Handlers{.on_message = merge_replacements});
   link.is_ping_outstanding = false;
   link.retry_time = runtime_.get_time() + Duration(cluster_.settings.election_timeout) /
                                               kConnectAttemptsPerElectionTimeout;

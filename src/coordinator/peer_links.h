@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/roster.h"
 #include "protocol/rpc/channel.h"
 
 namespace epochstore::coordinator {
@@ -12,13 +13,15 @@ namespace epochstore::coordinator {
 // dropped when its link is down or congested.
 class PeerLinks {
  public:
-  PeerLinks(Runtime& runtime, const ClusterDefinition& cluster);
+  PeerLinks(Runtime& runtime, const ClusterDefinition& cluster, Roster& roster);
 
   void send_message(uint32_t peer, const wire::Message& message);
+  void send_consensus(uint32_t peer, std::string bytes);
 
  private:
   struct Link {
     std::unique_ptr<Channel> channel;
+    std::string address;
     Time retry_time = Time::min();
     bool is_ping_outstanding = false;
     // Grows with each silent connection, so that a large message on a slow link gets through.
@@ -30,6 +33,7 @@ class PeerLinks {
 
   Runtime& runtime_;
   const ClusterDefinition& cluster_;
+  Roster& roster_;
   std::vector<Link> links_;
   std::unique_ptr<Timer> timer_;
 };

@@ -25,6 +25,12 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> connection) {
                                  }};
   channels_[id] = std::make_unique<Channel>(runtime_, std::move(connection), settings_,
                                             std::move(handlers), &ping_pacer_);
+  if (announcement_) channels_[id]->send(*announcement_);
+}
+
+void ConnectionTable::set_announcement(wire::Message message) {
+  for (const auto& [id, channel] : channels_) channel->send(message);
+  announcement_ = std::move(message);
 }
 
 Channel* ConnectionTable::find_channel(ConnectionId id) const {

@@ -31,6 +31,8 @@ class ConnectionTable {
   // Null if the connection has closed.
   Channel* find_channel(ConnectionId id) const;
   void send_response(const Requester& requester, Result<wire::Message> response);
+  // Sends `message` on every connection, and first on each one that is accepted later.
+  void set_announcement(wire::Message message);
   // `on_close` runs later.
   void close_connection(ConnectionId id);
   void close_connections_of(uint64_t credential);
@@ -40,6 +42,7 @@ class ConnectionTable {
   const Settings& settings_;
   Handlers handlers_;
   PingPacer ping_pacer_;
+  std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
 };

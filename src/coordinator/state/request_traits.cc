@@ -14,6 +14,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
   };
   switch (request.body_case()) {
     case Message::kConsensus:
+    case Message::kReplaceCoordinators:
     case Message::kInstallLog:
     case Message::kGetNodeStatus:
     case Message::kRegisterServer:

@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "common/error.h"
+#include "runtime/network/refusal.h"
 
 namespace epochstore {
 namespace {
@@ -121,9 +122,7 @@ void TcpSocket::close_descriptor() {
 void TcpSocket::fail(const Status& reason) {
   if (is_closed_) return;
   close();
-  const bool is_refusal =
-      reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kVersionMismatch;
-  Status error = make_error(is_refusal ? reason.code() : ErrorCode::kUnavailable,
+  Status error = make_error(is_handshake_refusal(reason) ? reason.code() : ErrorCode::kUnavailable,
                             "connection with {}: {}", peer_name_, reason.message());
   timer_ = context_.loop.start_timer({}, [this, error = std::move(error)] {
     const auto self = shared_from_this();

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+
+namespace epochstore::coordinator {
+
+// The address and generation of each coordinator. A replacement keeps the coordinator's id and
+// increments its generation. Coordinators exchange Raft messages only while their generations are
+// equal and durable, so every coordinator that helps the new host recover has shut out the old one.
+//
+// The roster has a file of its own, because a replacement must work while the log has no leader.
+// Rosters merge by taking the higher generation of each coordinator.
+class Roster {
+ public:
+  // `on_stored` runs whenever a change has become durable.
+  Roster(Runtime& runtime, Disk& disk, const CoordinatorOptions& options, Callback<> on_stored);
+
+  // Merges the config and the file. Fails if this coordinator was replaced.
+  Task<Status> load_replacements();
+  // Stops this coordinator if `replacements` replace it.
+  Status merge_replacements(const wire::CoordinatorReplacements& replacements);
+
+  const std::string& get_address(uint32_t coordinator) const { return addresses_[coordinator]; }
+  const wire::CoordinatorReplacements& get_stored_replacements() const { return stored_; }
+  bool may_send_consensus() const { return !is_writing_ && !has_failed_; }
+  bool may_receive_consensus(const wire::CoordinatorReplacements& sender_replacements) const;
+
+ private:
+  // Returns whether anything changed.
+  Result<bool> apply_replacements(const wire::CoordinatorReplacements& replacements);
+  wire::CoordinatorReplacements list_replacements() const;
+  Task<Status> store_replacements();
+  void stop_with_error(const Status& error);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  const uint32_t own_index_;
+  Callback<> on_stored_;
+  std::vector<std::string> addresses_;
+  std::vector<uint64_t> generations_;
+  wire::CoordinatorReplacements stored_;
+  bool is_writing_ = false;
+  bool has_failed_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,121 @@
+"""Lost, replaced and misconfigured coordinators, and servers that change their address."""
+
+import os
+import shutil
+import signal
+import unittest
+
+from cli_fixture import CliTestCase, is_running, wait_until
+
+
+def make_other_address(node):
+    """Keeps the port, which is known to be free, and changes the loopback host."""
+    return node["address"].replace("127.0.0.1", "127.0.0.2")
+
+
+class CoordinatorTest(CliTestCase):
+    def start_cluster_with_data(self, server_count, coordinator_count):
+        self.start_cluster(server_count, coordinator_count)
+        self.run_command("container", "create", "ocean")
+        access = ["--access", "read-write"]
+        self.run_command("credential", "issue", "ocean", *access, "--output", "job.toml")
+        self.run_command("put", "ocean", "metadata", "first", "1")
+        return self.get_nodes()
+
+    def check_reads_and_writes(self):
+        config = ["--config", "job.toml"]
+        self.run_command("put", "ocean", "metadata", "second", "2", *config)
+        for key, expected in (("first", b"1"), ("second", b"2")):
+            self.assertEqual(self.run_command("get", "ocean", "metadata", key, *config), expected)
+
+    def kill_nodes(self, *nodes):
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(is_running(node["pid"]) for node in nodes))
+
+    def cycle_power(self, nodes, missing_name):
+        self.kill_nodes(*nodes.values())
+        for name, node in nodes.items():
+            if name != missing_name:
+                self.start_command(node["role"], "--id", node["id"])
+        wait_until(lambda: sum(node["state"] == "down" for node in self.get_nodes().values()) == 1)
+
+    def copy_config(self):
+        ignored = shutil.ignore_patterns("data", "logs", "run")
+        shutil.copytree(self.directory / "cluster", self.directory / "copy", ignore=ignored)
+        return ["--config", "copy/cluster.toml"]
+
+    def edit_config(self, old_text, new_text):
+        path = self.directory / "cluster/cluster.toml"
+        self.assertIn(old_text, path.read_text())
+        path.write_text(path.read_text().replace(old_text, new_text))
+
+    def get_status_text(self):
+        return self.run_command("cluster", "status").decode()
+
+    def test_four_of_five_coordinators_recover_from_a_power_cycle(self):
+        self.cycle_power(self.start_cluster_with_data(3, 5), "coordinator-4")
+        self.check_reads_and_writes()
+
+    def test_lost_coordinator_is_replaced_while_there_is_no_leader(self):
+        nodes = self.start_cluster_with_data(3, 3)
+        old_config = self.copy_config()
+        self.cycle_power(nodes, "coordinator-2")
+        self.assertIn("recovers only once 3 are running", self.get_status_text())
+        self.assertIn("coordinator replace coordinator-2", self.get_status_text())
+
+        replace = ["coordinator", "replace"]
+        self.assertIn("still recovering", self.run_command(*replace, 1, exit_code=4))
+        self.assertIn("does not exist", self.run_command(*replace, 3, exit_code=3))
+        for address in ("no-port", nodes["server-0"]["address"]):
+            error = self.run_command(*replace, 2, "--address", address, exit_code=2)
+            self.assertIn(address, error)
+        location = ["--address", make_other_address(nodes["coordinator-2"])]
+        result = self.run_json(*replace, "coordinator-2", *location, "--data-directory", "new")
+        self.assertEqual((result["generation"], result["is_started"]), (1, True))
+        self.check_reads_and_writes()
+        wait_until(lambda: self.run_json("cluster", "status", *old_config)["healthy"])
+
+        self.assertIn("outdated", self.run_command(*replace, 1, *old_config, exit_code=1))
+        error = self.run_command("coordinator", "--id", 2, *old_config, exit_code=1)
+        self.assertIn("replaced by generation 1", error)
+
+    def test_running_coordinators_are_replaced_in_turn(self):
+        nodes = self.start_cluster_with_data(3, 3)
+        for name in ("coordinator-0", "coordinator-1"):
+            location = ["--address", make_other_address(nodes[name]), "--data-directory", name]
+            self.run_command("coordinator", "replace", name, *location)
+            self.assertFalse(is_running(nodes[name]["pid"]))
+            self.check_reads_and_writes()
+
+    def test_nodes_with_a_wrong_key_count_as_down(self):
+        nodes = self.start_cluster_with_data(3, 3)
+        wrong_config = self.copy_config()
+        (self.directory / "copy/cluster.key").write_text("0" * 64)
+        for role in ("coordinator", "server"):
+            self.kill_nodes(nodes[f"{role}-0"])
+            self.start_command(role, "--id", 0, *wrong_config)
+        wait_until(lambda: "restart coordinator-0 with the key" in self.get_status_text())
+        wait_until(lambda: "restart server-0 with the key" in self.get_status_text())
+        self.assertIn("needs 2 other", self.run_command("coordinator", "replace", 1, exit_code=4))
+        for _ in range(4):  # Each client begins at a random coordinator.
+            self.check_reads_and_writes()
+
+    def test_server_moves_to_the_failure_domain_of_another(self):
+        server = self.start_cluster_with_data(4, 1)["server-1"]
+        self.kill_nodes(server)
+        self.edit_config(server["address"], make_other_address(server))
+        self.edit_config('failure_domain = "server-1"', 'failure_domain = "server-0"')
+        self.run_command("cluster", "up", "--directory", "cluster")
+        self.assertEqual(self.get_nodes()["server-1"]["address"], make_other_address(server))
+
+        def count_replicas_in_shared_domain():
+            nodes = self.get_nodes()
+            return nodes["server-0"]["group_count"] + nodes["server-1"]["group_count"]
+
+        wait_until(lambda: count_replicas_in_shared_domain() == 16)
+        self.check_reads_and_writes()
+
+
+if __name__ == "__main__":
+    unittest.main()
