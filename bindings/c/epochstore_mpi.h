@@ -6,8 +6,27 @@
 #include <epochstore/epochstore.h>
 #include <mpi.h>
 
-// Collective; call it once per launch. Sets run_id, rank and writer_count in `options`. `run_id`
-// is a buffer of EPOCHSTORE_RUN_ID_BYTES bytes that must outlive `options`.
+static inline int epochstore_reduce_mpi_max(intptr_t context, int64_t* values, size_t value_count) {
+  return MPI_Allreduce(MPI_IN_PLACE, values, (int)value_count, MPI_INT64_T, MPI_MAX,
+                       MPI_Comm_f2c((MPI_Fint)context));
+}
+
+// epochstore_start_checkpointer() for the ranks of `communicator`, which must outlive the result.
+static inline epochstore_status epochstore_start_mpi_checkpointer(
+    const epochstore_container* container, MPI_Comm communicator,
+    const epochstore_checkpointer_options* options, epochstore_checkpointer** checkpointer) {
+  int rank = 0;
+  int rank_count = 0;
+  MPI_Comm_rank(communicator, &rank);
+  MPI_Comm_size(communicator, &rank_count);
+  const epochstore_communicator converted = {(uint32_t)rank, (uint32_t)rank_count,
+                                             epochstore_reduce_mpi_max, MPI_Comm_c2f(communicator)};
+  return epochstore_start_checkpointer(container, &converted, options, checkpointer);
+}
+
+// For programs that number their epochs themselves. Collective; call it once per launch. Sets
+// run_id, rank and writer_count in `options`. `run_id` is a buffer of EPOCHSTORE_RUN_ID_BYTES bytes
+// that must outlive `options`.
 static inline epochstore_status epochstore_derive_epoch_options(MPI_Comm communicator, char* run_id,
                                                                 epochstore_epoch_options* options) {
   int rank = 0;

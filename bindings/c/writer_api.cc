@@ -19,14 +19,25 @@ Status store_writer(Result<Writer> result, const char* name, std::map<std::strin
 epochstore_status epochstore_open_epoch(const epochstore_container* container, uint64_t number,
                                         const epochstore_epoch_options* options,
                                         epochstore_epoch** epoch) {
+  return epochstore_open_conditional_epoch(container, number, options, nullptr, epoch);
+}
+
+epochstore_status epochstore_open_conditional_epoch(const epochstore_container* container,
+                                                    uint64_t number,
+                                                    const epochstore_epoch_options* options,
+                                                    const epochstore_epoch_conditions* conditions,
+                                                    epochstore_epoch** epoch) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(container);
     RETURN_IF_NULL(options);
     RETURN_IF_NULL(options->run_id);
     RETURN_IF_NULL(epoch);
-    const EpochOptions converted{options->run_id, options->rank, options->writer_count,
-                                 options->independent,
-                                 to_optional_timeout(options->writer_timeout_ms)};
+    EpochOptions converted{options->run_id, options->rank, options->writer_count,
+                           options->independent, to_optional_timeout(options->writer_timeout_ms)};
+    if (conditions != nullptr) {
+      if (conditions->has_base_epoch) converted.base_epoch = conditions->base_epoch;
+      converted.owner_generation = conditions->owner_generation;
+    }
     return store_handle(container->container.open_epoch(number, converted), epoch);
   });
 }

@@ -1,6 +1,7 @@
 !> The Fortran API. Shapes and indexes are column-major and one-based; timeouts are in seconds.
 !> A procedure with a `status` argument stops the program on an error if that argument is absent.
 module epochstore
+  use epochstore_checkpointers
   use epochstore_clients
   use epochstore_constants
   use epochstore_readers

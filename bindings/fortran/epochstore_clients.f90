@@ -11,6 +11,7 @@ module epochstore_clients
   type, public :: epochstore_job
     character(:), allocatable :: run_id
     integer :: rank = 0, writer_count = 1
+    integer(int64) :: owner_generation = 0  !< Set by take_over.
   end type
 
   type, public :: epochstore_client
@@ -23,6 +24,7 @@ module epochstore_clients
   type, public :: epochstore_container
     type(c_ptr) :: handle = c_null_ptr
   contains
+    procedure :: take_over, release_ownership
     procedure :: open_epoch, acquire_snapshot, borrow_snapshot
     procedure :: get_committed_epoch, get_next_epoch, wait_for_epoch
     procedure :: create_named_snapshot, delete_named_snapshot
@@ -112,8 +114,47 @@ contains
     self%handle = c_null_ptr
   end subroutine
 
+  !> Makes the job the owner; one of its ranks calls this. Aborts all undecided epochs, fences the
+  !> earlier runs, and yields the epoch to restart from. Releases `snapshot` first.
+  subroutine take_over(self, job, snapshot, next_epoch, force, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_job), intent(inout) :: job
+    type(epochstore_snapshot), intent(inout) :: snapshot
+    integer(int64), intent(out) :: next_epoch
+    logical, intent(in), optional :: force
+    integer, intent(out), optional :: status
+    type(c_takeover) :: takeover
+    logical(c_bool) :: c_force
+    integer :: code
+    c_force = .false.
+    if (present(force)) c_force = force
+    call snapshot%release(code)
+    if (code == epochstore_ok) code = c_take_over(self%handle, get_c_run_id(job), c_force, takeover)
+    if (code == epochstore_ok) job%owner_generation = takeover%owner_generation
+    snapshot%handle = takeover%snapshot
+    next_epoch = takeover%next_epoch
+    call finish_call(code, status)
+  end subroutine
+
+  !> Lets other runs write although this process lives on.
+  subroutine release_ownership(self, job, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_job), intent(in) :: job
+    integer, intent(out), optional :: status
+    integer :: code
+    code = c_release_ownership(self%handle, get_c_run_id(job), job%owner_generation)
+    call finish_call(code, status)
+  end subroutine
+
+  function get_c_run_id(job) result(run_id)
+    type(epochstore_job), intent(in) :: job
+    character(:, c_char), allocatable :: run_id
+    run_id = c_null_char
+    if (allocated(job%run_id)) run_id = to_c_string(job%run_id)
+  end function
+
   !> Joins epoch `number` as one rank; the first caller creates it. Closes `epoch` first.
-  subroutine open_epoch(self, number, job, epoch, independent, writer_timeout, status)
+  subroutine open_epoch(self, number, job, epoch, independent, writer_timeout, status, base_epoch)
     class(epochstore_container), intent(in) :: self
     integer(int64), intent(in) :: number
     type(epochstore_job), intent(in) :: job
@@ -121,20 +162,30 @@ contains
     logical, intent(in), optional :: independent
     real(real64), intent(in), optional :: writer_timeout
     integer, intent(out), optional :: status
+    integer(int64), intent(in), optional :: base_epoch
     character(:, c_char), allocatable, target :: run_id
+    type(c_epoch_conditions) :: conditions
     type(c_epoch_options) :: options
     integer :: code
     code = epochstore_ok
     call check_minimum('number', [number], 0, code)
     call check_minimum('job%rank', [int(job%rank, int64)], 0, code)
     call check_minimum('job%writer_count', [int(job%writer_count, int64)], 1, code)
-    run_id = c_null_char
-    if (allocated(job%run_id)) run_id = to_c_string(job%run_id)
+    call check_minimum('job%owner_generation', [job%owner_generation], 0, code)
+    conditions%owner_generation = job%owner_generation
+    if (present(base_epoch)) then
+      call check_minimum('base_epoch', [base_epoch], 0, code)
+      conditions%has_base_epoch = .true.
+      conditions%base_epoch = base_epoch
+    end if
+    run_id = get_c_run_id(job)
     options = c_epoch_options(c_loc(run_id), job%rank, job%writer_count)
     if (present(independent)) options%independent = independent
     options%writer_timeout_ms = to_milliseconds('writer_timeout', writer_timeout, code)
     call epoch%close()
-    if (code == epochstore_ok) code = c_open_epoch(self%handle, number, options, epoch%handle)
+    if (code == epochstore_ok) then
+      code = c_open_epoch(self%handle, number, options, conditions, epoch%handle)
+    end if
     call finish_call(code, status)
   end subroutine
 

@@ -22,6 +22,34 @@ module epochstore_interface
     integer(c_int64_t) :: writer_timeout_ms = 0
   end type
 
+  type, bind(c) :: c_epoch_conditions
+    logical(c_bool) :: has_base_epoch = .false.
+    integer(c_int64_t) :: base_epoch = 0, owner_generation = 0
+  end type
+
+  type, bind(c) :: c_takeover
+    type(c_ptr) :: snapshot = c_null_ptr
+    integer(c_int64_t) :: next_epoch = 0, owner_generation = 0
+  end type
+
+  !> The processes of a job, as in epochstore.h. The module epochstore re-exports it.
+  type, bind(c) :: epochstore_communicator
+    integer(c_int32_t) :: rank = 0, size = 1
+    type(c_funptr) :: reduce_max = c_null_funptr
+    integer(c_intptr_t) :: context = 0
+  end type
+
+  type, bind(c) :: c_checkpointer_options
+    logical(c_bool) :: force = .false.
+    integer(c_int64_t) :: writer_timeout_ms = 0
+  end type
+
+  type, bind(c) :: c_checkpoint_outcome
+    integer(c_int64_t) :: epoch = 0
+    logical(c_bool) :: is_aborted = .false.
+    type(c_ptr) :: abort_reason = c_null_ptr
+  end type
+
   type, bind(c) :: c_snapshot_options
     integer(c_int64_t) :: epoch = 0
     type(c_ptr) :: name = c_null_ptr
@@ -161,12 +189,85 @@ module epochstore_interface
       character(kind=c_char), intent(in) :: name(*)
     end function
 
-    integer(c_int32_t) function c_open_epoch(container, number, options, epoch) &
-        bind(c, name='epochstore_open_epoch')
+    integer(c_int32_t) function c_start_checkpointer(container, communicator, options, handle) &
+        bind(c, name='epochstore_start_checkpointer')
+      import
+      type(c_ptr), value :: container
+      type(epochstore_communicator), intent(in), optional :: communicator
+      type(c_checkpointer_options), intent(in) :: options
+      type(c_ptr), intent(inout) :: handle
+    end function
+
+    integer(c_int32_t) function c_get_restart_epoch(checkpointer, epoch) &
+        bind(c, name='epochstore_get_restart_epoch')
+      import
+      type(c_ptr), value :: checkpointer
+      integer(c_int64_t), intent(inout) :: epoch
+    end function
+
+    integer(c_int32_t) function c_open_restart(checkpointer, snapshot) &
+        bind(c, name='epochstore_open_restart')
+      import
+      type(c_ptr), value :: checkpointer
+      type(c_ptr), intent(inout) :: snapshot
+    end function
+
+    integer(c_int32_t) function c_finish_restart(checkpointer) &
+        bind(c, name='epochstore_finish_restart')
+      import
+      type(c_ptr), value :: checkpointer
+    end function
+
+    integer(c_int32_t) function c_open_checkpoint(checkpointer, epoch, is_full) &
+        bind(c, name='epochstore_open_checkpoint')
+      import
+      type(c_ptr), value :: checkpointer
+      type(c_ptr), intent(inout) :: epoch
+      logical(c_bool), intent(inout), optional :: is_full
+    end function
+
+    integer(c_int32_t) function c_wait_for_checkpoint(checkpointer, outcome) &
+        bind(c, name='epochstore_wait_for_checkpoint')
+      import
+      type(c_ptr), value :: checkpointer
+      type(c_checkpoint_outcome), intent(inout) :: outcome
+    end function
+
+    integer(c_int32_t) function c_finish_run(checkpointer) &
+        bind(c, name='epochstore_finish_run')
+      import
+      type(c_ptr), value :: checkpointer
+    end function
+
+    subroutine c_close_checkpointer(checkpointer) bind(c, name='epochstore_close_checkpointer')
+      import
+      type(c_ptr), value :: checkpointer
+    end subroutine
+
+    integer(c_int32_t) function c_take_over(container, run_id, force, takeover) &
+        bind(c, name='epochstore_take_over')
+      import
+      type(c_ptr), value :: container
+      character(kind=c_char), intent(in) :: run_id(*)
+      logical(c_bool), value :: force
+      type(c_takeover), intent(inout) :: takeover
+    end function
+
+    integer(c_int32_t) function c_release_ownership(container, run_id, owner_generation) &
+        bind(c, name='epochstore_release_ownership')
+      import
+      type(c_ptr), value :: container
+      character(kind=c_char), intent(in) :: run_id(*)
+      integer(c_int64_t), value :: owner_generation
+    end function
+
+    integer(c_int32_t) function c_open_epoch(container, number, options, conditions, epoch) &
+        bind(c, name='epochstore_open_conditional_epoch')
       import
       type(c_ptr), value :: container
       integer(c_int64_t), value :: number
       type(c_epoch_options), intent(in) :: options
+      type(c_epoch_conditions), intent(in) :: conditions
       type(c_ptr), intent(inout) :: epoch
     end function
 

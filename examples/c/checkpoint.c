@@ -13,13 +13,11 @@ static void exit_on_error(epochstore_status status) {
 }
 
 static void write_checkpoint(const epochstore_container* container) {
-  char run_id[EPOCHSTORE_RUN_ID_BYTES];
-  exit_on_error(epochstore_generate_run_id(run_id));
-  const epochstore_epoch_options options = {.run_id = run_id, .rank = 0, .writer_count = 1};
-  uint64_t number = 0;
-  exit_on_error(epochstore_get_next_epoch(container, &number));
+  // An MPI program calls epochstore_start_mpi_checkpointer() instead.
+  epochstore_checkpointer* checkpointer = NULL;
+  exit_on_error(epochstore_start_checkpointer(container, NULL, NULL, &checkpointer));
   epochstore_epoch* epoch = NULL;
-  exit_on_error(epochstore_open_epoch(container, number, &options, &epoch));
+  exit_on_error(epochstore_open_checkpoint(checkpointer, &epoch, NULL));
 
   const uint64_t shape[] = {2, 3};
   const double values[2][3] = {{1, 2, 3}, {4, 5, 6}};
@@ -28,8 +26,11 @@ static void write_checkpoint(const epochstore_container* container) {
   epochstore_array_writer* array = NULL;
   exit_on_error(epochstore_require_array(epoch, "temperature", &spec, &array));
   exit_on_error(epochstore_write_array(array, NULL, values, sizeof(values), NULL));
-  exit_on_error(epochstore_commit(epoch, NULL));
+  exit_on_error(epochstore_commit_async(epoch));
   epochstore_close_epoch(epoch);
+
+  exit_on_error(epochstore_finish_run(checkpointer));
+  epochstore_close_checkpointer(checkpointer);
 }
 
 static void print_second_row(const epochstore_container* container) {

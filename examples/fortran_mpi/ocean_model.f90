@@ -1,5 +1,6 @@
 !> Advects and diffuses two tracers in a periodic channel that is split over the ranks in y. The
 !> model checkpoints asynchronously, and resumes from the newest checkpoint on any rank count.
+!> It continues if a checkpoint aborts, for example because one rank was paused.
 !>
 !> Usage: mpiexec -n RANK_COUNT ocean_model CONTAINER STEP_COUNT [KILL_STEP]
 !> With KILL_STEP, the last rank sends itself SIGKILL in the middle of that step's checkpoint.
@@ -14,21 +15,23 @@ program ocean_model
   integer(int64), parameter :: global_shape(3) = [nx, ny, nz]
   ! This rank owns the rows first_row to last_row, and has a halo of one cell in x and y.
   real(real64), allocatable :: temperature(:, :, :), salinity(:, :, :)
-  integer :: first_row, last_row, step, step_count, kill_step
-  integer(int64) :: tile_start(3), next_epoch
+  integer :: rank, rank_count, first_row, last_row, step, step_count, kill_step
+  integer(int64) :: tile_start(3)
+  logical :: is_aborted
   character(256) :: container_name
   type(epochstore_client) :: client
   type(epochstore_container) :: container
-  type(epochstore_epoch) :: epoch
-  type(epochstore_job) :: job
+  type(epochstore_checkpointer) :: checkpointer
 
   call MPI_Init()
-  job = epochstore_create_job(MPI_COMM_WORLD)
+  call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+  call MPI_Comm_size(MPI_COMM_WORLD, rank_count)
   call read_arguments()
   call initialize_state()
   call client%connect()
   call client%open_container(container_name, container)
-  call read_checkpoint()
+  call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD, checkpointer)
+  if (checkpointer%get_restart_epoch() > 0) call read_checkpoint()
 
   do while (step < step_count)
     call advance_tracer(temperature)
@@ -37,8 +40,12 @@ program ocean_model
     if (mod(step, checkpoint_interval) == 0 .or. step == step_count) call write_checkpoint()
   end do
 
-  call wait_for_checkpoint()
-  if (job%rank == 0) print '(a, i0)', 'Finished step ', step
+  ! No later checkpoint replaces the last one, so it gets a second attempt.
+  call checkpointer%wait_for_checkpoint(is_aborted)
+  if (is_aborted) call write_checkpoint()
+  call checkpointer%finish_run()
+  if (rank == 0) print '(a, i0)', 'Finished step ', step
+  call checkpointer%close()
   call container%close()
   call client%close()
   call MPI_Finalize()
@@ -50,7 +57,7 @@ contains
     if (command_argument_count() < 2) then
       error stop 'Usage: ocean_model CONTAINER STEP_COUNT [KILL_STEP]'
     end if
-    if (job%writer_count > ny) error stop 'The rank count exceeds the row count, 37'
+    if (rank_count > ny) error stop 'The rank count exceeds the row count, 37'
     call get_command_argument(1, container_name)
     call get_command_argument(2, argument)
     read (argument, *) step_count
@@ -61,8 +68,8 @@ contains
 
   subroutine initialize_state()
     integer :: i, j, k
-    first_row = job%rank * ny / job%writer_count + 1
-    last_row = (job%rank + 1) * ny / job%writer_count
+    first_row = rank * ny / rank_count + 1
+    last_row = (rank + 1) * ny / rank_count
     tile_start = [1, first_row, 1]
     allocate (temperature(0:nx + 1, first_row - 1:last_row + 1, nz), source=0.0_real64)
     allocate (salinity, source=temperature)
@@ -73,55 +80,40 @@ contains
     step = 0
   end subroutine
 
-  !> Rank 0 pins the newest epoch, and the other ranks read under its pin.
   subroutine read_checkpoint()
     type(epochstore_snapshot) :: snapshot
     type(epochstore_array_reader) :: array
-    integer(int64) :: snapshot_epoch
-    if (job%rank == 0) then
-      call container%get_next_epoch(next_epoch)
-      call container%acquire_snapshot(snapshot)
-      snapshot_epoch = snapshot%get_epoch()
-    end if
-    call MPI_Bcast(next_epoch, 1, MPI_INTEGER8, 0, MPI_COMM_WORLD)
-    call MPI_Bcast(snapshot_epoch, 1, MPI_INTEGER8, 0, MPI_COMM_WORLD)
-    if (snapshot_epoch > 0) then
-      if (job%rank /= 0) call container%borrow_snapshot(snapshot, snapshot_epoch)
-      call snapshot%get_attribute('', 'step', step)
-      call snapshot%open_array('temperature', array)
-      call array%read(temperature(1:nx, first_row:last_row, :), tile_start)
-      call snapshot%open_array('salinity', array)
-      call array%read(salinity(1:nx, first_row:last_row, :), tile_start)
-      if (job%rank == 0) print '(a, i0)', 'Resuming after step ', step
-    end if
-    call MPI_Barrier(MPI_COMM_WORLD)
+    call checkpointer%open_restart(snapshot)
+    call snapshot%get_attribute('', 'step', step)
+    call snapshot%open_array('temperature', array)
+    call array%read(temperature(1:nx, first_row:last_row, :), tile_start)
+    call snapshot%open_array('salinity', array)
+    call array%read(salinity(1:nx, first_row:last_row, :), tile_start)
     call snapshot%release()
+    call checkpointer%finish_restart()
+    if (rank == 0) print '(a, i0)', 'Resuming after step ', step
   end subroutine
 
   !> Returns once the state is copied; the epoch commits while the model computes.
   subroutine write_checkpoint()
-    call wait_for_checkpoint()
-    call container%open_epoch(next_epoch, job, epoch, independent=.true.)
-    next_epoch = next_epoch + 1
-    call write_tracer('temperature', temperature)
-    if (step == kill_step .and. job%rank == job%writer_count - 1) call kill_process()
-    call write_tracer('salinity', salinity)
-    if (job%rank == 0) call epoch%set_attribute('', 'step', step)
+    type(epochstore_epoch) :: epoch
+    call checkpointer%open_checkpoint(epoch)
+    call write_tracer(epoch, 'temperature', temperature)
+    if (step == kill_step .and. rank == rank_count - 1) call kill_process()
+    call write_tracer(epoch, 'salinity', salinity)
+    if (rank == 0) call epoch%set_attribute('', 'step', step)
     call epoch%commit_async()
+    call epoch%close()
   end subroutine
 
-  subroutine write_tracer(name, tracer)
+  subroutine write_tracer(epoch, name, tracer)
+    type(epochstore_epoch), intent(in) :: epoch
     character(*), intent(in) :: name
     real(real64), intent(in) :: tracer(0:, first_row - 1:, :)
     type(epochstore_array_writer) :: array
     call epoch%require_array(name, epochstore_float64, global_shape, array, &
       dimension_names=['x', 'y', 'z'])
     call array%write(tracer(1:nx, first_row:last_row, :), tile_start)
-  end subroutine
-
-  subroutine wait_for_checkpoint()
-    if (epoch%is_open()) call epoch%commit()
-    call epoch%close()
   end subroutine
 
   subroutine kill_process()
@@ -167,7 +159,7 @@ contains
     real(real64) :: row(0:nx + 1, nz)
     row = tracer(:, source_row, :)
     call MPI_Sendrecv_replace(row, size(row), MPI_DOUBLE_PRECISION, &
-      modulo(job%rank + shift, job%writer_count), 0, modulo(job%rank - shift, job%writer_count), &
+      modulo(rank + shift, rank_count), 0, modulo(rank - shift, rank_count), &
       0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
     tracer(:, halo_row, :) = row
   end subroutine

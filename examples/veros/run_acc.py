@@ -29,25 +29,36 @@ def main() -> None:
 
     # Importing the core of Veros locks its runtime settings.
     from veros.setups.acc import ACCSetup
-    from veros_adapter import Checkpointer, list_restart_variables, write_variable
+    from veros_adapter import (
+        list_restart_variables,
+        read_checkpoint,
+        write_checkpoint,
+        write_variable,
+    )
 
     model = ACCSetup()
     model.setup()
     state = model.state
-    checkpointer = Checkpointer(epochstore.connect().open_container(arguments.container))
-    if checkpointer.read_checkpoint(state) and communicator.rank == 0:
-        print(f"Resuming after step {get_step(state)}")
+    container = epochstore.connect().open_container(arguments.container)
+    with container.start_checkpointer(communicator) as checkpointer:
+        if checkpointer.restart_epoch > 0:
+            read_checkpoint(checkpointer, state)
+            if communicator.rank == 0:
+                print(f"Resuming after step {get_step(state)}")
 
-    while get_step(state) < arguments.step_count:
-        model.step(state)
-        step = get_step(state)
-        if step == arguments.kill_step and communicator.rank == communicator.size - 1:
-            epoch = checkpointer.open_epoch()
-            write_variable(epoch, next(list_restart_variables(state)))
-            os.kill(os.getpid(), signal.SIGKILL)
-        if step % arguments.checkpoint_interval == 0 or step == arguments.step_count:
-            checkpointer.write_checkpoint(state)
-    checkpointer.wait_for_commit()
+        while get_step(state) < arguments.step_count:
+            model.step(state)
+            step = get_step(state)
+            if step == arguments.kill_step and communicator.rank == communicator.size - 1:
+                epoch = checkpointer.open_checkpoint()
+                write_variable(epoch, next(list_restart_variables(state)))
+                os.kill(os.getpid(), signal.SIGKILL)
+            if step % arguments.checkpoint_interval == 0 or step == arguments.step_count:
+                write_checkpoint(checkpointer, state)
+
+        # No later checkpoint replaces the last one, so it gets a second attempt.
+        if checkpointer.wait_for_checkpoint().is_aborted:
+            write_checkpoint(checkpointer, state)
 
 
 def get_step(state: Any) -> int:

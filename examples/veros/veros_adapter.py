@@ -1,18 +1,15 @@
 """Checkpoints the Veros ocean model to EpochStore instead of HDF5 restart files."""
 
 from collections.abc import Iterator
-from concurrent.futures import Future
 from typing import Any, NamedTuple
 
 import numpy as np
-from veros import runtime_settings
 from veros.core.operators import numpy as npx
 from veros.distributed import exchange_overlap, get_chunk_slices
 from veros.state import VerosState
 from veros.variables import get_shape
 
 import epochstore
-from epochstore.mpi import create_job
 
 
 class RestartVariable(NamedTuple):
@@ -46,50 +43,18 @@ def list_restart_variables(state: VerosState) -> Iterator[RestartVariable]:
                 )
 
 
-class Checkpointer:
-    """The constructor and all methods are collective over the ranks of the model."""
+def read_checkpoint(checkpointer: epochstore.Checkpointer, state: VerosState) -> None:
+    """Collective. Loads the restart epoch, which must exist."""
+    with checkpointer.open_restart() as snapshot, state.variables.unlock():
+        for variable in list_restart_variables(state):
+            read_variable(snapshot, variable)
 
-    def __init__(self, container: epochstore.Container) -> None:
-        self._container = container
-        self._communicator = runtime_settings.mpi_comm
-        self._job = create_job(self._communicator)
-        self._is_root = self._communicator.rank == 0
-        self._next_epoch = self._communicator.bcast(self._is_root and container.get_next_epoch())
-        self._pending_commit: Future[epochstore.CommitResult] | None = None
 
-    def read_checkpoint(self, state: VerosState) -> bool:
-        """Loads the newest committed epoch, and returns whether there is one."""
-        if not self._is_root:
-            with self._container.borrow_snapshot(self._communicator.bcast(None)) as snapshot:
-                return self._read_snapshot(state, snapshot)
-        with self._container.acquire_snapshot() as snapshot:
-            self._communicator.bcast(snapshot.epoch)
-            return self._read_snapshot(state, snapshot)
-
-    def open_epoch(self) -> epochstore.Epoch:
-        self.wait_for_commit()
-        self._next_epoch += 1
-        return self._container.open_epoch(self._next_epoch - 1, independent=True, **self._job)
-
-    def write_checkpoint(self, state: VerosState) -> None:
-        """Returns once the state is copied; the epoch commits while the model computes."""
-        epoch = self.open_epoch()
+def write_checkpoint(checkpointer: epochstore.Checkpointer, state: VerosState) -> None:
+    """Collective. Returns once the state is copied; the epoch commits while the model computes."""
+    with checkpointer.open_checkpoint() as epoch:
         for variable in list_restart_variables(state):
             write_variable(epoch, variable)
-        self._pending_commit = epoch.commit_async()
-
-    def wait_for_commit(self) -> None:
-        if self._pending_commit is not None:
-            self._pending_commit.result()
-
-    def _read_snapshot(self, state: VerosState, snapshot: epochstore.Snapshot) -> bool:
-        if snapshot.epoch > 0:
-            with state.variables.unlock():
-                for variable in list_restart_variables(state):
-                    read_variable(snapshot, variable)
-        # Rank 0 holds the pin until every rank has read.
-        self._communicator.barrier()
-        return snapshot.epoch > 0
 
 
 def write_variable(epoch: epochstore.Epoch, variable: RestartVariable) -> None:

@@ -3,8 +3,8 @@
 //
 // A function that returns epochstore_status returns EPOCHSTORE_OK or an error code, and writes its
 // output parameters only on success. Names are NUL-terminated UTF-8. In an options structure, 0 or
-// NULL selects the default; so does a NULL pointer to the structure. An epoch and its writers are
-// used by one thread at a time; all other handles are thread-safe.
+// NULL selects the default; so does a NULL pointer to the structure. An epoch, its writers and its
+// checkpointer are used by one thread at a time; all other handles are thread-safe.
 
 #ifndef EPOCHSTORE_EPOCHSTORE_H
 #define EPOCHSTORE_EPOCHSTORE_H
@@ -62,9 +62,10 @@ enum {
 
 enum { EPOCHSTORE_RUN_ID_BYTES = 33 };
 
-// The caller closes these four, in any order.
+// The caller closes these five, in any order.
 typedef struct epochstore_client epochstore_client;
 typedef struct epochstore_container epochstore_container;
+typedef struct epochstore_checkpointer epochstore_checkpointer;
 typedef struct epochstore_epoch epochstore_epoch;
 typedef struct epochstore_snapshot epochstore_snapshot;
 // These belong to their epoch or snapshot, and are valid until it is closed.
@@ -91,9 +92,42 @@ typedef struct epochstore_epoch_options {
   const char* run_id;  // Unique per job launch, equal on all ranks.
   uint32_t rank;
   uint32_t writer_count;
-  bool independent;  // The epoch does not depend on this rank's earlier, unobserved epochs.
+  bool independent;  // The epoch, such as a full checkpoint, is no increment to earlier ones.
   uint64_t writer_timeout_ms;
 } epochstore_epoch_options;
+
+typedef struct epochstore_epoch_conditions {
+  // The epoch aborts if another run has updated anything since `base_epoch`.
+  bool has_base_epoch;
+  uint64_t base_epoch;
+  uint64_t owner_generation;  // Of this run's takeover. The join fails after any later one.
+} epochstore_epoch_conditions;
+
+typedef struct epochstore_takeover {
+  epochstore_snapshot* snapshot;  // The epoch to restart from. The caller closes it.
+  uint64_t next_epoch;
+  uint64_t owner_generation;
+} epochstore_takeover;
+
+// The processes of a job; epochstore_mpi.h derives it from an MPI communicator.
+typedef struct epochstore_communicator {
+  uint32_t rank;
+  uint32_t size;
+  // Collective: replaces each value by its maximum over all ranks, and returns 0 on success.
+  int (*reduce_max)(intptr_t context, int64_t* values, size_t value_count);
+  intptr_t context;
+} epochstore_communicator;
+
+typedef struct epochstore_checkpointer_options {
+  bool force;  // Also fences an owner that is alive.
+  uint64_t writer_timeout_ms;
+} epochstore_checkpointer_options;
+
+typedef struct epochstore_checkpoint_outcome {
+  uint64_t epoch;  // 0 before the first checkpoint.
+  bool is_aborted;
+  const char* abort_reason;  // Valid until the next call with the checkpointer.
+} epochstore_checkpoint_outcome;
 
 // At most one of `epoch` and `name`. With neither, the highest committed epoch is pinned.
 typedef struct epochstore_snapshot_options {
@@ -175,9 +209,52 @@ epochstore_status epochstore_create_named_snapshot(const epochstore_container* c
 epochstore_status epochstore_delete_named_snapshot(const epochstore_container* container,
                                                    const char* name);
 
+// A checkpointer takes the container over, restarts a job and numbers its epochs. All ranks call
+// the collective functions in the same order, and get the same result. EPOCHSTORE_FENCED means that
+// another launch has taken over: the job must stop.
+
+// Collective; call it once per launch. A NULL `communicator` means a single process.
+epochstore_status epochstore_start_checkpointer(const epochstore_container* container,
+                                                const epochstore_communicator* communicator,
+                                                const epochstore_checkpointer_options* options,
+                                                epochstore_checkpointer** checkpointer);
+// Yields 0 if the container has no epoch to restart from.
+epochstore_status epochstore_get_restart_epoch(const epochstore_checkpointer* checkpointer,
+                                               uint64_t* epoch);
+// Yields a snapshot of that epoch, which is readable until epochstore_finish_restart().
+epochstore_status epochstore_open_restart(const epochstore_checkpointer* checkpointer,
+                                          epochstore_snapshot** snapshot);
+// Collective: releases the restart epoch.
+epochstore_status epochstore_finish_restart(epochstore_checkpointer* checkpointer);
+// Collective: waits for the previous checkpoint, and joins the next epoch. Write to it, then call
+// epochstore_commit_async() and close it. If it aborts, the writes succeed without effect. With a
+// NULL `is_full` the checkpoint is full; otherwise it is incremental unless that is set to true.
+epochstore_status epochstore_open_checkpoint(epochstore_checkpointer* checkpointer,
+                                             epochstore_epoch** epoch, bool* is_full);
+// Collective: waits for the decision on the last checkpoint. An abort is not an error.
+epochstore_status epochstore_wait_for_checkpoint(epochstore_checkpointer* checkpointer,
+                                                 epochstore_checkpoint_outcome* outcome);
+// Collective: waits for the last checkpoint, and gives up the container. Fails if that checkpoint
+// aborted and epochstore_wait_for_checkpoint() has not reported it.
+epochstore_status epochstore_finish_run(epochstore_checkpointer* checkpointer);
+void epochstore_close_checkpointer(epochstore_checkpointer* checkpointer);
+
+// Makes a run the owner, aborts all undecided epochs, and fences their runs and the previous owner.
+// Without `force`, fails with EPOCHSTORE_CONFLICT while that owner is alive.
+epochstore_status epochstore_take_over(const epochstore_container* container, const char* run_id,
+                                       bool force, epochstore_takeover* takeover);
+// Lets other runs write although this process lives on.
+epochstore_status epochstore_release_ownership(const epochstore_container* container,
+                                               const char* run_id, uint64_t owner_generation);
+
 epochstore_status epochstore_open_epoch(const epochstore_container* container, uint64_t number,
                                         const epochstore_epoch_options* options,
                                         epochstore_epoch** epoch);
+epochstore_status epochstore_open_conditional_epoch(const epochstore_container* container,
+                                                    uint64_t number,
+                                                    const epochstore_epoch_options* options,
+                                                    const epochstore_epoch_conditions* conditions,
+                                                    epochstore_epoch** epoch);
 // Finishes this rank if it has not finished, and waits for the decision. `result` may be NULL.
 epochstore_status epochstore_commit(epochstore_epoch* epoch, epochstore_commit_result* result);
 // Finishes this rank without waiting. epochstore_commit() later returns the decision.

@@ -25,18 +25,22 @@ wire::ContainerSettings encode_settings(const ContainerArguments& arguments) {
 
 Json describe_container(const wire::ContainerInfo& container) {
   const bool has_commit = container.highest_committed_epoch() != 0;
-  return {{"name", container.name()},
-          {"id", container.id()},
-          {"committed_epoch", container.highest_committed_epoch()},
-          {"commit_age_seconds",
-           has_commit ? Json(get_age_seconds(container.commit_unix_ms())) : Json()},
-          {"next_epoch", container.next_epoch()},
-          {"open_epochs", container.open_epochs()},
-          {"retained_epochs", container.retained_epochs()},
-          {"retain_count", container.settings().retain_count()},
-          {"writer_timeout_ms", container.settings().writer_timeout_ms()},
-          {"stall_timeout_ms", container.settings().stall_timeout_ms()},
-          {"epoch_timeout_ms", container.settings().epoch_timeout_ms()}};
+  return {
+      {"name", container.name()},
+      {"id", container.id()},
+      {"committed_epoch", container.highest_committed_epoch()},
+      {"commit_age_seconds",
+       has_commit ? Json(get_age_seconds(container.commit_unix_ms())) : Json()},
+      {"next_epoch", container.next_epoch()},
+      {"open_epochs", container.open_epochs()},
+      {"last_run_id", container.has_active_run() ? Json(container.active_run().run_id()) : Json()},
+      {"is_owned", container.active_run().is_owner()},
+      {"owner_generation", container.owner_generation()},
+      {"retained_epochs", container.retained_epochs()},
+      {"retain_count", container.settings().retain_count()},
+      {"writer_timeout_ms", container.settings().writer_timeout_ms()},
+      {"stall_timeout_ms", container.settings().stall_timeout_ms()},
+      {"epoch_timeout_ms", container.settings().epoch_timeout_ms()}};
 }
 
 Status run_create(Session& session, const ContainerArguments& arguments) {

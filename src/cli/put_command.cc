@@ -41,7 +41,12 @@ Status write_epoch(Session& session, const PutArguments& arguments,
   const auto container = open_container(session, arguments.container);
   RETURN_IF_ERROR(container);
   auto epoch = container->open_epoch(
-      *number, {.run_id = fmt::format("put-{:016x}", session.generate_token())});
+      *number, {.run_id = fmt::format("put-{:016x}", session.generate_token()),
+                .yields_to_active_run = !arguments.epoch});
+  if (epoch.status().code() == ErrorCode::kConflict && !arguments.epoch) {
+    return make_error(ErrorCode::kConflict, "{}: wait until it ends, or give --epoch",
+                      epoch.status().message());
+  }
   RETURN_IF_ERROR(epoch);
   Status status = arguments.replaces_object ? epoch->delete_object(arguments.object) : Status();
   if (status.is_ok()) status = write(*epoch);

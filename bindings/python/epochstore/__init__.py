@@ -3,7 +3,8 @@
 The xarray functions are in `epochstore.dataset`.
 """
 
-from .client import Client, Container, connect
+from .checkpointer import Checkpoint, Checkpointer, CheckpointOutcome
+from .client import Client, Container, Takeover, connect
 from .errors import (
     AlreadyExistsError,
     ConflictError,
@@ -32,6 +33,9 @@ __all__ = [
     "ArrayReader",
     "ArrayWriter",
     "AttributeWriter",
+    "Checkpoint",
+    "CheckpointOutcome",
+    "Checkpointer",
     "Client",
     "CommitResult",
     "ConflictError",
@@ -54,6 +58,7 @@ __all__ = [
     "PermissionDeniedError",
     "Snapshot",
     "SnapshotReleasedError",
+    "Takeover",
     "TimeoutError",
     "UnavailableError",
     "VersionMismatchError",

@@ -3,13 +3,23 @@
 import functools
 import os
 import uuid
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
+from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
+from .mpi import Communicator, reduce_max
 from .reader import Snapshot
 from .writer import Epoch
+
+
+class Takeover(NamedTuple):
+    run_id: str
+    snapshot: Snapshot
+    """The epoch to restart from. No epoch of an earlier run commits after it."""
+    next_epoch: int
+    owner_generation: int
 
 
 class Container:
@@ -20,6 +30,39 @@ class Container:
         self._client = client
         self._handle = handle
 
+    def start_checkpointer(
+        self,
+        communicator: Communicator | None = None,
+        *,
+        force: bool = False,
+        writer_timeout: float | None = None,
+    ) -> Checkpointer:
+        """Takes the container over for the ranks of an mpi4py communicator, or for this process.
+
+        Collective; call it once per launch. `force` is as in take_over().
+        """
+        rank, size, reduction = 0, 1, None
+        if communicator is not None:
+            rank, size = communicator.rank, communicator.size
+            reduction = functools.partial(reduce_max, communicator)
+        handle = self._handle.start_checkpointer(rank, size, reduction, bool(force), writer_timeout)
+        return Checkpointer(self, handle, size)
+
+    def take_over(self, run_id: str | None = None, *, force: bool = False) -> Takeover:
+        """Makes a run the owner; one of its processes calls this.
+
+        Aborts all undecided epochs, and fences their runs and the previous owner. Without `force`,
+        raises ConflictError while that owner is alive.
+        """
+        if run_id is None:
+            run_id = self._client._default_run_id
+        snapshot, next_epoch, owner_generation = self._handle.take_over(run_id, bool(force))
+        return Takeover(run_id, Snapshot(self, snapshot), next_epoch, owner_generation)
+
+    def release_ownership(self, takeover: Takeover) -> None:
+        """Lets other runs write although this process lives on."""
+        self._handle.release_ownership(takeover.run_id, takeover.owner_generation)
+
     def open_epoch(
         self,
         epoch: int,
@@ -29,12 +72,18 @@ class Container:
         writer_count: int = 1,
         independent: bool = False,
         writer_timeout: float | None = None,
+        base_epoch: int | None = None,
+        owner_generation: int = 0,
     ) -> Epoch:
         """Joins `epoch` as one rank; the first caller creates it.
 
         `run_id` is unique per job launch and equal on all ranks; a single writer may omit it.
-        Unless it is `independent`, the epoch aborts if an earlier epoch of this rank aborts whose
-        outcome the caller has not observed.
+
+        Unless it is `independent`, the epoch is an increment to the one that this client last
+        opened as a snapshot or committed. It aborts if another run has since updated an array, key
+        or attribute that it updates, or anything since an explicit `base_epoch`. It also aborts if
+        an earlier epoch of this rank aborts whose outcome the caller has not observed. With the
+        `owner_generation` of a Takeover, the call raises FencedError after any later takeover.
         """
         if run_id is None:
             if writer_count != 1:
@@ -48,6 +97,8 @@ class Container:
             check_unsigned("writer_count", writer_count, 32),
             bool(independent),
             writer_timeout,
+            check_optional_unsigned("base_epoch", base_epoch),
+            check_unsigned("owner_generation", owner_generation),
         )
         return Epoch(number, handle, writer_count)
 

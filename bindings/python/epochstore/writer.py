@@ -316,7 +316,7 @@ class Epoch:
         elif not self._is_aborted:
             with self._lock, self._abort_on_failure("commit()"):
                 self._finish_updates()
-            self.commit()
+            self._finish_block()
 
     def __repr__(self) -> str:
         return f"<epochstore.Epoch {self.number}>"
@@ -352,6 +352,9 @@ class Epoch:
         with self._abort_on_failure(operation):
             for next_arguments in iterator:
                 update(*next_arguments)
+
+    def _finish_block(self) -> None:
+        self.commit()
 
     def _abort_quietly(self, reason: str) -> None:
         # If the abort is not delivered, the epoch still aborts after writer_timeout.

@@ -5,6 +5,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
+#include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
 #include <algorithm>
@@ -311,19 +312,98 @@ void bind_snapshot(nb::module_& module) {
           nb::arg("timeout").none());
 }
 
+// `reduce_max` is None, or maps a list of integers to the list of their maxima over all ranks.
+Communicator make_communicator(uint32_t rank, uint32_t size, nb::object reduce_max) {
+  if (reduce_max.is_none()) return {rank, size};
+  // The library copies and destroys the callback without the GIL.
+  const std::shared_ptr<nb::object> function(new nb::object(std::move(reduce_max)),
+                                             [](const nb::object* object) {
+                                               const nb::gil_scoped_acquire gil;
+                                               delete object;
+                                             });
+  return {rank, size, [function](std::span<int64_t> values) -> Status {
+            const nb::gil_scoped_acquire gil;
+            try {
+              const auto maxima = nb::cast<std::vector<int64_t>>(
+                  (*function)(std::vector(values.begin(), values.end())));
+              std::copy_n(maxima.begin(), std::min(maxima.size(), values.size()), values.begin());
+              return {};
+            } catch (nb::python_error& error) {
+              error.restore();  // call_blocking() raises it.
+              return {ErrorCode::kInterrupted, "reduce_max raised an exception"};
+            }
+          }};
+}
+
+void bind_checkpointer(nb::module_& module) {
+  nb::class_<Checkpointer>(module, "Checkpointer")
+      .def("get_restart_epoch", &Checkpointer::get_restart_epoch)
+      .def("open_restart",
+           [](const Checkpointer& self) {
+             return call_blocking([&] { return self.open_restart(); });
+           })
+      .def("finish_restart",
+           [](Checkpointer& self) { call_blocking([&] { return self.finish_restart(); }); })
+      .def("open_checkpoint",
+           [](Checkpointer& self, bool incremental) {
+             Checkpoint checkpoint =
+                 call_blocking([&] { return self.open_checkpoint(incremental); });
+             const EpochNumber number = checkpoint.epoch.get_number();
+             return std::tuple(number, std::move(checkpoint.epoch), checkpoint.is_full);
+           })
+      .def("wait_for_checkpoint",
+           [](Checkpointer& self) {
+             const auto outcome = call_blocking([&] { return self.wait_for_checkpoint(); });
+             // The reason can contain any bytes that a rank passed to abort().
+             const nb::object reason =
+                 to_bytes(outcome.abort_reason).attr("decode")("utf-8", "backslashreplace");
+             return nb::make_tuple(outcome.epoch, outcome.is_aborted, reason);
+           })
+      .def("finish_run",
+           [](Checkpointer& self) { call_blocking([&] { return self.finish_run(); }); });
+}
+
 void bind_container(nb::module_& module) {
   nb::class_<Container>(module, "Container")
       .def("get_identity", &Container::get_identity)
       .def(
+          "start_checkpointer",
+          [](const Container& self, uint32_t rank, uint32_t size, nb::object reduce_max, bool force,
+             Seconds writer_timeout) {
+            const Communicator communicator = make_communicator(rank, size, std::move(reduce_max));
+            const CheckpointerOptions options{force,
+                                              to_milliseconds("writer_timeout", writer_timeout)};
+            return call_blocking([&] { return self.start_checkpointer(communicator, options); });
+          },
+          nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(), nb::arg("force"),
+          nb::arg("writer_timeout").none())
+      .def("take_over",
+           [](const Container& self, const std::string& run_id, bool force) {
+             const Takeover takeover =
+                 call_blocking([&] { return self.take_over({run_id, force}); });
+             return std::tuple(takeover.snapshot, takeover.next_epoch, takeover.owner_generation);
+           })
+      .def("release_ownership",
+           [](const Container& self, std::string_view run_id, uint64_t owner_generation) {
+             call_blocking([&] { return self.release_ownership(run_id, owner_generation); });
+           })
+      .def(
           "open_epoch",
           [](const Container& self, EpochNumber epoch, const std::string& run_id, uint32_t rank,
-             uint32_t writer_count, bool independent, Seconds writer_timeout) {
-            const EpochOptions options{run_id, rank, writer_count, independent,
-                                       to_milliseconds("writer_timeout", writer_timeout)};
+             uint32_t writer_count, bool independent, Seconds writer_timeout,
+             std::optional<EpochNumber> base_epoch, uint64_t owner_generation) {
+            const EpochOptions options{run_id,
+                                       rank,
+                                       writer_count,
+                                       independent,
+                                       to_milliseconds("writer_timeout", writer_timeout),
+                                       base_epoch,
+                                       owner_generation};
             return call_blocking([&] { return self.open_epoch(epoch, options); });
           },
           nb::arg("epoch"), nb::arg("run_id"), nb::arg("rank"), nb::arg("writer_count"),
-          nb::arg("independent"), nb::arg("writer_timeout").none())
+          nb::arg("independent"), nb::arg("writer_timeout").none(), nb::arg("base_epoch").none(),
+          nb::arg("owner_generation"))
       .def(
           "acquire_snapshot",
           [](const Container& self, std::optional<EpochNumber> epoch,
@@ -415,6 +495,7 @@ NB_MODULE(_core, module) {
   bind_epoch(module);
   bind_readers(module);
   bind_snapshot(module);
+  bind_checkpointer(module);
   bind_container(module);
   bind_client(module);
 }

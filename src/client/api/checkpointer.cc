@@ -173,7 +173,7 @@ Result<CheckpointOutcome> Checkpointer::wait_for_checkpoint() {
   RETURN_IF_ERROR(state_->check_running());
   client::RankWriter& writer = *state_->undecided_epoch->object;
   writer.abandon();
-  const Status own_status = state_->core->client->run(writer.commit()).status();
+  const Status own_status = Epoch(state_->undecided_epoch).commit().status();
   // A rank that cannot reach the coordinators learns the decision from one that can.
   const Status status = reduce_status(state_->communicator, own_status,
                                       own_status.is_ok() || client::is_abort(own_status) ? 1 : 0);

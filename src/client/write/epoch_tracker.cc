@@ -369,6 +369,9 @@ void EpochTracker::update_lease_timeout() {
   for (const auto& [key, open_epoch] : open_epochs_) {
     timeout = std::min(timeout.value_or(Duration::max()), open_epoch.session->writer_timeout);
   }
+  for (const auto& [container, writer_timeout] : active_run_timeouts_) {
+    timeout = std::min(timeout.value_or(Duration::max()), writer_timeout);
+  }
   monitor_.set_lease_timeout(timeout);
 }
 

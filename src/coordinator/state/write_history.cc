@@ -117,16 +117,18 @@ stored::WriteHistory WriteHistory::save_state() const {
 
 Status WriteHistory::collect_writes(const wire::FinishEpochRequest& request, WriteSet& writes) {
   const uint64_t fingerprint = request.object_writes_fingerprint();
-  const wire::WriteSet* object_writes = &request.object_writes();
   if (fingerprint != 0 && !request.has_object_writes()) {
-    object_writes = cached_sets_.find_value(fingerprint);
-    if (!object_writes) {
+    const wire::WriteSet* cached = cached_sets_.find_value(fingerprint);
+    if (!cached) {
       return make_error(ErrorCode::kNotFound, "write set {:016x} is not cached", fingerprint);
     }
-  } else if (fingerprint != 0 && object_writes->ByteSizeLong() <= kMaxCachedSetBytes) {
-    cached_sets_.insert_entry(fingerprint, *object_writes);
+    writes.add_writes(*cached, fingerprint);
+  } else {
+    if (fingerprint != 0 && request.object_writes().ByteSizeLong() <= kMaxCachedSetBytes) {
+      cached_sets_.insert_entry(fingerprint, request.object_writes());
+    }
+    writes.add_writes(request.object_writes());
   }
-  writes.add_writes(*object_writes);
   writes.add_writes(request.key_writes());
   return {};
 }

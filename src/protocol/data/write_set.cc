@@ -58,6 +58,10 @@ void WriteSet::add_writes(const wire::WriteSet& writes) {
   }
 }
 
+void WriteSet::add_writes(const wire::WriteSet& writes, uint64_t fingerprint) {
+  if (std::exchange(last_fingerprint_, fingerprint) != fingerprint) add_writes(writes);
+}
+
 wire::WriteSet WriteSet::encode_writes() const {
   wire::WriteSet writes;
   writes.set_has_all_objects(has_all_objects_);

@@ -33,6 +33,8 @@ class WriteSet {
   void add_part(uint64_t object, uint64_t part);
   void add_object(uint64_t object);
   void add_writes(const wire::WriteSet& writes);
+  // As above, but takes constant time if the previous call had the same nonzero `fingerprint`.
+  void add_writes(const wire::WriteSet& writes, uint64_t fingerprint);
   // Equal sets have equal encodings.
   wire::WriteSet encode_writes() const;
 
@@ -47,6 +49,7 @@ class WriteSet {
 
   size_t max_part_count_ = kMaxPartCount;
   size_t part_count_ = 0;
+  uint64_t last_fingerprint_ = 0;
   bool has_all_objects_ = false;
   std::map<uint64_t, Parts> objects_;
 };
