@@ -90,6 +90,15 @@ epochstore_status epochstore_delete_container(const epochstore_client* client, c
   });
 }
 
+epochstore_status epochstore_force_delete_container(const epochstore_client* client,
+                                                    const char* name) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(client);
+    RETURN_IF_NULL(name);
+    return client->client.delete_container(name, /*force=*/true);
+  });
+}
+
 void epochstore_close_container(epochstore_container* container) { delete container; }
 
 epochstore_status epochstore_get_committed_epoch(const epochstore_container* container,

@@ -67,6 +67,14 @@ epochstore_status epochstore_release_snapshot(epochstore_snapshot* snapshot) {
   });
 }
 
+epochstore_status epochstore_renew_snapshot(const epochstore_snapshot* snapshot,
+                                            uint64_t time_to_live_ms) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(snapshot);
+    return snapshot->snapshot.renew(to_optional_timeout(time_to_live_ms));
+  });
+}
+
 void epochstore_close_snapshot(epochstore_snapshot* snapshot) { delete snapshot; }
 
 epochstore_status epochstore_list_objects(const epochstore_snapshot* snapshot, const char* prefix,

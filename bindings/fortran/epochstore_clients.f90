@@ -101,11 +101,20 @@ contains
     call finish_call(c_open_container(self%handle, to_c_string(name), container%handle), status)
   end subroutine
 
-  subroutine delete_container(self, name, status)
+  !> With `force`, also deletes its named snapshots and open epochs.
+  subroutine delete_container(self, name, status, force)
     class(epochstore_client), intent(in) :: self
     character(*), intent(in) :: name
     integer, intent(out), optional :: status
-    call finish_call(c_delete_container(self%handle, to_c_string(name)), status)
+    logical, intent(in), optional :: force
+    logical :: is_forced
+    is_forced = .false.
+    if (present(force)) is_forced = force
+    if (is_forced) then
+      call finish_call(c_force_delete_container(self%handle, to_c_string(name)), status)
+    else
+      call finish_call(c_delete_container(self%handle, to_c_string(name)), status)
+    end if
   end subroutine
 
   subroutine close_client(self)

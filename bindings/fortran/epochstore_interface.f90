@@ -147,6 +147,13 @@ module epochstore_interface
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    integer(c_int32_t) function c_force_delete_container(client, name) &
+        bind(c, name='epochstore_force_delete_container')
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
     subroutine c_close_container(container) bind(c, name='epochstore_close_container')
       import
       type(c_ptr), value :: container
@@ -423,6 +430,13 @@ module epochstore_interface
         bind(c, name='epochstore_release_snapshot')
       import
       type(c_ptr), value :: snapshot
+    end function
+
+    integer(c_int32_t) function c_renew_snapshot(snapshot, time_to_live_ms) &
+        bind(c, name='epochstore_renew_snapshot')
+      import
+      type(c_ptr), value :: snapshot
+      integer(c_int64_t), value :: time_to_live_ms
     end function
 
     subroutine c_close_snapshot(snapshot) bind(c, name='epochstore_close_snapshot')

@@ -24,7 +24,8 @@ module epochstore_readers
   type, public :: epochstore_snapshot
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: get_epoch, open_array, open_key_value, get_attribute, get_text_attribute, release
+    procedure :: get_epoch, open_array, open_key_value, get_attribute, get_text_attribute
+    procedure :: renew, release
   end type
 
 contains
@@ -37,6 +38,19 @@ contains
     integer, intent(out), optional :: status
     call transfer_array(c_get_reader_spec, c_read_array, self%handle, values, start, count, step, &
       status)
+  end subroutine
+
+  !> Keeps the pin for at least `time_to_live` seconds from now (default: that of acquire_snapshot).
+  subroutine renew(self, time_to_live, status)
+    class(epochstore_snapshot), intent(in) :: self
+    real(real64), intent(in), optional :: time_to_live
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: time_to_live_ms
+    integer :: code
+    code = epochstore_ok
+    time_to_live_ms = to_milliseconds('time_to_live', time_to_live, code)
+    if (code == epochstore_ok) code = c_renew_snapshot(self%handle, time_to_live_ms)
+    call finish_call(code, status)
   end subroutine
 
   function get_shape(self) result(shape)

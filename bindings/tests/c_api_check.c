@@ -132,7 +132,9 @@ static void read_objects(epochstore_snapshot* snapshot) {
   CHECK_OK(epochstore_list_keys(table, NULL, 0, count_up_to_1500, &key_count));
   CHECK(key_count == 1500);
 
+  CHECK_OK(epochstore_renew_snapshot(snapshot, 60000));
   CHECK_OK(epochstore_release_snapshot(snapshot));
+  CHECK(epochstore_renew_snapshot(snapshot, 0) == EPOCHSTORE_SNAPSHOT_RELEASED);
   CHECK(epochstore_get_value(table, "7", 1, &buffer) == EPOCHSTORE_SNAPSHOT_RELEASED);
 }
 
@@ -157,8 +159,14 @@ int main(int argument_count, char** arguments) {
   epochstore_snapshot* snapshot = NULL;
   CHECK_OK(epochstore_acquire_snapshot(container, &by_name, &snapshot));
   CHECK_OK(epochstore_delete_named_snapshot(container, "third"));
+  CHECK_OK(epochstore_create_named_snapshot(container, "kept", 0));
   epochstore_close_container(container);
   read_objects(snapshot);
   epochstore_close_snapshot(snapshot);
+
+  CHECK_OK(epochstore_connect(NULL, NULL, &client));
+  CHECK(epochstore_delete_container(client, arguments[1]) == EPOCHSTORE_CONFLICT);
+  CHECK_OK(epochstore_force_delete_container(client, arguments[1]));
+  epochstore_close_client(client);
   return 0;
 }

@@ -172,7 +172,19 @@ contains
     call container%create_named_snapshot('first', 1_int64)
     call container%acquire_snapshot(snapshot, name='first')
     call check(snapshot%get_epoch() == 1, 'named snapshot')
+    call snapshot%renew(60.0_real64)
+    call snapshot%renew(-1.0_real64, status)
+    call check_error(epochstore_invalid_argument, 'time_to_live')
     call snapshot%release()
     call container%delete_named_snapshot('first')
+    block
+      type(epochstore_container) :: other
+      call client%create_container('other-' // container_name, other)
+      call other%create_named_snapshot('kept')
+      call other%close()
+      call client%delete_container('other-' // container_name, status)
+      call check_error(epochstore_conflict, 'kept')
+      call client%delete_container('other-' // container_name, force=.true.)
+    end block
   end subroutine
 end program

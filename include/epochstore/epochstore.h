@@ -193,7 +193,11 @@ epochstore_status epochstore_open_container(const epochstore_client* client, con
                                             epochstore_container** container);
 epochstore_status epochstore_list_containers(const epochstore_client* client,
                                              epochstore_name_callback callback, void* context);
+// Refused while the container has pins, named snapshots or open epochs.
 epochstore_status epochstore_delete_container(const epochstore_client* client, const char* name);
+// Refused only while it has pins.
+epochstore_status epochstore_force_delete_container(const epochstore_client* client,
+                                                    const char* name);
 void epochstore_close_container(epochstore_container* container);
 
 // Yields 0 before the first commit.
@@ -310,6 +314,9 @@ epochstore_status epochstore_get_snapshot_epoch(const epochstore_snapshot* snaps
                                                 uint64_t* epoch);
 // Ends the pin; later reads fail with EPOCHSTORE_SNAPSHOT_RELEASED. Idempotent.
 epochstore_status epochstore_release_snapshot(epochstore_snapshot* snapshot);
+// Keeps the pin for at least `time_to_live_ms` from now; 0 means that of its options.
+epochstore_status epochstore_renew_snapshot(const epochstore_snapshot* snapshot,
+                                            uint64_t time_to_live_ms);
 // Ends the pin if it has not ended.
 void epochstore_close_snapshot(epochstore_snapshot* snapshot);
 

@@ -177,8 +177,9 @@ class Client:
     def list_containers(self) -> list[str]:
         return self._handle.list_containers()
 
-    def delete_container(self, name: str) -> None:
-        self._handle.delete_container(name)
+    def delete_container(self, name: str, *, force: bool = False) -> None:
+        """Pins prevent it; so do named snapshots and open epochs, unless `force` is set."""
+        self._handle.delete_container(name, force)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _restore_client, (self.config_path, self._options, self._default_run_id)

@@ -196,6 +196,10 @@ class Snapshot:
         entries = _iterate_pages(partial(self._handle.list_objects, encode_key(prefix)))
         return [ObjectInfo(*entry) for entry in entries]
 
+    def renew(self, time_to_live: float | None = None) -> None:
+        """Keeps the pin for at least `time_to_live` more seconds (default: the original value)."""
+        self._handle.renew(time_to_live)
+
     def release(self) -> None:
         """Ends the pin; later reads raise SnapshotReleasedError. Idempotent."""
         self._handle.release(None)

@@ -305,6 +305,13 @@ void bind_snapshot(nb::module_& module) {
              return entries;
            })
       .def(
+          "renew",
+          [](const Snapshot& self, Seconds time_to_live) {
+            const auto duration = to_milliseconds("time_to_live", time_to_live);
+            call_blocking([&] { return self.renew(duration); });
+          },
+          nb::arg("time_to_live").none())
+      .def(
           "release",
           [](Snapshot& self, Seconds timeout) {
             call_blocking([&] { return self.release(); }, to_milliseconds("timeout", timeout));
@@ -476,8 +483,8 @@ void bind_client(nb::module_& module) {
            })
       .def("list_containers",
            [](const Client& self) { return call_blocking([&] { return self.list_containers(); }); })
-      .def("delete_container", [](const Client& self, std::string_view name) {
-        call_blocking([&] { return self.delete_container(name); });
+      .def("delete_container", [](const Client& self, std::string_view name, bool force) {
+        call_blocking([&] { return self.delete_container(name, force); });
       });
   module.def("connect", connect_client, nb::arg("config_path"),
              nb::arg("write_buffer_bytes").none(), nb::arg("unreachable_timeout").none(),
