@@ -7,6 +7,7 @@ Never change an existing archive. Each holds a throwaway cluster key and its exp
 import contextlib
 import hashlib
 import json
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -105,6 +106,21 @@ def create_archive(archive_path):
                 archive.add(directory / name, name)
 
 
+@contextlib.contextmanager
+def run_without_logs(directory):
+    """Starts the cluster with the coordinators' data directories moved to `directory`/removed."""
+    (directory / "removed").mkdir(exist_ok=True)
+    for path in directory.glob("data/coordinator-*"):
+        path.rename(directory / "removed" / path.name)
+    options = ("--directory", directory)
+    try:
+        output = run_command(EXECUTABLE, "cluster", "up", *options, should_succeed=False)
+        assert "has no log" in output
+        yield
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", *options)
+
+
 def test_an_archive_exists():
     assert ARCHIVES
 
@@ -116,6 +132,12 @@ def test_released_data_opens_whole(output_directory):
         with tarfile.open(archive_path) as archive:
             archive.extractall(directory, filter="data")
         expected = json.loads((directory / "expected.json").read_text())
+        with run_without_logs(directory):
+            pass  # The servers have no record yet, so their data alone must prevent a new log.
+        for path in (directory / "removed").iterdir():
+            shutil.rmtree(directory / "data" / path.name)
+            path.rename(directory / "data" / path.name)
+
         with run_cluster(directory) as client:
             container = client.open_container("ocean")
             assert describe_container(container) == expected
@@ -127,6 +149,12 @@ def test_released_data_opens_whole(output_directory):
                 epoch.require_key_value("table")["later"] = b"1"
             with container.acquire_snapshot() as snapshot:
                 assert snapshot.open_key_value("table")["later"] == b"1"
+            expected = describe_container(container)
+
+        with run_without_logs(directory):
+            run_command(EXECUTABLE, "cluster", "rebuild-log", "--directory", directory)
+        with run_cluster(directory) as client:
+            assert describe_container(client.open_container("ocean")) == expected
 
 
 if __name__ == "__main__":

@@ -1,3 +1,4 @@
+#include <iostream>
 #include <thread>
 
 #include "cli/command.h"
@@ -166,7 +167,7 @@ Status run_rebuild(Session& session, const RebuildOptions& options) {
                     {"containers", describe_containers(*log)},
                     {"missing_servers", missing_servers},
                     {"undecided", log->undecided}};
-  print_result(report, session.use_json(), format_report(report));
+  std::cout << (session.use_json() ? format_json(report, 2) : format_report(report)) << '\n';
   if (should_install || options.is_dry_run) return {};
   return make_error(ErrorCode::kConflict,
                     "{} items are undecided: start any missing server, or accept the listed "

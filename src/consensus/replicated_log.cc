@@ -24,6 +24,10 @@ constexpr size_t kCompactionBytes = size_t{16} << 20;
 // this many election timeouts, or until the log has this multiple of its usual size.
 constexpr int kTransferTimeoutFactor = 8;
 constexpr uint64_t kMaxCompactionDelayFactor = 16;
+// At each start, libraft prints two indexes and two terms into a buffer of 64 bytes. A first
+// snapshot's index and term must therefore have at most 21 digits together.
+constexpr uint64_t kMaxFirstIndex = 9'900'000'000'000;
+constexpr uint64_t kFirstIndexPerTerm = 100'000;
 constexpr uint64_t kNoIndex = std::numeric_limits<uint64_t>::max();
 
 // Connects a RaftCore to the disk, the clock and the listener, and applies the recovery rule. The
@@ -87,16 +91,18 @@ class RaftLog final : public ReplicatedLog {
 
   Status install_first_snapshot(uint64_t index, std::string snapshot) override {
     EPOCHSTORE_CHECK(is_empty());
-    if (index <= kInitialPosition.index || index > kNoIndex / 2) {
-      return make_error(ErrorCode::kInvalidArgument, "log_index {} is out of range", index);
+    if (index < kFirstIndexPerTerm || index > kMaxFirstIndex) {
+      return make_error(ErrorCode::kLimitExceeded, "log_index is {}; expected {} to {}", index,
+                        kFirstIndexPerTerm, kMaxFirstIndex);
     }
+    const uint64_t term = index / kFirstIndexPerTerm;
     core_.reset();
     wire::Snapshot first;
     first.set_index(index);
-    first.set_term(index);
+    first.set_term(term);
     first.set_state(std::move(snapshot));
     state_.replace_with_snapshot(std::move(first));
-    state_.term = std::max(state_.term + 1, index);
+    state_.term = std::max(state_.term + 1, term);
     state_.voted_for = 0;
     needs_replacement_ = true;
     has_new_term_ = false;

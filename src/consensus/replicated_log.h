@@ -59,7 +59,7 @@ class ReplicatedLog {
 
   // Whether this voter has never stored an entry or a snapshot.
   virtual bool is_empty() const = 0;
-  // Restarts an empty voter as if its disk held `snapshot`, with `index` as both index and term.
+  // Restarts an empty voter as if its disk held `snapshot`. The term grows with `index`.
   virtual Status install_first_snapshot(uint64_t index, std::string snapshot) = 0;
 
   virtual std::optional<uint32_t> get_leader() const = 0;

@@ -26,7 +26,8 @@ class LogLossTest(CliTestCase):
         self.put_values(["1951"])
         self.run_command("credential", "issue", "ocean", "--access=read-only", "--output=old.toml")
         self.assertIn("has a log", self.run_command("cluster", "rebuild-log", exit_code=1))
-        self.assertFalse(self.run_json("cluster", "rebuild-log", "--dry-run")["is_installed"])
+        output = self.run_command("cluster", "rebuild-log", "--dry-run")
+        self.assertRegex(output, rb"\nocean +2 .*\nnothing was changed\n$")
         directories = self.list_coordinator_directories()
         for directory in directories:
             shutil.copytree(directory, self.directory / "backup" / directory.name)
@@ -50,6 +51,7 @@ class LogLossTest(CliTestCase):
         report = self.run_json("cluster", "rebuild-log")
         self.assertEqual(report["undecided"], [])
         self.assertEqual(report["containers"][0]["highest_committed_epoch"], 4)
+        self.run_command("cluster", "down")
         self.run_command("cluster", "up")
         self.assertEqual(self.run_command(*get), b"1953")
         self.put_values(["1954"])

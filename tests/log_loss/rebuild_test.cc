@@ -97,6 +97,20 @@ TEST_F(RebuildTest, EarlierLogCountsAsAnOldDisk) {
   EXPECT_THAT(check_snapshot(), StartsWith("unavailable"));
 }
 
+TEST_F(RebuildTest, CoordinatorsRestartAfterEachRebuildUpToTheLimit) {
+  for (EpochNumber epoch = 2; epoch <= 100; ++epoch) {
+    ASSERT_THAT(lose_and_rebuild_log(), IsEmpty());
+    for (uint32_t index = 0; index < kCoordinatorCount; ++index) stop_coordinator(index);
+    start_coordinators();
+    ASSERT_TRUE(commit_epoch(epoch, 0, 1).is_ok());
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(check_snapshot(), "epoch 100");
+  replace_logs({});
+  start_coordinators();
+  EXPECT_EQ(install_log(*rebuild_log()).code(), ErrorCode::kLimitExceeded);
+}
+
 TEST_F(RebuildTest, NeverReplacesALog) {
   EXPECT_THAT(install_log(*rebuild_log()).message(), HasSubstr("already has a log"));
   EXPECT_EQ(check_snapshot(), "epoch 1");
@@ -229,6 +243,41 @@ TEST(RebuildPropertyTest, RestoresEveryCommitOrReportsIt) {
   }
   EXPECT_GT(reported_count, 0);
   EXPECT_GT(restored_count, 20);
+}
+
+// The servers' records then have different versions of the cluster map.
+TEST(RebuildPropertyTest, KeepsAllDataWhileReplicasMove) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    simulation::Random random(seed);
+    TestCluster cluster(/*server_count=*/6, seed);
+    ASSERT_TRUE(cluster.create_container("ocean").is_ok());
+    ASSERT_TRUE(cluster.commit_epoch(1).is_ok());
+    cluster.stop_server(static_cast<uint32_t>(random.generate_between(0, 5)));
+    wire::Message request;
+    request.mutable_set_server_state()->set_state(
+        random.pick_value({wire::ServerEntry::DRAINING, wire::ServerEntry::REMOVED}));
+    ASSERT_TRUE(cluster.call_leader(request).is_ok());
+    const EpochNumber last_epoch = random.generate_between(2, 6);
+    for (EpochNumber epoch = 2; epoch <= last_epoch; ++epoch) {
+      ASSERT_TRUE(cluster.commit_epoch(epoch, 3 * epoch, 4).is_ok());
+      cluster.simulation.run_for(std::chrono::milliseconds(random.generate_between(5, 150)));
+    }
+    cluster.replace_logs({});
+    cluster.stop_servers();
+    cluster.start_nodes();
+
+    const coordinator::RebuiltLog log = *cluster.rebuild_log();
+    EXPECT_THAT(log.undecided, IsEmpty());
+    ASSERT_EQ(cluster.install_log(log).to_string(), "ok");
+    ASSERT_EQ(cluster.commit_epoch(last_epoch + 1, 0, 2).to_string(), "ok");
+    cluster.simulation.run_for(20s);
+    for (EpochNumber epoch = last_epoch - 1; epoch <= last_epoch + 1; ++epoch) {
+      EXPECT_EQ(cluster.check_snapshot({.epoch = epoch}), fmt::format("epoch {}", epoch));
+    }
+    const wire::ClusterStatus status = get_cluster_status(cluster);
+    EXPECT_EQ(status.degraded_group_count() + status.moving_group_count(), 0);
+  }
 }
 
 }  // namespace

@@ -16,8 +16,8 @@ namespace {
 
 // The lost log may have assigned ids and map versions that no inventory has recorded.
 constexpr uint64_t kSkippedIdCount = 100'000;
-// Each rebuilt log starts its revisions, indexes and terms at the next multiple of this.
-constexpr uint64_t kIndexesPerLog = uint64_t{1} << 40;
+// Each rebuilt log starts its revisions and indexes at the next multiple of this.
+constexpr uint64_t kIndexesPerLog = 100'000'000'000;
 
 // Inventories that have a record, by descending revision.
 using Inventories = std::vector<const wire::Inventory*>;
