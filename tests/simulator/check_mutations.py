@@ -100,7 +100,7 @@ def run_simulator(directory: Path, seed_count: int, job_count: int) -> str | Non
 
 def run_unit_tests(directory: Path, edits: list[Edit], job_count: int) -> str | None:
     """Returns the first failing test of the edited modules."""
-    for module in sorted({Path(edit.path).parent.name for edit in edits}):
+    for module in sorted({Path(edit.path).parts[1] for edit in edits}):
         test = build_target(directory, f"{module}_test", job_count)
         result = run_command(directory, test, "--gtest_fail_fast")
         if result.returncode != 0:
