@@ -18,8 +18,11 @@ auto find_lost_epoch(const stored::Ownership& state, const std::string& run_id) 
 
 Status Ownership::check_not_fenced(const wire::JoinEpochRequest& request) const {
   const uint64_t generation = request.run().owner_generation();
+  // A log that is rebuilt from the servers counts generations from 0 again.
+  const bool has_other_owner =
+      !state_.owner_run_id().empty() && state_.owner_run_id() != request.run_id();
   const bool is_fenced =
-      generation != 0 ? generation != get_generation()
+      generation != 0 ? generation != get_generation() || has_other_owner
                       : std::ranges::count(state_.fenced_runs(), hash_run_id(request.run_id())) > 0;
   if (!is_fenced) return {};
   return make_error(ErrorCode::kFenced,

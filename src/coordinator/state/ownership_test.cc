@@ -78,6 +78,7 @@ TEST_F(OwnershipTest, GenerationFencesAnEarlierLaunchWithTheSameRunId) {
   ASSERT_THAT(take_over(1, 0), is_ok());
   ASSERT_THAT(take_over(1, 1, "force: true"), is_ok());
   EXPECT_THAT(join_epoch(1, 1, "owner_generation: 1"), has_code(kFenced));
+  EXPECT_THAT(join_epoch(2, 1, "owner_generation: 2"), has_code(kFenced));
   EXPECT_THAT(join_epoch(1, 1, "owner_generation: 2"), is_ok());
   for (const int generation : {1, 2}) {
     ASSERT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '1' owner_generation: {}>",
