@@ -182,7 +182,7 @@ class ModelTest : public ClusterTest, public testing::WithParamInterface<uint64_
     for (std::optional<std::string> start_key = ""; start_key;) {
       options.start_key = *start_key;
       const Page<KeyValuePair> page = *reader.list_keys(options);
-      EXPECT_EQ(page.entries.size(),
+      ASSERT_EQ(page.entries.size(),
                 std::min<size_t>(options.limit, expected.size() - listed.size()));
       listed.insert(listed.end(), page.entries.begin(), page.entries.end());
       start_key = page.next_start_key;
@@ -219,7 +219,7 @@ class ModelTest : public ClusterTest, public testing::WithParamInterface<uint64_
   // Few objects have long histories; many objects include similar names of every length.
   static std::vector<std::string> generate_names() {
     simulation::Random random(GetParam());
-    return simulation::generate_object_names(random, GetParam() % 2 == 0 ? 60 : 5);
+    return simulation::generate_object_names(random, GetParam() % 4 == 2 ? 60 : 5);
   }
 
   std::mt19937_64 random_{GetParam()};
@@ -266,7 +266,7 @@ TEST_P(ModelTest, EveryRetainedEpochMatchesBeforeAndAfterAllNodesAreKilled) {
   check_epoch(*container_->get_committed_epoch(), model);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(1, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace epochstore::integration

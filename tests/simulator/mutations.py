@@ -216,6 +216,13 @@ MUTATIONS: dict[str, list[Edit]] = {
             "true",
         )
     ],
+    "object_id_separation": [
+        Edit(
+            "src/protocol/data/placement.cc",
+            "return {reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>()};",
+            'return compute_hash128(name, domain.ends_with("data") ? 1 : 2);',
+        )
+    ],
     "closed_epoch_check": [
         Edit(
             "src/coordinator/state/container.cc",
