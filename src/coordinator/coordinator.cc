@@ -3,16 +3,18 @@
 #include "common/error.h"
 #include "consensus/replicated_log.h"
 #include "coordinator/creation_guard.h"
-#include "coordinator/handover_policy.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader/connection_table.h"
 #include "coordinator/peer_links.h"
 #include "coordinator/rebuild/log_installer.h"
+#include "coordinator/relay/gateway.h"
+#include "coordinator/relay/loopback_connection.h"
 
 namespace epochstore::coordinator {
 namespace {
 
-// Connects the network, the replicated log, the state machine and, while it leads, a Leader.
+// Connects the network, the replicated log, the state machine, the gateway and, while it leads, a
+// Leader.
 class ReplicatedCoordinator final : public Coordinator, private consensus::LogListener {
  public:
   ReplicatedCoordinator(Runtime& runtime, Disk& disk, CoordinatorOptions options)
@@ -21,16 +23,23 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
         roster_(runtime, disk, options_,
                 [this] { connections_.set_announcement(describe_replacements()); }),
         peers_(runtime, options_.cluster, roster_),
-        handover_(runtime, options_.cluster.settings),
         connections_(runtime, options_.cluster.settings,
                      {.on_message =
                           [this](const Requester& requester, wire::Message message) {
                             handle_message(requester, std::move(message));
                           },
+                      .on_relayed_message =
+                          [this](const Requester& requester, wire::Message message) {
+                            if (is_authorized(requester, message))
+                              leader_->handle_request(requester, std::move(message));
+                          },
                       .on_close =
                           [this](ConnectionId connection) {
                             if (leader_) leader_->handle_close(connection);
-                          }}) {}
+                            gateway_.handle_close(connection);
+                          }}),
+        gateway_(runtime, options_.cluster.settings, connections_,
+                 [this](uint32_t index) { return connect_coordinator(index); }) {}
 
   Task<Status> open_log_and_listen(Disk& disk) {
     CO_RETURN_IF_ERROR(co_await roster_.load_replacements());
@@ -55,27 +64,26 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
  private:
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
-    if (const auto contact = identify_contact(requester, message)) record_contact(*contact);
     const bool is_local = message.has_consensus() || message.has_replace_coordinators() ||
                           message.has_install_log() || message.has_get_node_status();
-    if (!is_local && !leader_) {
+    const bool requires_leader = message.requires_leader() || message.has_relay_requests();
+    message.clear_requires_leader();
+    if (!is_local && !requires_leader) {
+      gateway_.relay_message(requester, message);
+    } else if (!is_local && !leader_) {
       if (message.has_register_server() && requester.principal.access == Access::kCluster) {
         creation_.record_registration(message.register_server());
       }
       if (message.has_server_report()) connections_.close_connection(requester.connection);
       connections_.send_response(requester, make_redirect());
-    } else if (Status status = state_.authorize_request(requester.principal, message);
-               !status.is_ok()) {
-      runtime_.get_metrics().increment("refused_requests_total");
-      connections_.send_response(requester, std::move(status));
+    } else if (!is_authorized(requester, message)) {
+      return;
     } else if (message.has_consensus()) {
       receive_consensus(message);
     } else if (message.has_replace_coordinators()) {
       connections_.send_response(requester, replace_coordinators(message.replace_coordinators()));
     } else if (message.has_install_log()) {
       connections_.send_response(requester, install_log(message.install_log()));
-    } else if (message.has_redirect_report()) {
-      handle_redirect_report(message.redirect_report());
     } else if (message.has_get_node_status()) {
       connections_.send_response(requester, describe_node());
     } else {
@@ -94,6 +102,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (roster_.merge_replacements(message.sender_replacements()).is_ok() &&
         roster_.may_receive_consensus(message.sender_replacements())) {
       log_->receive_message(message.consensus());
+      if (const auto leader = log_->get_leader()) gateway_.set_leader(*leader);
     }
   }
 
@@ -108,63 +117,20 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     return message;
   }
 
-  // See HandoverPolicy. A new writer's first request is for the cluster map.
-  std::optional<uint32_t> identify_contact(const Requester& requester,
-                                           const wire::Message& message) const {
-    if (message.has_join_epoch() || message.has_finish_epoch() || message.has_get_cluster_map() ||
-        !message.heartbeat().epochs().empty()) {
-      const bool may_write = requester.principal.access != Access::kReadOnly &&
-                             state_.authorize_request(requester.principal, message).is_ok();
-      return may_write ? std::optional(HandoverPolicy::kWriters) : std::nullopt;
-    }
-    if (requester.principal.access != Access::kCluster) return std::nullopt;
-    if (message.has_register_server() && message.register_server().server() < kMaxServerCount) {
-      return message.register_server().server();
-    }
-    if (message.has_server_report() && leader_) return leader_->find_server(requester.connection);
-    return std::nullopt;
+  // Sends the refusal if it is not.
+  bool is_authorized(const Requester& requester, const wire::Message& message) {
+    const Status status = state_.authorize_request(requester.principal, message);
+    if (status.is_ok()) return true;
+    runtime_.get_metrics().increment("refused_requests_total");
+    connections_.send_response(requester, status);
+    return false;
   }
 
-  void record_contact(uint32_t contact) {
-    if (leader_) {
-      handover_.record_leader_contact(contact);
-      return;
-    }
-    track_leader();
-    handover_.record_redirect(contact);
-    if (!redirect_timer_) send_redirect_report();
-  }
-
-  void track_leader() {
-    if (std::exchange(known_leader_, log_->get_leader()) != log_->get_leader()) {
-      handover_.handle_leader_change();
-    }
-  }
-
-  void send_redirect_report() {
-    redirect_timer_.reset();
-    if (leader_) return;
-    track_leader();
-    wire::Message message;
-    wire::RedirectReport& report = *message.mutable_redirect_report() =
-        handover_.make_redirect_report();
-    report.set_coordinator(options_.index);
-    const bool has_redirects = !report.servers().empty() || report.has_writer_age_ms();
-    if (has_redirects && known_leader_ && known_leader_ != options_.index) {
-      peers_.send_message(*known_leader_, message);
-    }
-    if (!handover_.has_contacts()) return;
-    redirect_timer_ = runtime_.start_timer(options_.cluster.settings.heartbeat_interval,
-                                           [this] { send_redirect_report(); });
-  }
-
-  void handle_redirect_report(const wire::RedirectReport& report) {
-    if (!handover_.should_hand_over(report)) return;
-    runtime_.get_metrics().increment("leader_handovers_total");
-    runtime_.log(LogLevel::kWarning,
-                 "handing over to coordinator {}, which reaches more servers or writers",
-                 report.coordinator());
-    log_->hand_over_leadership(report.coordinator());
+  std::unique_ptr<Connection> connect_coordinator(uint32_t index) {
+    if (index != options_.index) return runtime_.get_network().connect(roster_.get_address(index));
+    auto [initiator, acceptor] = make_loopback_connection(runtime_);
+    connections_.add_connection(std::move(acceptor));
+    return std::move(initiator);
   }
 
   // The message is the leader's address, or empty.
@@ -240,9 +206,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void change_leadership(bool is_leader) override {
     runtime_.log(LogLevel::kInfo, "{} leadership at log index {}", is_leader ? "gained" : "lost",
                  applied_index_);
-    handover_.handle_leader_change();
     if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
     if (!is_leader || has_failed_) return;
+    gateway_.set_leader(options_.index);
     leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
                                        connections_, *log_);
   }
@@ -267,13 +233,11 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   bool has_failed_ = false;
   Roster roster_;
   PeerLinks peers_;
-  HandoverPolicy handover_;
-  std::optional<uint32_t> known_leader_;  // The one to which the contacts in `handover_` refer.
   ConnectionTable connections_;
+  Gateway gateway_;
   std::unique_ptr<consensus::ReplicatedLog> log_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Listener> listener_;
-  std::unique_ptr<Timer> redirect_timer_;  // Runs on a follower after a server was redirected.
 };
 
 }  // namespace

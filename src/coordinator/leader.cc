@@ -8,8 +8,11 @@
 namespace epochstore::coordinator {
 namespace {
 
-// An entry with such a request must still fit in one frame between coordinators.
-constexpr size_t kMaxLoggedRequestBytes = size_t{16} << 20;
+wire::Message make_empty_response() {
+  wire::Message response;
+  response.mutable_empty();
+  return response;
+}
 
 }  // namespace
 
@@ -54,12 +57,12 @@ void Leader::propose_format(const ClusterDefinition& cluster) {
 void Leader::handle_request(const Requester& requester, wire::Message request) {
   if (request.has_server_report()) {
     handle_report(requester.connection, *request.mutable_server_report());
+  } else if (request.has_relay_requests()) {
+    receive_relayed_batch(requester, request.relay_requests());
   } else if (request.has_heartbeat()) {
     answer_heartbeat(requester, request.heartbeat());
   } else if (context_.proposer.is_overloaded()) {
-    // The peer repeats its requests on a new connection, after a delay.
-    context_.increment_metric("overloaded_connections_total");
-    context_.connections.close_connection(requester.connection);
+    context_.connections.close_overloaded_connection(requester.connection);
   } else if (request.has_register_server()) {
     register_server(requester, request.register_server());
   } else if (is_log_stale() && !request.has_get_cluster_status()) {
@@ -71,16 +74,30 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
   }
 }
 
+// Withholding the acknowledgement keeps further requests in the gateway's queue.
+void Leader::receive_relayed_batch(const Requester& link, const wire::RelayRequests& batch) {
+  context_.connections.receive_relayed_messages(link.connection, batch);
+  if (batch.entries().empty()) {
+    context_.connections.send_response(link, make_empty_response());
+  } else if (link.request_id != 0) {
+    unacknowledged_batches_.push_back(link);
+    acknowledge_relayed_batches();
+  }
+}
+
+void Leader::acknowledge_relayed_batches() {
+  if (context_.proposer.is_congested()) return;
+  context_.connections.send_responses(std::exchange(unacknowledged_batches_, {}),
+                                      make_empty_response());
+}
+
 void Leader::propose_request(const Requester& requester, wire::Message request) {
-  if (const size_t byte_count = request.ByteSizeLong(); byte_count > kMaxLoggedRequestBytes) {
-    context_.connections.send_response(
-        requester, Status(ErrorCode::kLimitExceeded,
-                          fmt::format("the request has {} bytes, and the limit is {}", byte_count,
-                                      kMaxLoggedRequestBytes)));
+  if (const Status status = check_request_size(request); !status.is_ok()) {
+    context_.connections.send_response(requester, status);
     return;
   }
   if (Status status = active_runs_.add_verdict(request); !status.is_ok()) {
-    context_.connections.send_response(requester, std::move(status));
+    context_.connections.send_response(requester, status);
     return;
   }
   EpochId id{get_request_traits(request)->container.value_or(0)};
@@ -107,7 +124,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
           context_.increment_metric("no_space_refusals_total");
         }
-        context_.connections.send_response(requester, std::move(reply));
+        context_.connections.send_response(requester, reply);
       });
 }
 
@@ -120,7 +137,7 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   for (const uint32_t server : monitor_.get_suspected_servers()) {
     response.add_suspected_servers(server);
   }
-  context_.connections.send_response(requester, std::move(message));
+  context_.connections.send_response(requester, message);
 }
 
 void Leader::register_server(const Requester& requester,
@@ -134,7 +151,7 @@ void Leader::register_server(const Requester& requester,
     if (reply.is_ok()) {
       open_session(requester, request);
     } else {
-      context_.connections.send_response(requester, std::move(reply));
+      context_.connections.send_response(requester, reply);
     }
   });
 }
@@ -145,7 +162,7 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
   // A later command of the same entry may have replaced this process already.
   const bool is_usable =
       context_.get_membership().get_process(server).start_nonce() == request.start_nonce() &&
-      context_.connections.find_channel(requester.connection) != nullptr &&
+      context_.connections.is_open(requester.connection) &&
       sessions_.find_server(requester.connection).value_or(server) == server;
   if (!sessions_.is_current(server) || (is_usable && previous != requester.connection)) {
     if (previous) end_session(server);
@@ -212,6 +229,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
+  acknowledge_relayed_batches();
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
 }
 
@@ -232,6 +250,7 @@ void Leader::record_decision(EpochId id) {
 }
 
 void Leader::step_down(const Status& error) {
+  context_.connections.close_relay_links();
   context_.proposer.fail_all(error);
   queries_.fail_held_requests(error);
   sessions_.close_all_connections();

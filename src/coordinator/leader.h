@@ -24,19 +24,18 @@ class Leader {
 
   // The request is authorized.
   void handle_request(const Requester& requester, wire::Message request);
-  // Empty unless the connection carries a server's session.
-  std::optional<uint32_t> find_server(ConnectionId connection) const {
-    return sessions_.find_server(connection);
-  }
   bool is_log_stale() const { return staleness_.is_log_stale(); }
   void handle_close(ConnectionId connection);
   // Called after each of this leader's entries has applied.
   void handle_entry(std::vector<Reply> replies, const Changes& changes);
-  // Fails the outstanding requests with `error`, and closes the servers' sessions.
+  // Closes the links of gateways and servers, and fails the other outstanding requests with
+  // `error`.
   void step_down(const Status& error);
 
  private:
   void propose_format(const ClusterDefinition& cluster);
+  void receive_relayed_batch(const Requester& link, const wire::RelayRequests& batch);
+  void acknowledge_relayed_batches();
   void propose_request(const Requester& requester, wire::Message request);
   void answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat);
   void register_server(const Requester& requester, const wire::RegisterServerRequest& request);
@@ -58,6 +57,7 @@ class Leader {
   PinMonitor pins_;
   MembershipDriver membership_;
   QueryService queries_;
+  std::vector<Requester> unacknowledged_batches_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

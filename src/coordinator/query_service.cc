@@ -63,8 +63,8 @@ void QueryService::handle_request(const Requester& requester, Message request) {
   context_.proposer.order_read([this, requester, request = std::move(request)](Status status) {
     if (status.is_ok()) status = context_.state.authorize_request(requester.principal, request);
     if (!status.is_ok()) {
-      context_.connections.send_response(requester, std::move(status));
-    } else if (context_.connections.find_channel(requester.connection)) {
+      context_.connections.send_response(requester, status);
+    } else if (context_.connections.is_open(requester.connection)) {
       answer_request(requester, request);
     }
   });
@@ -81,7 +81,7 @@ void QueryService::answer_request(const Requester& requester, const Message& req
   } else {
     reply = query_cluster(requester.principal, request);
   }
-  if (reply) context_.connections.send_response(requester, *std::move(reply));
+  if (reply) context_.connections.send_response(requester, *reply);
 }
 
 std::optional<Reply> QueryService::query_container(const Requester& requester,
@@ -117,7 +117,7 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
   Message response;
   switch (request.body_case()) {
     case Message::kGetClusterMap:
-      return sessions_.make_map_response(request.get_cluster_map().known_version());
+      return sessions_.make_map_response(request.get_cluster_map());
     case Message::kGetClusterStatus:
       *response.mutable_cluster_status() = monitor_.describe_cluster();
       for (const auto& [id, container] : context_.state.get_containers()) {
@@ -149,21 +149,18 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
 // Requests that a client has cancelled stay held. On a new connection it repeats only the others.
 void QueryService::hold_request(HeldRequests& held, EpochId id, const Requester& requester) {
   if (held.add_request(id, requester)) return;
-  context_.increment_metric("overloaded_connections_total");
-  context_.connections.close_connection(requester.connection);
+  context_.connections.close_overloaded_connection(requester.connection);
 }
 
 void QueryService::handle_changes(const Changes& changes) {
-  const auto send_responses = [this](const std::vector<Requester>& requesters, const Reply& reply) {
-    for (const Requester& requester : requesters) {
-      context_.connections.send_response(requester, reply);
-    }
-  };
+  ConnectionTable& connections = context_.connections;
   for (const uint64_t id : changes.containers) {
     const Result<const Container*> container = context_.state.get_container(id);
     if (!container.is_ok()) {
-      send_responses(decision_requests_.take_requests({id, 0}, {id, kMaxId}), container.status());
-      send_responses(commit_requests_.take_requests({id, 0}, {id, kMaxId}), container.status());
+      connections.send_responses(decision_requests_.take_requests({id, 0}, {id, kMaxId}),
+                                 container.status());
+      connections.send_responses(commit_requests_.take_requests({id, 0}, {id, kMaxId}),
+                                 container.status());
       continue;
     }
     const auto requesters =
@@ -171,7 +168,7 @@ void QueryService::handle_changes(const Changes& changes) {
     if (requesters.empty()) continue;
     Message response;
     *response.mutable_container_info() = (*container)->describe_container();
-    send_responses(requesters, response);
+    connections.send_responses(requesters, response);
   }
   for (const EpochId& id : changes.decided_epochs) {
     const auto requesters = decision_requests_.take_requests(id, id);
@@ -179,7 +176,7 @@ void QueryService::handle_changes(const Changes& changes) {
     Message response;
     *response.mutable_epoch_info() =
         context_.state.get_containers().at(id.container).describe_epoch(id.epoch);
-    send_responses(requesters, response);
+    connections.send_responses(requesters, response);
   }
 }
 

@@ -57,7 +57,8 @@ class TestServer {
             .on_disconnect =
                 [this] {
                   if (std::exchange(is_registered_, false)) register_server();
-                }});
+                }},
+        LeaderChannel::Route::kPreferLeader);
     register_server();
     send_heartbeat();
   }

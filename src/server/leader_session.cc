@@ -24,7 +24,8 @@ LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& option
       location_(find_location(options)),
       channel_(context.runtime, options.cluster,
                {.on_message = [this](const Envelope& envelope) { handle_message(envelope); },
-                .on_disconnect = [this] { handle_disconnect(); }}) {
+                .on_disconnect = [this] { handle_disconnect(); }},
+               LeaderChannel::Route::kPreferLeader) {
   register_server();
 }
 

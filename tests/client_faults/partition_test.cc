@@ -258,15 +258,22 @@ TEST_F(PartitionTest, OneMemberIsDownAndAnotherCutOffFromSomeWriters) {
 TEST_F(PartitionTest, LeaderCutOffFromWriters) {
   start_cluster();
   block_links(find_first_leader(), writer_nodes_);
-  EXPECT_LT(measure_max_added_seconds(), 4);
-  EXPECT_EQ(sum_metric("raft_elections_total"), 2);
+  EXPECT_LT(measure_max_added_seconds(), 1);
+  EXPECT_EQ(sum_metric("raft_elections_total"), 1);
+}
+
+TEST_F(PartitionTest, LeaderCutOffFromSomeWriters) {
+  start_cluster();
+  block_links(find_first_leader(), std::span(writer_nodes_).first(writer_nodes_.size() / 2));
+  EXPECT_LT(measure_max_added_seconds(), 1);
+  EXPECT_EQ(sum_metric("raft_elections_total"), 1);
 }
 
 TEST_F(PartitionTest, IdleWritersCauseNoElection) {
   start_cluster();
   for (int index = 0; index < 10; ++index) {
     simulation_.run_for(10s);
-    fetch_map();  // From a random coordinator, so followers redirect some of the requests.
+    fetch_map();  // From a random coordinator, so followers relay some of the requests.
   }
   EXPECT_EQ(sum_metric("raft_elections_total"), 1);
 }

@@ -85,6 +85,7 @@ class SimulatedNetwork::ConnectionHandle final : public Connection {
   }
   size_t get_queued_bytes() const override { return endpoint_->queued_bytes; }
   uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
+  void mark_as_bulk() override { endpoint_->is_bulk = true; }
   const Principal& get_principal() const override { return endpoint_->peer_principal; }
 
  private:

@@ -4,6 +4,8 @@
 #include <map>
 #include <tuple>
 
+#include "protocol/packed_map.h"
+
 namespace epochstore::client {
 namespace {
 
@@ -20,11 +22,12 @@ constexpr int kPenaltyFactor = 4;
 void ReplicaSelector::update_map(const wire::ClusterMap& map) {
   if (std::exchange(map_version_, map.version()) == map.version()) return;
   servers_.resize(std::max(servers_.size(), static_cast<size_t>(map.servers_size())));
-  groups_.assign(static_cast<size_t>(map.groups_size()), {});
+  const wire::ClusterMap unpacked_map = unpack_map(map);
+  groups_.assign(static_cast<size_t>(unpacked_map.groups_size()), {});
   std::vector<uint32_t> first_counts(servers_.size());
   std::map<std::pair<ServerId, ServerId>, uint32_t> second_counts;
   for (int group = 0; auto& members : groups_) {
-    for (const wire::Member& member : map.groups(group++).members()) {
+    for (const wire::Member& member : unpacked_map.groups(group++).members()) {
       members.push_back({ServerId(member.server()), member.is_learner()});
     }
     if (members.size() < 2) continue;

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "protocol/map_delta.h"
+#include "protocol/packed_map.h"
 
 namespace epochstore::client {
 namespace {
@@ -14,15 +15,6 @@ namespace {
 constexpr int kWriterHeartbeatIntervals = 10;
 constexpr int kIdleHeartbeatIntervals = 100;
 constexpr int kHeartbeatsPerLease = 5;
-
-bool is_valid_map(const wire::ClusterMap& map) {
-  const auto is_known_server = [&](const wire::Member& member) {
-    return member.server() < static_cast<uint32_t>(map.servers_size());
-  };
-  return !map.groups().empty() && std::ranges::all_of(map.groups(), [&](const auto& group) {
-    return !group.members().empty() && std::ranges::all_of(group.members(), is_known_server);
-  });
-}
 
 }  // namespace
 
@@ -48,7 +40,7 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
   std::move(cancel_call).Cancel();
   if (response.is_ok() && response->message.has_cluster_map_delta()) {
     // A delta that does not apply is older than `map_`, which a concurrent fetch has replaced.
-    wire::ClusterMap map = map_;
+    wire::ClusterMap map = unpack_map(map_);
     const wire::ClusterMapDelta& delta = response->message.cluster_map_delta();
     if (can_apply_map_delta(delta, map)) apply_map_delta(delta, map);
     *response->message.mutable_cluster_map() = std::move(map);
@@ -72,21 +64,31 @@ Task<Status> ClusterMonitor::load_map(Duration unreachable_timeout) {
 Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeout) {
   wire::Message request;
   request.mutable_get_cluster_map()->set_known_version(map_.version());
+  request.mutable_get_cluster_map()->set_should_pack_groups(true);
   Response response =
       co_await call(std::move(request), wire::Message::kClusterMap, unreachable_timeout);
   CO_RETURN_IF_ERROR(response);
-  wire::ClusterMap& map = *response->message.mutable_cluster_map();
-  if (!is_valid_map(map) || (group_count_ != 0 && map.groups_size() != map_.groups_size())) {
+  wire::ClusterMap map = pack_map(std::move(*response->message.mutable_cluster_map()));
+  const uint32_t group_count = map.packed_groups().group_count();
+  if (!is_valid_packed_map(map) || (group_count_ != 0 && group_count != group_count_)) {
     co_return make_error(ErrorCode::kCorruption, "cluster map {} with {} groups is malformed",
-                         map.version(), map.groups_size());
+                         map.version(), group_count);
   }
   if (group_count_ == 0 || map.version() > map_.version()) {
     map_ = std::move(map);
-    group_count_ = static_cast<uint32_t>(map_.groups_size());
+    group_count_ = group_count;
+    unpacked_groups_.clear();
     runtime_.get_metrics().increment("client_map_updates_total");
     handlers_.on_map_change();
   }
   co_return Status();
+}
+
+const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_members(
+    GroupId group) const {
+  const auto [entry, is_new] = unpacked_groups_.try_emplace(group.value);
+  if (is_new) entry->second = unpack_group(map_.packed_groups(), group.value);
+  return entry->second.members();
 }
 
 void ClusterMonitor::observe_map_version(uint64_t version) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <unordered_map>
 
 #include "client/session/core_options.h"
 #include "protocol/rpc/leader_channel.h"
@@ -31,11 +32,11 @@ class ClusterMonitor {
 
   // Returns at once if a map is loaded. Heartbeats start with the first map.
   Task<Status> load_map(Duration unreachable_timeout);
+  // Its groups are packed.
   const wire::ClusterMap& get_map() const { return map_; }
   uint32_t get_group_count() const { return group_count_; }
-  const auto& get_members(GroupId group) const {
-    return map_.groups(static_cast<int>(group.value)).members();
-  }
+  // The reference is valid until the map changes.
+  const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
 
   // Fetches the map if `version` is newer than the loaded one.
@@ -57,6 +58,7 @@ class ClusterMonitor {
   LeaderChannel leader_;
 
   wire::ClusterMap map_;
+  mutable std::unordered_map<uint32_t, wire::GroupEntry> unpacked_groups_;  // Those in use.
   std::atomic<uint32_t> group_count_ = 0;
   bool is_fetching_map_ = false;
   uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.

@@ -40,6 +40,9 @@ TEST_F(CommitTest, HealthyClusterCommitsThreeCopiesAndDropsDigests) {
 }
 
 TEST_F(CommitTest, SealsWhileTheLastFinishIsBeingLogged) {
+  // A paused follower relays nothing.
+  client_ = std::make_unique<LeaderChannel>(operator_node_, cluster_, LeaderChannel::Handlers{},
+                                            LeaderChannel::Route::kPreferLeader);
   for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
   expect_success(make_finish(1, 0));
   const uint32_t leader = find_leader();
@@ -327,7 +330,7 @@ TEST_F(CommitTest, PausedLeaderIsLeftOnceAnotherIsElected) {
   EXPECT_LT(get_time() - start_time, 1500ms);
 }
 
-TEST_F(CommitTest, LeaderThatIsCutOffFromMostServersHandsOver) {
+TEST_F(CommitTest, FollowersRelayServersThatAreCutOffFromTheLeader) {
   for (const uint32_t cut_off_count : {1, 2, 3}) {
     const uint32_t leader = find_leader();
     for (uint32_t server = 0; server < cut_off_count; ++server) {
@@ -336,10 +339,10 @@ TEST_F(CommitTest, LeaderThatIsCutOffFromMostServersHandsOver) {
     }
     const double election_count = sum_metric("raft_elections_total");
     simulation_.run_for(5s);
-    EXPECT_EQ(find_leader() == leader, cut_off_count == 1);
-    EXPECT_GE(commit_epoch(cut_off_count), 2);
+    EXPECT_EQ(find_leader(), leader);
+    EXPECT_EQ(commit_epoch(cut_off_count), 3);
     simulation_.run_for(60s);
-    EXPECT_EQ(sum_metric("raft_elections_total") - election_count, cut_off_count == 1 ? 0 : 1);
+    EXPECT_EQ(sum_metric("raft_elections_total"), election_count);
     simulation_.get_network().unblock_all_links();
     wait_until_settled();
   }
@@ -371,7 +374,8 @@ TEST_F(CommitTest, IsolatedLeaderAnswersNoRead) {
   const uint32_t leader = find_leader();
   const auto channel = connect_coordinator(leader);
   const auto follower = connect_coordinator((leader + 1) % kCoordinatorCount);
-  const wire::Message read = parse_text("get_container <container: 1>");
+  wire::Message read = parse_text("get_container <container: 1>");
+  read.set_requires_leader(true);
   EXPECT_EQ(call_coordinator(*follower, read).status().message(),
             cluster_.coordinator_addresses[leader]);
   Completion<Response> held;

@@ -2,7 +2,10 @@
 
 #include <map>
 #include <memory>
+#include <span>
+#include <unordered_map>
 
+#include "coordinator/relay/response_batcher.h"
 #include "protocol/rpc/channel.h"
 
 namespace epochstore::coordinator {
@@ -16,11 +19,16 @@ struct Requester {
   Principal principal;
 };
 
-// The accepted connections. Output to one that has closed is dropped.
+// A log entry or a relayed batch with a permitted request fits in one frame between coordinators.
+Status check_request_size(const wire::Message& request);
+
+// The accepted connections and, on the leader, those that gateways relay. Output to a connection
+// that has closed is dropped.
 class ConnectionTable {
  public:
   struct Handlers {
     Callback<Requester, wire::Message> on_message;
+    Callback<Requester, wire::Message> on_relayed_message;
     Callback<ConnectionId> on_close;
   };
 
@@ -28,16 +36,54 @@ class ConnectionTable {
       : runtime_(runtime), settings_(settings), handlers_(std::move(handlers)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
-  // Null if the connection has closed.
+  // `link_id` is an accepted connection from a gateway.
+  void receive_relayed_messages(ConnectionId link_id, const wire::RelayRequests& batch);
+  // Ends all relayed connections. Their gateways send the unanswered requests to the next leader.
+  void close_relay_links();
+
+  bool is_open(ConnectionId id) const { return find_transport(id) != nullptr; }
+  // For a relayed connection, those of its link.
+  size_t get_queued_bytes(ConnectionId id) const;
+  // Null if the connection has closed or is relayed.
   Channel* find_channel(ConnectionId id) const;
-  void send_response(const Requester& requester, Result<wire::Message> response);
+  void send_response(const Requester& requester, const Result<wire::Message>& response) {
+    send_responses({&requester, 1}, response);
+  }
   // Sends `message` on every connection, and first on each one that is accepted later.
   void set_announcement(wire::Message message);
+  void send_responses(std::span<const Requester> requesters, const Result<wire::Message>& response);
+  // See Channel::send_encoded().
+  void send_encoded(ConnectionId id, uint64_t request_id, const std::string& message);
   // `on_close` runs later.
   void close_connection(ConnectionId id);
+  // The peer repeats its requests on a new connection, after a delay.
+  void close_overloaded_connection(ConnectionId id);
   void close_connections_of(uint64_t credential);
 
  private:
+  struct RelayLink {
+    RelayLink(Runtime& runtime, Channel& link_channel)
+        : channel(link_channel), responses(runtime, link_channel) {}
+
+    Channel& channel;
+    ResponseBatcher responses;
+    uint64_t received_sequence = 0;
+    std::map<uint64_t, ConnectionId> connections;  // By the gateway's id.
+  };
+  struct RelayedConnection {
+    RelayLink* link = nullptr;
+    uint64_t gateway_id = 0;
+    Principal principal;
+    // It remains until the gateway confirms, so that requests in transit are dropped.
+    bool is_closed = false;
+  };
+
+  // The channel that carries the connection, or null if either has closed.
+  Channel* find_transport(ConnectionId id) const;
+  void receive_relayed_message(RelayLink& link, const wire::RelayRequests::Entry& entry);
+  void erase_relayed_connection(ConnectionId id);
+  void handle_close(ConnectionId id);
+
   Runtime& runtime_;
   const Settings& settings_;
   Handlers handlers_;
@@ -45,6 +91,8 @@ class ConnectionTable {
   std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
+  std::map<ConnectionId, RelayLink> relay_links_;
+  std::unordered_map<ConnectionId, RelayedConnection> relayed_connections_;  // Never iterated.
 };
 
 }  // namespace epochstore::coordinator

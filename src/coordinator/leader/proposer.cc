@@ -7,7 +7,8 @@ namespace {
 
 // A second entry is replicated while the first is flushed; more would only shrink the batches.
 constexpr size_t kMaxInFlightCount = 2;
-constexpr size_t kTargetBatchBytes = size_t{4} << 20;
+// An entry applies within one loop iteration, which must be far shorter than an election timeout.
+constexpr size_t kTargetBatchBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchCount = 64;
 constexpr size_t kRequestOverheadBytes = 256;
 constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
@@ -36,6 +37,8 @@ Proposer::Batch& Proposer::add_to_batch(size_t byte_count) {
   schedule_submission();
   return batches_.back();
 }
+
+bool Proposer::is_congested() const { return batches_.size() > kMaxInFlightCount + 1; }
 
 bool Proposer::is_overloaded() const { return batches_.size() >= kMaxBatchCount; }
 

@@ -28,6 +28,8 @@ class Proposer {
   // `replies` are those of the oldest entry in flight.
   void complete_entry(std::vector<Reply> replies);
   void fail_all(const Status& error);
+  // A full entry waits, so further requests would only queue.
+  bool is_congested() const;
   bool is_overloaded() const;
 
  private:

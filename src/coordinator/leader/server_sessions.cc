@@ -1,6 +1,7 @@
 #include "coordinator/leader/server_sessions.h"
 
 #include "common/lookup.h"
+#include "protocol/packed_map.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -65,24 +66,27 @@ wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t 
   return make_directive(server, everything, /*is_complete=*/true);
 }
 
-wire::Message ServerSessions::make_map_response(uint64_t known_version) {
+wire::Message ServerSessions::make_map_response(const wire::GetClusterMapRequest& request) {
+  const uint64_t known_version = request.known_version();
   wire::Message message;
   if (map_changes_.can_make_delta(known_version)) {
     add_encoded_field(message, wire::Message::kClusterMapDeltaFieldNumber,
                       encode_map_delta(known_version));
   } else {
-    add_encoded_field(message, wire::Message::kClusterMapFieldNumber, encode_map());
+    add_encoded_field(message, wire::Message::kClusterMapFieldNumber,
+                      encode_map(request.should_pack_groups()));
   }
   return message;
 }
 
-const std::string& ServerSessions::encode_map() {
+const std::string& ServerSessions::encode_map(bool is_packed) {
   const wire::ClusterMap& map = context_.get_membership().get_map();
-  if (std::exchange(encoded_map_version_, map.version()) != map.version()) {
-    encoded_map_ = map.SerializeAsString();
+  EncodedMap& encoded = is_packed ? encoded_packed_map_ : encoded_map_;
+  if (std::exchange(encoded.version, map.version()) != map.version()) {
+    encoded.bytes = is_packed ? pack_map(map).SerializeAsString() : map.SerializeAsString();
   }
   context_.increment_metric("sent_maps_total");
-  return encoded_map_;
+  return encoded.bytes;
 }
 
 const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
@@ -132,14 +136,15 @@ void ServerSessions::send_directives() {
   timer_.reset();
   for (const uint32_t server : std::exchange(pending_servers_, {})) {
     Session* session = find_or_null(sessions_, server);
-    Channel* channel = session ? context_.connections.find_channel(session->connection) : nullptr;
-    if (!channel) continue;
-    if (channel->get_queued_bytes() > kMaxQueuedBytes) {
+    ConnectionTable& connections = context_.connections;
+    if (!session || !connections.is_open(session->connection)) continue;
+    if (connections.get_queued_bytes(session->connection) > kMaxQueuedBytes) {
       // The server's next heartbeat requests it again.
       context_.increment_metric("deferred_directives_total");
       continue;
     }
-    channel->send(make_directive(server, *session, /*is_complete=*/false));
+    const wire::Message directive = make_directive(server, *session, /*is_complete=*/false);
+    connections.send_encoded(session->connection, /*request_id=*/0, directive.SerializeAsString());
     session->map_version = context_.get_membership().get_map().version();
     session->changed_containers.clear();
     session->snapshot_containers.clear();
@@ -163,7 +168,8 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
       add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
                         encode_map_delta(session.map_version));
     } else {
-      add_encoded_field(directive, wire::Directive::kMapFieldNumber, encode_map());
+      add_encoded_field(directive, wire::Directive::kMapFieldNumber,
+                        encode_map(/*is_packed=*/false));
     }
   }
   for (const uint64_t id : session.changed_containers) {

@@ -33,7 +33,7 @@ class ServerSessions {
   bool is_current(uint32_t server) const;
 
   wire::Message make_complete_directive(uint32_t server, uint64_t known_map_version);
-  wire::Message make_map_response(uint64_t known_version);
+  wire::Message make_map_response(const wire::GetClusterMapRequest& request);
 
   // These send a directive at the end of the loop iteration.
   void publish_changes(const Changes& changes, bool has_map_changed);
@@ -51,11 +51,16 @@ class ServerSessions {
     std::vector<uint64_t> revoked_credentials;
   };
 
+  struct EncodedMap {
+    uint64_t version = 0;
+    std::string bytes;
+  };
+
   void send_directives();
   wire::Message make_directive(uint32_t server, const Session& session, bool is_complete);
   void add_container(uint32_t server, const Container& container, bool include_snapshots,
                      wire::Directive& directive);
-  const std::string& encode_map();
+  const std::string& encode_map(bool is_packed);
   const std::string& encode_map_delta(uint64_t base_version);
 
   LeaderContext& context_;
@@ -65,8 +70,8 @@ class ServerSessions {
   std::map<ConnectionId, uint32_t> servers_;
   std::set<uint32_t> pending_servers_;
   std::unique_ptr<Timer> timer_;
-  std::string encoded_map_;
-  uint64_t encoded_map_version_ = 0;
+  EncodedMap encoded_map_;
+  EncodedMap encoded_packed_map_;
   MapChangeTracker map_changes_;
   std::string encoded_delta_;
   std::pair<uint64_t, uint64_t> encoded_delta_versions_;  // From and to.

@@ -19,7 +19,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kGetNodeStatus:
     case Message::kRegisterServer:
     case Message::kServerReport:
-    case Message::kRedirectReport:
+    case Message::kRelayRequests:
     case Message::kGetClusterStatus:
     case Message::kListCredentials:
       return describe_read(kCluster);

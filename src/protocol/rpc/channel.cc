@@ -195,6 +195,21 @@ void Channel::respond_with_error(uint64_t request_id, const Status& error) {
   respond(request_id, std::move(response));
 }
 
+void Channel::send_encoded(uint64_t request_id, std::string_view message) {
+  if (!state_->connection) return;
+  wire::Message prefix;
+  prefix.set_request_id(request_id);
+  prefix.set_is_response(request_id != 0);
+  // A parser merges concatenated messages.
+  std::string header = prefix.SerializeAsString();
+  header += message;
+  state_->connection->send_frame(std::move(header), {});
+}
+
+void Channel::mark_as_bulk() {
+  if (state_->connection) state_->connection->mark_as_bulk();
+}
+
 void Channel::close(const Status& reason) { state_->close(reason); }
 
 bool Channel::is_closed() const { return !state_->connection; }

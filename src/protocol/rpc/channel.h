@@ -46,6 +46,10 @@ class Channel {
   void send(const wire::Message& message, BufferList payload = {});
   void respond(uint64_t request_id, wire::Message response, BufferList payload = {});
   void respond_with_error(uint64_t request_id, const Status& error);
+  // Sends a serialized message that has no request id: as a response, or one-way if `request_id` is
+  // 0.
+  void send_encoded(uint64_t request_id, std::string_view message);
+  void mark_as_bulk();  // See Connection.
   // Closes the connection; `on_close` and the outstanding calls get `reason`.
   void close(const Status& reason);
 

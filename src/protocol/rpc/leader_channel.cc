@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "common/error.h"
 #include "runtime/network/refusal.h"
@@ -11,6 +12,8 @@ namespace epochstore {
 // Methods that run callbacks hold a reference, since a callback may destroy the LeaderChannel.
 struct LeaderChannel::State : std::enable_shared_from_this<State> {
   static constexpr uint32_t kImmediateAttemptCount = 2;
+  // A leader is unreachable after this many closed connections in a row, or a silent one.
+  static constexpr uint32_t kUnreachableFailureCount = 3;
 
   struct Call {
     wire::Message request;
@@ -23,18 +26,30 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   std::vector<std::string> addresses;
   std::vector<uint64_t> generations;  // Of the addresses that coordinators announced; else 0.
   const Settings settings;
+  const Route route;
   Handlers handlers;
   bool is_destroyed = false;
 
   CallId next_call_id = 1;
   std::map<CallId, Call> calls;
+  // A random order, so that the clients of a failed coordinator spread over all others.
+  std::vector<size_t> search_order;
   size_t target = 0;
+  bool is_relayed = false;  // The target need not be the leader.
   // Followers name a paused leader until the election ends, so a failed coordinator is avoided.
   std::vector<Time> avoid_until;
   std::unique_ptr<Channel> channel;
   Time connect_time;
+  bool has_answer = false;                // A leader has answered on `channel`.
+  std::unique_ptr<Channel> next_channel;  // A successful probe, which becomes `channel`.
   std::map<size_t, std::unique_ptr<Channel>> probes_by_index;  // Only during a silence.
   size_t probe_index = 0;
+  uint32_t probe_count = 0;  // In this silence.
+  Time next_probe_time = Time::min();
+  uint32_t silent_connection_count = 0;  // Since the last answer from a leader.
+  // The coordinator that failed last, and how many times in a row.
+  size_t failed_target = 0;
+  uint32_t target_failure_count = 0;
   uint32_t failure_count = 0;  // Since the last answer from a leader.
   Status last_failure;
   std::map<size_t, Status> refusals_by_index;  // Of handshakes, since a leader last answered.
@@ -42,24 +57,46 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   std::unique_ptr<Timer> disconnect_timer;
   std::unique_ptr<Timer> check_timer;
 
-  State(Runtime& loop, const ClusterDefinition& cluster, Handlers callbacks)
+  State(Runtime& loop, const ClusterDefinition& cluster, Handlers callbacks, Route preferred_route)
       : runtime(loop),
         addresses(cluster.coordinator_addresses),
         generations(addresses.size()),
         settings(cluster.settings),
+        route(preferred_route),
         handlers(std::move(callbacks)),
-        target(loop.generate_random() % addresses.size()),
-        avoid_until(addresses.size(), Time::min()) {}
+        search_order(addresses.size()),
+        is_relayed(route == Route::kAnyCoordinator),
+        avoid_until(addresses.size(), Time::min()) {
+    std::iota(search_order.begin(), search_order.end(), 0);
+    for (size_t index = 1; index < search_order.size(); ++index) {
+      std::swap(search_order[index], search_order[runtime.generate_random() % (index + 1)]);
+    }
+    target = search_order.front();
+  }
+
+  std::unique_ptr<Channel> open_channel(size_t index) {
+    return std::make_unique<Channel>(
+        runtime, runtime.get_network().connect(addresses[index]), settings,
+        Channel::Handlers{.on_message = [this](Envelope envelope) { receive(std::move(envelope)); },
+                          .on_close =
+                              [this, index](const Status& reason) {
+                                if (channel && index == target) handle_close(reason);
+                              }});
+  }
 
   void connect() {
     connect_timer.reset();
+    std::unique_ptr<Channel> probe = std::move(next_channel);
     if (calls.empty()) return;
     connect_time = runtime.get_time();
-    channel = std::make_unique<Channel>(
-        runtime, runtime.get_network().connect(addresses[target]), settings,
-        Channel::Handlers{.on_message = [this](Envelope envelope) { receive(std::move(envelope)); },
-                          .on_close = [this](const Status& reason) { handle_close(reason); }});
+    has_answer = probe && !probe->is_closed();
+    channel = has_answer ? std::move(probe) : open_channel(target);
     for (const auto& [id, call] : calls) send_call(id, call);
+  }
+
+  wire::Message add_route(wire::Message message) const {
+    message.set_requires_leader(!is_relayed);
+    return message;
   }
 
   void receive(Envelope envelope) {
@@ -83,7 +120,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   }
 
   void send_call(CallId id, const Call& call) {
-    channel->call(call.request, {},
+    channel->call(add_route(call.request), {},
                   [this, id](Response response) { handle_response(id, std::move(response)); });
   }
 
@@ -94,12 +131,13 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
       follow_hint(response.status().message());
       return;
     }
+    has_answer = true;
     forget_failures();
     if (auto call = calls.extract(id)) call.mapped().on_response(std::move(response));
   }
 
   void forget_failures() {
-    failure_count = 0;
+    failure_count = silent_connection_count = target_failure_count = 0;
     refusals_by_index.clear();
   }
 
@@ -108,16 +146,25 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     return static_cast<size_t>(std::ranges::find(addresses, address) - addresses.begin());
   }
 
-  // A congested link or a busy leader is silent too, and a reconnection would add to its load.
+  // A congested link or a busy coordinator is silent too, and a reconnection would add to its load.
   void handle_silence(Duration silence) {
-    constexpr int kMaxSilenceFactor = 4;
+    const int max_silence_factor =
+        4 << std::min<size_t>(silent_connection_count / addresses.size(), 2);
     if (!channel || silence < settings.suspect_timeout) {
-      probes_by_index.clear();
-    } else if (silence >= kMaxSilenceFactor * settings.suspect_timeout) {
+      stop_probing();
+    } else if (silence >= max_silence_factor * settings.suspect_timeout) {
+      ++silent_connection_count;
       abandon_silent_target();
-    } else if (addresses.size() > 1) {
+      target_failure_count = kUnreachableFailureCount;
+    } else if (addresses.size() > 1 && runtime.get_time() >= next_probe_time) {
       probe_next_coordinator();
     }
+  }
+
+  void stop_probing() {
+    probes_by_index.clear();
+    probe_count = 0;
+    next_probe_time = Time::min();
   }
 
   void abandon_silent_target(std::optional<size_t> next_target = {}) {
@@ -127,39 +174,49 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
         next_target);
   }
 
+  // A direct probe asks who leads now, and is repeated. A relayed one waits for a leader by itself,
+  // so further ones only cover the failure of a second coordinator.
   void probe_next_coordinator() {
+    if (probe_count++ == 0) probe_index = target;
     do {
-      probe_index = (probe_index + 1) % addresses.size();
+      probe_index = get_successor(probe_index);
     } while (probe_index == target);
+    if (route == Route::kAnyCoordinator)
+      next_probe_time = runtime.get_time() + settings.suspect_timeout;
     std::unique_ptr<Channel>& probe = probes_by_index[probe_index];
-    if (!probe || probe->is_closed()) {
-      probe = std::make_unique<Channel>(
-          runtime, runtime.get_network().connect(addresses[probe_index]), settings,
-          Channel::Handlers{.on_message = [this](const Envelope& envelope) {
-            update_addresses(envelope.message.coordinator_replacements());
-          }});
-    }
+    if (!probe || probe->is_closed()) probe = open_channel(probe_index);
     runtime.get_metrics().increment("leader_probes_total");
     wire::Message request;
     request.mutable_heartbeat();  // Only a leader answers it, and without a log entry.
+    request.set_requires_leader(route == Route::kPreferLeader);
     probe->call(std::move(request), {}, [this, index = probe_index](const Response& response) {
       const auto self = shared_from_this();
       const Status status = response.status();
       if (!status.is_ok() && status.code() != ErrorCode::kNotLeader) return;
-      const size_t leader = status.is_ok() ? index : find_index(status.message());
-      if (leader < addresses.size() && leader != target && !is_avoided(leader)) {
-        abandon_silent_target(leader);
-      }
+      const size_t next_target = status.is_ok() ? index : find_index(status.message());
+      if (next_target >= addresses.size() || next_target == target || is_avoided(next_target))
+        return;
+      std::unique_ptr<Channel> working_probe =
+          status.is_ok() ? std::move(probes_by_index[index]) : nullptr;
+      failure_count = 0;
+      abandon_silent_target(next_target);
+      next_channel = std::move(working_probe);
     });
   }
 
   void follow_hint(const std::string& leader_address) {
-    last_failure =
-        make_error(ErrorCode::kUnavailable, "coordinator {} is not the leader", addresses[target]);
+    last_failure = make_error(ErrorCode::kUnavailable, "coordinator {} {}", addresses[target],
+                              leader_address.empty() ? "reaches no leader" : "is not the leader");
     const size_t hint = find_index(leader_address);
+    if (!is_relayed && hint == failed_target && target_failure_count >= kUnreachableFailureCount) {
+      switch_target(target);
+      is_relayed = true;
+      return;
+    }
     const bool has_hint = hint < addresses.size() && !is_avoided(hint);
     // A named leader ends the long backoff of a leaderless period.
     if (has_hint) failure_count = std::min(failure_count, kImmediateAttemptCount);
+    if (target == failed_target) target_failure_count = 0;
     switch_target(has_hint ? hint : find_next_target());
   }
 
@@ -191,6 +248,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
 
   void abandon_target(const Status& reason, std::optional<size_t> next_target = {}) {
     last_failure = reason;
+    if (std::exchange(failed_target, target) != target) target_failure_count = 0;
+    ++target_failure_count;
     // A closed connection costs little to try again; a silent one costs suspect_timeout.
     const bool was_silent = channel && !channel->is_closed();
     if (was_silent) avoid_until[target] = runtime.get_time() + settings.suspect_timeout;
@@ -199,32 +258,44 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
 
   bool is_avoided(size_t index) const { return runtime.get_time() < avoid_until[index]; }
 
+  size_t get_successor(size_t index) const {
+    const auto next = std::ranges::find(search_order, index) + 1;
+    return next == search_order.end() ? search_order.front() : *next;
+  }
+
   size_t find_next_target() const {
-    for (size_t offset = 1; offset <= addresses.size(); ++offset) {
-      const size_t index = (target + offset) % addresses.size();
-      if (!is_avoided(index)) return index;
-    }
-    return (target + 1) % addresses.size();
+    size_t index = target;
+    do {
+      index = get_successor(index);
+    } while (index != target && is_avoided(index));
+    return is_avoided(index) ? get_successor(target) : index;
+  }
+
+  // The first attempts are immediate. Later ones are spread, since every process searches at once:
+  // over a heartbeat_interval while an election may last, and then over twice as long each time.
+  Duration choose_connect_delay() {
+    constexpr uint32_t kQuickAttemptCount = 24;
+    constexpr uint32_t kMaxDoublingCount = 10;
+    if (failure_count <= kImmediateAttemptCount) return {};
+    const uint32_t doubling_count =
+        std::min(failure_count - std::min(failure_count, kQuickAttemptCount), kMaxDoublingCount);
+    const Duration max_delay = std::min<Duration>(
+        settings.heartbeat_interval * (1 << doubling_count), settings.suspect_timeout);
+    return Duration(runtime.generate_random() % (max_delay.count() + 1));
   }
 
   void switch_target(size_t next_target) {
     channel.reset();
-    probes_by_index.clear();
+    next_channel.reset();
+    stop_probing();
     target = next_target;
+    is_relayed = route == Route::kAnyCoordinator;
     runtime.get_metrics().increment("leader_reconnects_total");
     if (handlers.on_disconnect && !disconnect_timer) {
       disconnect_timer = runtime.start_timer({}, [this] { report_disconnect(); });
     }
-    // The first attempts are immediate. Later ones are spread, since every process searches at
-    // once.
-    constexpr uint32_t kQuickAttemptCount = 32;
     ++failure_count;
-    const Duration max_delay =
-        failure_count < kQuickAttemptCount ? settings.heartbeat_interval : settings.suspect_timeout;
-    const Duration delay(failure_count <= kImmediateAttemptCount
-                             ? 0
-                             : runtime.generate_random() % (max_delay.count() + 1));
-    connect_timer = runtime.start_timer(delay, [this] {
+    connect_timer = runtime.start_timer(choose_connect_delay(), [this] {
       const auto self = shared_from_this();
       if (disconnect_timer) report_disconnect();
       if (!is_destroyed) connect();
@@ -246,9 +317,14 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     const auto self = shared_from_this();
     check_timer.reset();
     if (channel) handle_silence(channel->get_silence());
-    const bool has_leader = channel &&
-                            runtime.get_time() - connect_time > settings.suspect_timeout &&
-                            channel->get_silence() <= settings.heartbeat_interval;
+    const Duration connection_age = runtime.get_time() - connect_time;
+    const bool is_responsive = channel && connection_age > settings.suspect_timeout &&
+                               channel->get_silence() <= settings.heartbeat_interval;
+    // A coordinator without a leader also holds calls, but not for this many suspect_timeouts.
+    constexpr int kMaxLeaderlessHoldFactor = 10;
+    const bool has_leader =
+        is_responsive &&
+        (has_answer || connection_age > kMaxLeaderlessHoldFactor * settings.suspect_timeout);
     if (has_leader) forget_failures();
 
     std::map<CallId, Call> expired_calls;
@@ -256,7 +332,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
       Call& call = (position++)->second;
       call.unreachable_duration =
           has_leader ? Duration::zero() : call.unreachable_duration + settings.heartbeat_interval;
-      if (call.unreachable_timeout && call.unreachable_duration > *call.unreachable_timeout) {
+      if (!is_responsive && call.unreachable_timeout &&
+          call.unreachable_duration > *call.unreachable_timeout) {
         expired_calls.insert(calls.extract(std::prev(position)));
       }
     }
@@ -277,12 +354,14 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   std::map<CallId, Call> failing_calls;  // A member, so that a callback can still cancel them.
 };
 
-LeaderChannel::LeaderChannel(Runtime& runtime, const ClusterDefinition& cluster, Handlers handlers)
-    : state_(std::make_shared<State>(runtime, cluster, std::move(handlers))) {}
+LeaderChannel::LeaderChannel(Runtime& runtime, const ClusterDefinition& cluster, Handlers handlers,
+                             Route route)
+    : state_(std::make_shared<State>(runtime, cluster, std::move(handlers), route)) {}
 
 LeaderChannel::~LeaderChannel() {
   state_->is_destroyed = true;
   state_->channel.reset();
+  state_->next_channel.reset();
   state_->probes_by_index.clear();
   state_->connect_timer.reset();
   state_->disconnect_timer.reset();
@@ -311,7 +390,7 @@ void LeaderChannel::cancel_call(CallId id) {
 }
 
 void LeaderChannel::send(const wire::Message& message) {
-  if (state_->channel) state_->channel->send(message);
+  if (state_->channel) state_->channel->send(state_->add_route(message));
 }
 
 void LeaderChannel::report_silence(Duration silence) { state_->handle_silence(silence); }

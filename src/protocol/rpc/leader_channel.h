@@ -7,13 +7,21 @@
 
 namespace epochstore {
 
-// Calls to whichever coordinator leads. On kNotLeader or a closed connection, it finds the leader
-// anew and sends the outstanding calls again, in their original order. After suspect_timeout of
-// silence it asks the other coordinators, and keeps the connection unless they name another leader
-// or the silence lasts four times as long. The callback rules are those of Channel.
+// Calls to whichever coordinator leads. On kNotLeader or a closed connection, it connects to
+// another coordinator and sends the outstanding calls again, in their original order. After
+// suspect_timeout of silence it probes the others, and keeps the connection until one of them
+// offers a better route or the silence lasts four times as long. The callback rules are those of
+// Channel.
 class LeaderChannel {
  public:
   using CallId = uint64_t;
+
+  enum class Route : uint8_t {
+    kAnyCoordinator,  // A random one relays the calls, which spreads the clients.
+    // For servers, whose liveness must not depend on a follower. A follower relays only if the
+    // leader is unreachable.
+    kPreferLeader,
+  };
 
   struct Handlers {
     Callback<Envelope> on_message;  // One-way messages on the current connection. May be empty.
@@ -21,7 +29,8 @@ class LeaderChannel {
     Callback<> on_disconnect;
   };
 
-  LeaderChannel(Runtime& runtime, const ClusterDefinition& cluster, Handlers handlers = {});
+  LeaderChannel(Runtime& runtime, const ClusterDefinition& cluster, Handlers handlers = {},
+                Route route = Route::kAnyCoordinator);
   ~LeaderChannel();
 
   // Fails with kTimeout once no leader has been reachable for `unreachable_timeout`, and at once

@@ -29,7 +29,8 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
           [this, &node](auto connection) { accept(node, std::move(connection)); }));
     }
     client_.emplace(simulation_.add_node("client"), cluster_,
-                    LeaderChannel::Handlers{.on_disconnect = [this] { ++disconnect_count_; }});
+                    LeaderChannel::Handlers{.on_disconnect = [this] { ++disconnect_count_; }},
+                    LeaderChannel::Route::kPreferLeader);
   }
 
   void accept(SimulatedNode& node, std::unique_ptr<Connection> connection) {

@@ -59,6 +59,7 @@ class TcpSocket::Handle final : public Connection {
   }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
+  void mark_as_bulk() override { socket_->has_bulk_input_ = true; }
   const Principal& get_principal() const override { return socket_->principal_; }
 
  private:
@@ -210,7 +211,7 @@ void TcpSocket::decode_input(std::string_view input) {
     if (!frame.is_ok() || !*frame) return;
     if ((*frame)->header.empty()) continue;
     ++context_.received_frames;
-    has_received_payload_ |= !(*frame)->payload.empty();
+    has_bulk_input_ |= !(*frame)->payload.empty();
     handlers_.on_frame((*frame)->header, std::move((*frame)->payload));
   }
 }

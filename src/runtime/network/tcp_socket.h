@@ -54,9 +54,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
 
   void handle_events(uint32_t epoll_events) override;
   // An initiator is never bulk, because its channel takes a late read for the peer's silence.
-  bool is_bulk() const override {
-    return has_received_payload_ && role_ == Handshake::Role::kAcceptor;
-  }
+  bool is_bulk() const override { return has_bulk_input_ && role_ == Handshake::Role::kAcceptor; }
   void finish_connecting();
   void close_descriptor();
   void receive_available_bytes();
@@ -84,7 +82,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
 
   FrameDecoder decoder_{context_.buffer_pool};
   uint64_t received_bytes_ = 0;
-  bool has_received_payload_ = false;
+  bool has_bulk_input_ = false;
   Time last_send_time_;
   int low_water_bytes_ = 1;  // SO_RCVLOWAT.
   std::unique_ptr<Timer> low_water_timer_;

@@ -1,0 +1,126 @@
+#include "coordinator/relay/leader_link.h"
+
+#include "common/error.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// One batch is in transit while the leader handles another.
+constexpr size_t kMaxUnacknowledgedCount = 2;
+constexpr size_t kMaxQueuedBytes = 2 * kMaxFrameHeaderBytes;
+// Leaves room in the frame for one more urgent message and for the queued requests.
+constexpr size_t kMaxUrgentBatchBytes = kMaxFrameHeaderBytes / 4;
+// After this many suspect_timeouts, the connection may be half-open, and is replaced.
+constexpr int kMaxSilenceFactor = 4;
+// Raft names a new leader a moment before that leader serves requests.
+constexpr int kConnectAttemptsPerElectionTimeout = 20;
+
+}  // namespace
+
+void LeaderLink::set_leader(uint32_t coordinator) {
+  if (std::exchange(leader_, coordinator) != coordinator) drop_link({});
+}
+
+void LeaderLink::handle_tick() {
+  silence_ = is_established_ ? channel_->get_silence() : silence_ + settings_.heartbeat_interval;
+  if (!channel_) return;
+  if (channel_->get_silence() >= kMaxSilenceFactor * settings_.suspect_timeout) {
+    drop_link({});
+  } else if (unacknowledged_count_ == 0) {
+    send_batch(/*is_heartbeat=*/true);
+  }
+}
+
+bool LeaderLink::is_congested() const {
+  return batch_bytes_ > kMaxUrgentBatchBytes ||
+         (channel_ && channel_->get_queued_bytes() > kMaxQueuedBytes);
+}
+
+void LeaderLink::add_entry(wire::RelayRequests::Entry entry) {
+  EPOCHSTORE_CHECK(is_established_);
+  batch_bytes_ += entry.ByteSizeLong();
+  *batch_.add_entries() = std::move(entry);
+  request_batch();
+}
+
+void LeaderLink::request_batch() {
+  if (batch_timer_ || !is_established_) return;
+  batch_timer_ = runtime_.start_timer({}, [this] { send_batch(/*is_heartbeat=*/false); });
+}
+
+void LeaderLink::connect_link() {
+  EPOCHSTORE_CHECK(leader_.has_value());
+  channel_ = std::make_unique<Channel>(
+      runtime_, connect_(*leader_), settings_,
+      Channel::Handlers{
+          .on_message =
+              [this](Envelope envelope) {
+                handle_responses(*envelope.message.mutable_relay_responses());
+              },
+          .on_close = [this](const Status& reason) { handle_acknowledgement(reason); }});
+  send_batch(/*is_heartbeat=*/true);
+}
+
+void LeaderLink::drop_link(Duration reconnect_delay) {
+  channel_.reset();
+  batch_timer_.reset();
+  batch_.Clear();
+  cached_message_.reset();
+  batch_bytes_ = unacknowledged_count_ = sent_sequence_ = received_sequence_ = 0;
+  connect_timer_ = runtime_.start_timer(reconnect_delay, [this] { connect_link(); });
+  if (std::exchange(is_established_, false)) handlers_.on_loss();
+}
+
+void LeaderLink::send_batch(bool is_heartbeat) {
+  const int urgent_count = batch_.entries_size();
+  if (is_established_ && unacknowledged_count_ < kMaxUnacknowledgedCount) handlers_.fill_batch();
+  batch_timer_.reset();
+  const bool needs_acknowledgement = is_heartbeat || batch_.entries_size() > urgent_count;
+  if (!needs_acknowledgement && urgent_count == 0) return;
+  runtime_.get_metrics().increment("relay_batches_total");
+  runtime_.get_metrics().increment("relayed_messages_total", batch_.entries_size());
+  batch_bytes_ = 0;
+  batch_.set_sequence(++sent_sequence_);
+  wire::Message message;
+  message.mutable_relay_requests()->Swap(&batch_);
+  if (!needs_acknowledgement) {
+    channel_->send(message);
+    return;
+  }
+  ++unacknowledged_count_;
+  channel_->call(std::move(message), {},
+                 [this](const Response& response) { handle_acknowledgement(response); });
+}
+
+void LeaderLink::handle_acknowledgement(const Response& response) {
+  if (!response.is_ok()) {
+    drop_link(Duration(settings_.election_timeout) / kConnectAttemptsPerElectionTimeout);
+    return;
+  }
+  --unacknowledged_count_;
+  is_established_ = true;
+  silence_ = {};
+  request_batch();
+}
+
+void LeaderLink::handle_responses(wire::RelayResponses& batch) {
+  if (batch.sequence() <= received_sequence_) return;
+  received_sequence_ = batch.sequence();
+  for (wire::RelayResponses::Entry& entry : *batch.mutable_entries()) {
+    ResponsePacer::EncodedMessage message;
+    if (entry.has_message()) {
+      message = std::make_shared<std::string>(std::move(*entry.mutable_message()));
+    } else if (entry.has_cached_message()) {
+      message = cached_message_ =
+          std::make_shared<std::string>(std::move(*entry.mutable_cached_message()));
+    } else if (entry.repeats_cached_message()) {
+      message = cached_message_;
+    }
+    for (int index = 0; index < std::min(entry.connections_size(), entry.request_ids_size());
+         ++index) {
+      handlers_.on_message(entry.connections(index), entry.request_ids(index), message);
+    }
+  }
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,19 @@
+// The form of the cluster map that clients fetch and keep. With 400 servers, a member takes 9 bits
+// in a new cluster, against 7 bytes on the wire and 60 in memory as a message.
+#pragma once
+
+#include "protocol/schema/common.pb.h"
+
+namespace epochstore {
+
+// These move the groups between `groups` and `packed_groups`, and return a map that already has
+// the requested form unchanged.
+wire::ClusterMap pack_map(wire::ClusterMap map);
+wire::ClusterMap unpack_map(wire::ClusterMap map);
+
+// Whether `map` is packed and has groups, and each has members that are all in its server list. A
+// packed argument of the other functions must be valid.
+bool is_valid_packed_map(const wire::ClusterMap& map);
+wire::GroupEntry unpack_group(const wire::PackedGroups& groups, uint32_t group);
+
+}  // namespace epochstore

@@ -1,0 +1,68 @@
+#include "protocol/packed_map.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace epochstore {
+namespace {
+
+wire::ClusterMap make_new_map(uint32_t server_count, uint32_t group_count,
+                              std::mt19937_64& random) {
+  wire::ClusterMap map;
+  for (uint32_t server = 0; server < server_count; ++server) map.add_servers();
+  for (uint32_t index = 0; index < 3 * group_count; ++index) {
+    if (index % 3 == 0) map.add_groups();
+    wire::Member& member = *map.mutable_groups()->rbegin()->add_members();
+    member.set_server(random() % server_count);
+    member.set_assignment(1);
+  }
+  return map;
+}
+
+TEST(PackedMapTest, PackingLosesNothing) {
+  ASSERT_EQ(wire::Member::descriptor()->field_count(), 5) << "is_regular() must cover each field";
+  for (uint64_t seed = 0; seed < 256; ++seed) {
+    std::mt19937_64 random(seed);
+    wire::ClusterMap map = make_new_map(1 + random() % 1200, 1 + random() % 50, random);
+    for (wire::GroupEntry& group : *map.mutable_groups()) {
+      wire::Member& member = *group.mutable_members(static_cast<int>(random() % 3));
+      member.set_assignment(random() >> seed % 64);
+      if (random() % 16 == 0) member.set_is_learner(true);
+      if (random() % 16 == 0) member.set_replaced_server(0);
+      if (random() % 16 == 0) member.set_departure_version(random());
+      if (random() % 16 == 0) group.mutable_members()->RemoveLast();
+      if (random() % 16 == 0) group.add_members();
+    }
+    const wire::ClusterMap packed = pack_map(map);
+    ASSERT_TRUE(is_valid_packed_map(packed)) << seed;
+    ASSERT_EQ(unpack_map(packed).SerializeAsString(), map.SerializeAsString()) << seed;
+  }
+}
+
+TEST(PackedMapTest, MemberOfANewClusterTakesOnlyTheBitsOfItsServerId) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): reproducible.
+  EXPECT_EQ(pack_map(make_new_map(400, 4000, random)).packed_groups().members().size(), 13'500);
+}
+
+TEST(PackedMapTest, MalformedMapsAreInvalid) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): reproducible.
+  const wire::ClusterMap valid_map = pack_map(make_new_map(5, 40, random));
+  const auto is_valid_after = [&](auto change) {
+    wire::ClusterMap map = valid_map;
+    change(map, *map.mutable_packed_groups());
+    return is_valid_packed_map(map);
+  };
+  EXPECT_FALSE(is_valid_after([](auto& map, auto&) { map.mutable_servers()->RemoveLast(); }));
+  EXPECT_FALSE(is_valid_after([](auto& map, auto&) { map.add_groups(); }));
+  EXPECT_FALSE(is_valid_after([](auto&, auto& groups) { groups.set_group_count(UINT32_MAX); }));
+  EXPECT_FALSE(is_valid_after([](auto&, auto& groups) { groups.mutable_members()->pop_back(); }));
+  EXPECT_FALSE(is_valid_after([](auto&, auto& groups) { groups.add_irregular_ids(0); }));
+  EXPECT_FALSE(is_valid_after([](auto&, auto& groups) {
+    groups.add_irregular_ids(0);
+    groups.add_irregular_groups();
+  }));
+}
+
+}  // namespace
+}  // namespace epochstore
