@@ -62,7 +62,8 @@ def test_fortran_and_python_exchange_data(container, install_prefix, output_dire
     xarray.testing.assert_identical(dataset["field"].variable, expected)
     assert snapshot.open_array("field").chunk_shape == (1, 2, 3)
     assert_array_equal(
-        dataset["sparse"], [[211, 112, -1, 111], [-1, -1, -1, -1], [231, -1, -1, 7], [-1] * 4]
+        snapshot.open_array("sparse")[...],
+        [[211, 112, -1, 111], [-1, -1, -1, -1], [231, -1, -1, 7], [-1] * 4],
     )
     for dtype in "int8", "int64", "complex64", "complex128", "bool":
         assert_array_equal(dataset[dtype].values, np.array([1, 0], dtype), strict=True)

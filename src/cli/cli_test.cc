@@ -132,7 +132,7 @@ TEST(ClusterReportTest, NamesTheCoordinatorThatRecoveryWaitsFor) {
   EXPECT_EQ(report["healthy"], false);
   EXPECT_EQ(report["nodes"][0]["state"], "recovering");
   EXPECT_EQ(report["nodes"][1]["state"], "down");
-  EXPECT_THAT(format_cluster_report(report, false), HasSubstr("start coordinator-1; if its disk"));
+  EXPECT_THAT(format_cluster_report(report, false), HasSubstr("start coordinator-1, or if its"));
 }
 
 TEST(ClusterReportTest, ShowsTheCauseAndRemedyOfReportedProblems) {
@@ -156,6 +156,14 @@ TEST(ClusterReportTest, ShowsTheCauseAndRemedyOfReportedProblems) {
   EXPECT_THAT(format_cluster_report(report, false),
               HasSubstr("problem  it is full\nremedy   delete\n"
                         "problem  coordinator-0: EIO\\n\nremedy   replace\n"));
+}
+
+TEST(ClusterReportTest, CountsFailureDomainsWithoutLetterCase) {
+  wire::ClusterStatus status;
+  for (const char* domain : {"rack1", "Rack1", "rack2"}) {
+    status.add_servers()->mutable_entry()->set_failure_domain(domain);
+  }
+  EXPECT_EQ(cluster::find_problems({status}).back().kind(), "too_few_failure_domains");
 }
 
 TEST(ClusterReportTest, EstimatesTheRemainingRebuildTime) {

@@ -1,6 +1,7 @@
 #include "cli/exposition.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "cli/output.h"
 
@@ -45,14 +46,27 @@ void add_problem_samples(const std::vector<wire::Problem>& problems, Exposition&
   }
 }
 
+// A histogram's buckets must ascend by their numeric bound, of which "+Inf" is the last.
+std::pair<std::string_view, double> get_sort_key(std::string_view series) {
+  constexpr std::string_view kBoundPrefix = "{le=\"";
+  const size_t offset = series.find(kBoundPrefix);
+  double bound = 0;
+  if (offset != std::string_view::npos) {
+    bound = std::strtod(std::string(series.substr(offset + kBoundPrefix.size())).c_str(), nullptr);
+  }
+  return {series.substr(0, offset), bound};
+}
+
 void add_node_samples(const cluster::NodeHealth& node, Exposition& exposition) {
   const std::string label = format_label("node", get_node_name(node.id));
   exposition.add_sample("node_up", label, node.status.is_ok() ? 1 : 0);
   if (!node.status.is_ok()) return;
   exposition.add_sample("node_ready", label, node.status->is_ready() ? 1 : 0);
-  for (const auto& metric : node.status->metrics()) {
-    exposition.add_sample(metric.name(), label, metric.value());
-  }
+  auto metrics = node.status->metrics();
+  std::sort(metrics.begin(), metrics.end(), [](const auto& left, const auto& right) {
+    return get_sort_key(left.name()) < get_sort_key(right.name());
+  });
+  for (const auto& metric : metrics) exposition.add_sample(metric.name(), label, metric.value());
 }
 
 void add_epoch_samples(const wire::EpochList& epochs, const std::string& label,

@@ -133,6 +133,10 @@ Status check_node_config(const Config& config, NodeId node) {
 
 Status run_node_process(Session& session, const NodeOptions& options) {
   const auto config = load_config(session.get_config_path());
+  // A missing config or key file gets the exit code after which the systemd units do not restart.
+  if (config.status().code() == ErrorCode::kNotFound) {
+    return {ErrorCode::kInvalidArgument, config.status().message()};
+  }
   RETURN_IF_ERROR(config);
   RETURN_IF_ERROR(check_node_config(*config, options.node));
   RETURN_IF_ERROR(check_data_directory(*config, options.node));

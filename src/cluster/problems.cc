@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
+#include "common/letter_case.h"
 #include "protocol/problem.h"
 #include "protocol/quorum.h"
 #include "runtime/network/refusal.h"
@@ -106,6 +109,23 @@ void add_group_problems(const wire::ClusterStatus& status, Problems& problems) {
   }
 }
 
+// Only a cluster that an earlier release formatted can have this problem.
+void add_domain_problem(const wire::ClusterStatus& status, Problems& problems) {
+  std::set<std::string> domains;
+  for (const auto& server : status.servers()) {
+    if (server.entry().state() != wire::ServerEntry::ACTIVE) continue;
+    domains.insert(to_lower_case(server.entry().failure_domain()));
+  }
+  if (domains.empty() || domains.size() >= 3) return;
+  problems
+      .emplace_back(make_problem(
+          "too_few_failure_domains",
+          fmt::format("apart from letter case, the servers have only the failure domains {}",
+                      domains),
+          "add servers in another failure domain"))
+      .set_allows_restart(true);
+}
+
 }  // namespace
 
 std::vector<wire::Problem> find_problems(const ClusterHealth& health) {
@@ -124,6 +144,7 @@ std::vector<wire::Problem> find_problems(const ClusterHealth& health) {
                                     describe_leader_remedy(health)));
   }
   add_group_problems(*status, problems);
+  add_domain_problem(*status, problems);
   return problems;
 }
 

@@ -1,5 +1,6 @@
-"""A refused or failed command changes nothing."""
+"""A refused or failed command changes nothing, and other programs get the output they expect."""
 
+import re
 import resource
 import signal
 import subprocess
@@ -90,6 +91,18 @@ class SafeguardTest(CliTestCase):
         edited.write_text(config.read_text().replace('"server-2"', '"SERVER-1"'))
         error = self.run_command("server", "--id", 2, "--config", edited, exit_code=2)
         self.assertIn("letter case", error)
+
+    def test_missing_config_is_not_retried_by_systemd(self):
+        for role in ("server", "coordinator"):
+            self.assertIn("cluster.toml", self.run_command(role, "--id", 0, exit_code=2))
+
+    def test_histogram_buckets_ascend(self):
+        self.create_container()
+        self.run_command("put", "ocean", "table", "key", "value")
+        pattern = r'seal_flush_seconds_bucket\{node="server-0",le="(.*?)"'
+        bounds = re.findall(pattern, self.run_command("metrics").decode())
+        self.assertEqual(bounds, sorted(bounds, key=float))
+        self.assertEqual(bounds[-1], "+Inf")
 
 
 if __name__ == "__main__":
