@@ -35,6 +35,7 @@ class Verifier {
             {"mismatched_group_count", mismatched_groups_.size()},
             {"corrupt_replica_count", corrupt_replica_count_},
             {"unverified_replica_count", unverified_replica_count_},
+            {"data_lost_group_count", groups_with_lost_data_.size()},
             {"problems", problems_}};
   }
 
@@ -42,6 +43,10 @@ class Verifier {
     if (!mismatched_groups_.empty() || corrupt_replica_count_ != 0) {
       return make_error(ErrorCode::kCorruption, "{} groups differ and {} replicas are corrupt",
                         mismatched_groups_.size(), corrupt_replica_count_);
+    }
+    if (!groups_with_lost_data_.empty()) {
+      return make_error(ErrorCode::kDataLost, "{} groups have lost data",
+                        groups_with_lost_data_.size());
     }
     if (unverified_replica_count_ == 0) return {};
     return make_error(ErrorCode::kUnavailable, "{} replicas could not be verified",
@@ -87,6 +92,10 @@ class Verifier {
       const wire::VerifyResponse& response = responses[index]->verify_response();
       ++verified_replica_count_;
       verified_bytes_ += response.byte_count();
+      if (response.lost_extent_count() != 0 &&
+          groups_with_lost_data_.insert(replica.group).second) {
+        record_problem(replica, fmt::format("{} extents are lost", response.lost_extent_count()));
+      }
       const std::string digest = response.view_digest().SerializeAsString();
       const auto& [first_server, first_digest] =
           first_digests.try_emplace(replica.group, replica.server, digest).first->second;
@@ -112,6 +121,7 @@ class Verifier {
   const wire::ReadView view_;
   std::set<uint32_t> silent_servers_;
   std::set<int> mismatched_groups_;
+  std::set<int> groups_with_lost_data_;
   uint64_t verified_replica_count_ = 0;
   uint64_t verified_bytes_ = 0;
   uint64_t corrupt_replica_count_ = 0;

@@ -110,6 +110,7 @@ class RankWriter {
   // Returns the object as this rank sees it, or null. Declares nothing.
   Task<Result<Object>> find_object(std::string_view name);
   Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
+  Task<Result<Object>> redefine_lost_object(Object object);
   void declare_object(const Object& object);
   void add_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);

@@ -17,36 +17,6 @@
 namespace epochstore::client {
 namespace {
 
-// Returns the groups that can hold data of `object`, ascending.
-std::vector<GroupId> list_data_groups(const WritableObject& object, uint32_t group_count) {
-  // With this many chunks per group, few groups are empty.
-  constexpr double kMaxChunksPerGroup = 4;
-  Shape grid_shape;
-  double chunk_count = 1;
-  for (size_t dimension = 0; object.array && dimension < object.array->shape.size(); ++dimension) {
-    const uint64_t chunk_length = object.array->chunk_shape[dimension];
-    grid_shape.push_back((object.array->shape[dimension] + chunk_length - 1) / chunk_length);
-    if (grid_shape.back() == 0) return {};
-    chunk_count *= static_cast<double>(grid_shape.back());
-  }
-  std::vector<GroupId> groups;
-  if (!object.array || chunk_count > kMaxChunksPerGroup * group_count) {
-    for (uint32_t group = 0; group < group_count; ++group) groups.emplace_back(group);
-    return groups;
-  }
-  Shape coordinates(grid_shape.size());
-  for (auto remaining = static_cast<uint64_t>(chunk_count); remaining != 0; --remaining) {
-    groups.push_back(get_group(object.id, encode_chunk_key(coordinates), group_count));
-    for (size_t dimension = 0; dimension < coordinates.size(); ++dimension) {
-      if (++coordinates[dimension] < grid_shape[dimension]) break;
-      coordinates[dimension] = 0;
-    }
-  }
-  std::ranges::sort(groups);
-  groups.erase(std::ranges::unique(groups).begin(), groups.end());
-  return groups;
-}
-
 std::string make_record_identity(RecordKind kind, std::initializer_list<std::string_view> fields) {
   std::string identity(1, static_cast<char>(kind));
   for (const std::string_view field : fields) append_length_prefixed(identity, field);
@@ -118,6 +88,17 @@ void RankWriter::declare_object(const Object& object) {
   session_->epoch->has_progress.store(true, std::memory_order_relaxed);
 }
 
+// The earlier data may have had any data type and chunk grid, so all of it counts as lost.
+Task<Result<RankWriter::Object>> RankWriter::redefine_lost_object(Object object) {
+  PartialUpdateGuard guard(*this);
+  CO_RETURN_IF_ERROR(co_await add_tombstones(
+      {object->name, object->id}, {.kind = RecordKind::kLostKeys, .object = object->id}));
+  declare_object(object);
+  catalog_.at(object->name).replaces_any_base = true;
+  guard.dismiss();
+  co_return object;
+}
+
 Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view name,
                                                             std::optional<ArraySpec> requested) {
   std::optional<ArraySpec> completed;
@@ -127,6 +108,9 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     completed = *std::move(spec);
   }
   Result<Object> object = co_await find_object(name);
+  if (object.status().code() == ErrorCode::kDataLost) {
+    co_return co_await redefine_lost_object(make_object(*session_, name, std::move(completed)));
+  }
   CO_RETURN_IF_ERROR(object);
   if (*object) {
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
@@ -164,7 +148,7 @@ Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tom
   const bool is_first = session_->epoch->catalog.claim_record(
       make_record_identity(tombstone.kind, {object.name, spec, tombstone.region}));
   if (!is_first && !object.has_records) co_return Status();
-  for (const GroupId group : list_data_groups(object, group_count_)) {
+  for (const GroupId group : list_data_groups(object.id, object.array, group_count_)) {
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, tombstone);
   }
@@ -198,7 +182,8 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
 }
 
 Task<Status> RankWriter::delete_object(std::string_view name) {
-  const Result<Object> found = co_await find_object(name);
+  Result<Object> found = co_await find_object(name);
+  if (found.status().code() == ErrorCode::kDataLost) found = Object();
   CO_RETURN_IF_ERROR(found);
   if (!*found && catalog_.contains(name)) co_return Status();
   // An earlier epoch that is still undecided can create the object, with any chunk grid. The

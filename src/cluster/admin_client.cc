@@ -30,13 +30,13 @@ class CallSet {
                                       settings, Channel::Handlers{});
       }
       channel->call(std::move(calls[index].request), {}, [this, index](Response response) {
-        results_[index] = take_message(std::move(response));
+        results_[index] = std::move(response);
         if (--remaining_count_ == 0) runtime_.stop();
       });
     }
   }
 
-  std::vector<Result<wire::Message>> wait_for_results(std::optional<Duration> timeout) {
+  std::vector<Response> wait_for_results(std::optional<Duration> timeout) {
     schedule_timeout_check(timeout);
     while (remaining_count_ != 0) {
       if (const Status status = runtime_.run(); !status.is_ok()) return {results_.size(), status};
@@ -58,7 +58,7 @@ class CallSet {
   }
 
   SystemRuntime& runtime_;
-  std::vector<Result<wire::Message>> results_;
+  std::vector<Response> results_;
   size_t remaining_count_;
   std::map<std::string, std::unique_ptr<Channel>> channels_;
   std::unique_ptr<Timer> timer_;
@@ -139,6 +139,15 @@ Result<wire::Message> AdminClient::call_node(const std::string& address, wire::M
 
 std::vector<Result<wire::Message>> AdminClient::call_nodes(std::vector<NodeCall> calls,
                                                            std::optional<Duration> timeout) {
+  std::vector<Result<wire::Message>> messages;
+  for (Response& response : exchange_with_nodes(std::move(calls), timeout)) {
+    messages.push_back(take_message(std::move(response)));
+  }
+  return messages;
+}
+
+std::vector<Response> AdminClient::exchange_with_nodes(std::vector<NodeCall> calls,
+                                                       std::optional<Duration> timeout) {
   return CallSet(*runtime_, config_.settings, std::move(calls)).wait_for_results(timeout);
 }
 

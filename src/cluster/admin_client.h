@@ -58,6 +58,9 @@ class AdminClient {
   // `calls`. Without `timeout`, a call fails only if its node is silent for kCallTimeout.
   std::vector<Result<wire::Message>> call_nodes(std::vector<NodeCall> calls,
                                                 std::optional<Duration> timeout);
+  // The same, with the responses' payloads.
+  std::vector<Response> exchange_with_nodes(std::vector<NodeCall> calls,
+                                            std::optional<Duration> timeout);
 
   Result<wire::ClusterStatus> get_cluster_status(Duration timeout = kStatusTimeout);
   // Asks the leader, then every node concurrently. Works without a leader.

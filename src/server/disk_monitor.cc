@@ -7,7 +7,7 @@
 namespace epochstore::server {
 namespace {
 
-constexpr auto kIdleProbeInterval = std::chrono::minutes(1);
+constexpr auto kProbeInterval = std::chrono::minutes(1);
 constexpr int kOperationTimeoutFactor = 6;  // Times the recovery timeout.
 constexpr auto kProbeFileName = "PROBE";
 
@@ -75,7 +75,7 @@ void DiskMonitor::handle_tick() {
     runtime_.log(LogLevel::kInfo, "the disk has recovered");
   }
 
-  needs_probe_ |= !last_error_.is_ok() || time_ - last_write_time_ >= kIdleProbeInterval;
+  needs_probe_ |= !last_error_.is_ok() || time_ - last_probe_time_ >= kProbeInterval;
   if (needs_probe_ && !is_probing_ && time_ - last_probe_time_ >= error_timeout_ / 2) {
     tasks_.spawn(run_probe());
   }
@@ -95,7 +95,7 @@ Task<Status> DiskMonitor::write_and_read_probe() {
 
 Task<> DiskMonitor::run_probe() {
   is_probing_ = true;
-  last_probe_time_ = last_write_time_ = time_;
+  last_probe_time_ = time_;
   const Status status = co_await write_and_read_probe();
   std::ignore = co_await remove_file(kProbeFileName);  // Its error counts like any other.
   if (status.is_ok() || status.code() == ErrorCode::kNoSpace) {
@@ -112,7 +112,6 @@ Completion<Status> DiskMonitor::create_file(const std::string& name) {
 
 Completion<Status> DiskMonitor::write_file(const std::string& name, uint64_t offset,
                                            BufferList data) {
-  last_write_time_ = time_;
   // An aborted epoch's segment can be deleted before its queued writes start.
   const auto counted = name.ends_with(".segment") ? CountedErrors::kIoError : CountedErrors::kAll;
   return watch_operation(disk_.write_file(name, offset, std::move(data)), counted);

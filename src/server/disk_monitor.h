@@ -10,7 +10,7 @@ namespace epochstore::server {
 
 // Forwards operations to a disk, and detects that the disk has failed while the process runs on:
 // its errors keep recurring, or an operation does not complete. A probe file tests the disk after
-// any error, and when it is idle. Time advances only in handle_tick(), so a pause of the process is
+// any error, and once a minute. Time advances only in handle_tick(), so a pause of the process is
 // not taken for a hung disk.
 //
 // A caller that an operation's completion has resumed must not destroy the monitor.
@@ -68,7 +68,6 @@ class DiskMonitor final : public Disk {
   Duration last_error_time_{};
   Duration last_probe_time_{};
   Duration last_passed_probe_time_{};
-  Duration last_write_time_{};
   bool needs_probe_ = false;
   bool is_probing_ = false;
   std::string failure_;

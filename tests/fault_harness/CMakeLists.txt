@@ -1,7 +1,12 @@
 epochstore_add_module(fault_harness DEPENDS epochstore_client)
 target_include_directories(epochstore_fault_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 epochstore_add_executable(epochstore-workload epochstore_fault_harness)
-add_dependencies(epochstore-workload epochstore)
+
+add_library(hang_disk MODULE hang_disk.c)
+target_compile_options(hang_disk PRIVATE -fno-sanitize=all)
+target_link_options(hang_disk PRIVATE -fno-sanitize=all)
+set_target_properties(hang_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_dependencies(epochstore-workload epochstore hang_disk)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME history_checker

@@ -1,6 +1,7 @@
 """The processes of a cluster and of the job that loads it, driven through the command line."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -129,6 +130,11 @@ class Deployment:
         host = self.network.addresses.index(node["address"].split(":")[0])
         flags = [f"--config={self.config_path}", f"--id={node['id']}"]
         command = self.make_command(host, "epochstore", role, *flags)
+        if role == "server":
+            library = self.options.bin_directory / "libhang_disk.so"
+            asan_options = f"{os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
+            index = len(self.network.get_command_prefix(host))
+            command[index:index] = ["env", f"LD_PRELOAD={library}", f"ASAN_OPTIONS={asan_options}"]
         directory = self.directory / node["data_directory"]
         self.start_process(Process(role, node["id"], host, self.log_directory, command, directory))
 
@@ -204,6 +210,13 @@ class Deployment:
         self.wait_until(
             "healthy cluster", lambda: self.query_cluster("cluster", "status").get("healthy")
         )
+
+    def wait_for_problem(self, kind: str) -> None:
+        def has_problem() -> bool:
+            problems = self.query_cluster("cluster", "status").get("problem_details", [])
+            return any(problem["kind"] == kind for problem in problems)
+
+        self.wait_until(f"problem {kind}", has_problem)
 
     def wait_for_progress(self) -> None:
         """Waits until an epoch commits that had not been opened before this call."""

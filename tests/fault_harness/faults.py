@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from deployment import NODE_ROLES, Deployment, HarnessError, Process
+from disjoint_corruption import corrupt_every_replica, create_archive
 
 
 class Fault(NamedTuple):
@@ -19,7 +20,8 @@ class Fault(NamedTuple):
     target: str  # A role; or "host" or "cluster" for all nodes there; or "client_host".
 
     def loses_disk(self) -> bool:
-        return self.action in ("old_disk", "empty_disk", "corrupt_disk", "remove")
+        actions = ("old_disk", "empty_disk", "corrupt_disk", "fail_disk", "remove")
+        return self.action in actions or self == DISJOINT_CORRUPTION
 
     def get_priority(self) -> tuple[bool, bool]:
         """A membership change needs a leader, so it precedes the other faults of its episode."""
@@ -27,7 +29,7 @@ class Fault(NamedTuple):
 
     def permits_commits(self) -> bool:
         """Whether commits must continue while this fault alone lasts."""
-        if self in SELECTIVE_CUTS:
+        if self in (*SELECTIVE_CUTS, DISJOINT_CORRUPTION):
             return True
         return self.target in (*NODE_ROLES, "host", "reader") and self.action != "cut_some_links"
 
@@ -46,6 +48,8 @@ PROCESS_FAULTS = [
     *(Fault("terminate", target) for target in NODE_ROLES),
     Fault("corrupt_disk", "server"),
 ]
+RUNNING_DISK_FAULTS = [Fault(action, "server") for action in ("fail_disk", "hang_disk")]
+DISJOINT_CORRUPTION = Fault("flip_disjoint_bits", "cluster")
 # "drain" and "remove" add a replacement on the same host. "remove" first destroys the server.
 MEMBERSHIP_FAULTS = [Fault(action, "server") for action in ("add", "drain", "remove")]
 LEADER_CUTS = [Fault(action, "coordinator") for action in ("cut_from_servers", "cut_from_clients")]
@@ -67,15 +71,17 @@ class FaultInjector:
     def __init__(self, deployment: Deployment) -> None:
         self.deployment = deployment
         self.random = random.Random(deployment.options.seed)
-        self.faults = list(PROCESS_FAULTS)
+        self.faults = [*PROCESS_FAULTS, *RUNNING_DISK_FAULTS, DISJOINT_CORRUPTION]
         if deployment.network.uses_namespaces:
             self.faults += NETWORK_FAULTS + MEMBERSHIP_FAULTS
             self.faults += SELECTIVE_CUTS * deployment.options.separate_coordinators
         self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
         self.counts: Counter[str] = Counter()
         self.corrupted_servers: set[str] = set()
+        self.archive_id = 0  # Of the container that DISJOINT_CORRUPTION damages.
         self.image_directory = deployment.directory / "images"
         self.affected_processes: set[Process] = set()  # In the current episode.
+        self.final_checks: list[Callable[[], None]] = []  # Of the current episode.
 
     def run_episodes(self, episode_count: int) -> None:
         """Each fault leads an episode once before any does again; others may accompany it."""
@@ -112,6 +118,8 @@ class FaultInjector:
         log_message("  repaired")
         deployment.wait_for_progress()
         self.remove_retiring_servers()
+        while self.final_checks:
+            self.final_checks.pop()()
 
     def remove_retiring_servers(self) -> None:
         """A drain ends only when its groups have three other complete replicas. A destroyed server
@@ -148,11 +156,18 @@ class FaultInjector:
         if fault in MEMBERSHIP_FAULTS:
             self.change_membership(fault)
             return lambda: None
+        if fault == DISJOINT_CORRUPTION:
+            self.record_fault(fault, "one value")
+            self.archive_id = self.archive_id or create_archive(self.deployment)
+            self.final_checks.append(corrupt_every_replica(self.deployment, self.random))
+            return lambda: None
         processes = self.choose_processes(fault.target)
         processes = [process for process in processes if process not in self.affected_processes]
         self.affected_processes.update(processes)
         if processes:
             self.record_fault(fault, " ".join(process.get_name() for process in processes[:8]))
+        if processes and fault in RUNNING_DISK_FAULTS:
+            return self.fail_running_disk(processes[0], fault)
         for process in processes:
             process.send_signal(SIGNALS.get(fault.action, signal.SIGKILL))
         if fault.action != "pause":
@@ -170,6 +185,24 @@ class FaultInjector:
                     process.start()
 
         return repair_processes
+
+    def fail_running_disk(self, server: Process, fault: Fault) -> Callable[[], None]:
+        assert server.data_directory
+        if fault.action == "hang_disk":
+            flag_file = server.data_directory / "HANG"  # See hang_disk.c.
+            flag_file.touch()
+            return flag_file.unlink
+        self.corrupted_servers.add(server.get_name())
+        # Without its directory, the server can create no file, as on a dead drive.
+        while server.data_directory.exists():
+            shutil.rmtree(server.data_directory, ignore_errors=True)
+        self.deployment.wait_for_problem("disk_failed")
+
+        def replace_disk() -> None:
+            server.kill()
+            server.start()
+
+        return replace_disk
 
     def change_membership(self, fault: Fault) -> None:
         servers = self.deployment.list_processes("server")
@@ -221,8 +254,9 @@ class FaultInjector:
 
     def check_for_spontaneous_damage(self) -> None:
         """A repair from a peer would otherwise hide a server that damages its own data."""
+        pattern = rf".* of container (?!{self.archive_id} )\d+ is damaged: .*"
         for path in sorted(self.deployment.log_directory.glob("server-*.log")):
-            damage = re.search(r".* is damaged: .*", path.read_text(errors="replace"))
+            damage = re.search(pattern, path.read_text(errors="replace"))
             if damage and path.stem not in self.corrupted_servers:
                 raise HarnessError(f"no corruption was injected in {path.stem}: {damage[0]}")
 

@@ -8,6 +8,7 @@ namespace epochstore::simulation {
 namespace {
 
 constexpr size_t kSectorBytes = 512;
+constexpr auto kHungPollInterval = std::chrono::milliseconds(100);
 
 Status make_injected_error(std::string_view operation, std::string_view name) {
   return make_error(ErrorCode::kIoError, "injected failure to {} '{}'", operation, name);
@@ -25,16 +26,27 @@ Completion<T> SimulatedDisk::start_operation(Operation operation) {
   Completion<T> completion;
   if (!process_->is_alive) return completion;
   const uint64_t sequence = next_sequence_++;
-  operations_in_flight_[sequence] = [operation = std::move(operation),
+  operations_in_flight_[sequence] = [this, operation = std::move(operation),
                                      complete = completion.make_callback()](bool should_complete) {
-    T result = operation();
+    // Only the operations that change nothing return a value.
+    const bool has_failed =
+        options_.failure == DiskFailure::kDead ||
+        (options_.failure == DiskFailure::kReadOnly && std::is_same_v<T, Status>);
+    T result = has_failed ? T(make_injected_error("access", ".")) : T(operation());
     if (should_complete) complete(std::move(result));
   };
   const Duration latency =
       queue_.get_random().generate_duration(options_.min_latency, options_.max_latency);
-  queue_.schedule(process_, latency,
-                  [this, sequence] { operations_in_flight_.extract(sequence).mapped()(true); });
+  complete_operation(sequence, latency);
   return completion;
+}
+
+void SimulatedDisk::complete_operation(uint64_t sequence, Duration delay) {
+  queue_.schedule(process_, delay, [this, sequence] {
+    if (options_.failure == DiskFailure::kHung)
+      return complete_operation(sequence, kHungPollInterval);
+    operations_in_flight_.extract(sequence).mapped()(true);
+  });
 }
 
 Completion<Status> SimulatedDisk::create_file(const std::string& name) {

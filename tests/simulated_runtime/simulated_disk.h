@@ -12,6 +12,13 @@
 
 namespace epochstore::simulation {
 
+enum class DiskFailure : uint8_t {
+  kNone,
+  kReadOnly,  // Every change and sync fails.
+  kDead,      // Every operation fails.
+  kHung,      // Operations complete only after the failure has ended.
+};
+
 struct DiskOptions {
   uint64_t capacity_bytes = uint64_t{1} << 40;
   // Each operation takes effect after its own random latency, which reorders concurrent ones.
@@ -22,6 +29,7 @@ struct DiskOptions {
   double sync_failure_probability = 0;
   double read_failure_probability = 0;
   bool can_punch_holes = true;
+  DiskFailure failure = DiskFailure::kNone;
 };
 
 using DiskImage = std::map<std::string, std::string>;  // File contents by name.
@@ -92,6 +100,7 @@ class SimulatedDisk final : public Disk {
 
   template <typename T, typename Operation>
   Completion<T> start_operation(Operation operation);
+  void complete_operation(uint64_t sequence, Duration delay);
   Result<std::shared_ptr<File>> find_file(const std::string& name) const;
   Status change_file(const std::string& name, FileChange change);
   Status move_file(const std::string& source, const std::string& target);

@@ -79,6 +79,8 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
       co_return co_await slow_disk(pick_cluster_node());
     case FaultKind::kFailDiskWrites:
       co_return co_await fail_disk_writes(pick_cluster_node());
+    case FaultKind::kFailServerDisk:
+      co_return co_await fail_server_disk(pick_server());
     case FaultKind::kFillDisks:
       co_return co_await fill_disks();
     case FaultKind::kEmptyServerDisk:
@@ -311,6 +313,18 @@ Task<> FaultInjector::fail_disk_writes(ClusterNode& node) {
   log_fault("disk writes succeed", node.get_node());
   disk.write_failure_probability = 0;
   disk.sync_failure_probability = 0;
+}
+
+Task<> FaultInjector::fail_server_disk(ClusterNode& server) {
+  const AbortingFault fault(environment_.history);
+  server.expect_disk_errors();
+  DiskOptions& disk = server.get_node().get_disk().get_options();
+  disk.failure = random_.pick_value({DiskFailure::kReadOnly, DiskFailure::kHung});
+  log_fault(disk.failure == DiskFailure::kHung ? "disk hangs" : "disk is read-only",
+            server.get_node());
+  co_await wait_for_fault_duration();
+  log_fault("disk recovers", server.get_node());
+  disk.failure = DiskFailure::kNone;
 }
 
 Task<> FaultInjector::fill_disks() {

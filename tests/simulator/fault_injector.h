@@ -53,6 +53,7 @@ class FaultInjector {
 
   Task<> slow_disk(ClusterNode& node);
   Task<> fail_disk_writes(ClusterNode& node);
+  Task<> fail_server_disk(ClusterNode& server);
   Task<> fill_disks();
   Task<> lose_server_data(FaultKind kind);
   Task<> replace_disk(ClusterNode& node, bool is_empty);

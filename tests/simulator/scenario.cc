@@ -178,6 +178,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "delay_catch_up",
       "slow_disk",
       "fail_disk_writes",
+      "fail_server_disk",
       "fill_disks",
       "empty_server_disk",
       "roll_back_server_disk",

@@ -18,6 +18,7 @@ enum class FaultKind : uint8_t {
   kDelayCatchUp,
   kSlowDisk,
   kFailDiskWrites,
+  kFailServerDisk,
   kFillDisks,
   kEmptyServerDisk,
   kRollBackServerDisk,

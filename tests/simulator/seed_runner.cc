@@ -1,6 +1,7 @@
 #include "simulator/seed_runner.h"
 
 #include "simulator/certificate_checker.h"
+#include "simulator/disk_failure_phases.h"
 #include "simulator/final_checks.h"
 #include "simulator/reader_workload.h"
 #include "simulator/relaunch_workload.h"
@@ -52,6 +53,7 @@ class SeedRun {
       run_phase("writing with the leader cut off", write_with_leader_cut_off());
       run_phase("waiting for health", wait_for_health());
     }
+    run_disk_failure_phases();
     run_phase("stopping readers", stop_readers());
     run_phase("freeing deleted objects", delete_objects());
     run_phase("freeing deleted containers", delete_containers());
@@ -91,6 +93,29 @@ class SeedRun {
                                environment_.administrator.get_health_problem());
     } else if (phase_status_ && !phase_status_->is_ok()) {
       history.report_violation("error while {}: {}", name, phase_status_->to_string());
+    }
+  }
+
+  void run_disk_failure_phases() {
+    Random& random = environment_.random;
+    if (environment_.history.get_violation()) return;
+    if (random.generate_bool(0.1)) {
+      const SimulatedCluster::NodeList servers = environment_.cluster.list_servers();
+      ClusterNode* server = faults_.get_corrupted_server();
+      if (!server) server = random.pick_element(servers);
+      run_phase("writing with a failed disk",
+                write_with_failed_disk(environment_, *server, jobs_.front()));
+      run_phase("waiting for health", wait_for_health());
+    }
+    if (random.generate_bool(0.1)) {
+      run_phase("writing after disjoint corruption",
+                write_after_disjoint_corruption(environment_, jobs_.front()));
+      run_phase("waiting for health", wait_for_health());
+      run_phase("checking retained epochs", check_all_retained_epochs());
+    }
+    if (environment_.simulation.sum_metrics()["detected_losses_total"] != 0) {
+      environment_.history.report_violation(
+          "a server reported data as lost although a copy exists");
     }
   }
 

@@ -68,9 +68,8 @@ std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
         fmt::format("container {}: no replica of groups {} has all data of {}, so these groups "
                     "commit nothing",
                     name, format_ids(lost.groups), lost.format_epochs()),
-        fmt::format("`epochstore loss show {0}` names the objects; put the original disks back, or "
-                    "go on without the data with `epochstore loss accept {0}`",
-                    name)));
+        "`epochstore loss show CONTAINER` names the objects; put the original disks back, or go on "
+        "without the data with `epochstore loss accept CONTAINER`"));
   }
   if (!unreachable.groups.empty()) {
     problems.push_back(make_problem(

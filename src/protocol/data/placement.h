@@ -42,4 +42,9 @@ inline GroupId get_catalog_group(std::string_view name, uint32_t group_count) {
   return get_group(kCatalogObject, name, group_count);
 }
 
+// Returns the groups that can hold data of `object`, ascending. An empty `array` stands for a
+// key-value object.
+std::vector<GroupId> list_data_groups(const ObjectId& object, const std::optional<ArraySpec>& array,
+                                      uint32_t group_count);
+
 }  // namespace epochstore

@@ -228,7 +228,28 @@ class SalvageExport final : public Export {
                  epochs);
     } else {
       add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
+      co_await add_value_parts({entry, 0, entry->payload_bytes}, epochs);
     }
+  }
+
+  // Finds the unreadable pieces of a value by bisection. `range` starts at a piece.
+  Task<> add_value_parts(PayloadRange range, EpochRange epochs) {
+    const uint32_t size = range.end - range.begin;
+    const std::string region = encode_region({{range.begin, size}});
+    const auto add_data = [&](size_t /*index*/, std::string_view data, const Buffer& /*source*/) {
+      add_record({.kind = RecordKind::kWrite, .region = region, .payload = data}, epochs,
+                 SalvageTag::kValuePart);
+    };
+    if ((co_await source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, add_data))
+            .is_ok())
+      co_return;
+    if (size <= kPieceBytes) {
+      co_return add_record({.kind = RecordKind::kLostRegion, .region = region}, epochs,
+                           SalvageTag::kValuePart);
+    }
+    const auto middle = static_cast<uint32_t>(range.begin + round_up(size / 2, kPieceBytes));
+    co_await add_value_parts({range.entry, range.begin, middle}, epochs);
+    co_await add_value_parts({range.entry, middle, range.end}, epochs);
   }
 
   // Adds one kWrite with the data of `parts`, unless some of it is unreadable.

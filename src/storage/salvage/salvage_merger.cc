@@ -16,6 +16,8 @@ constexpr uint64_t kEraserSequence = 0;
 constexpr uint64_t kLostKeysSequence = 1;
 constexpr uint64_t kUpdateSequence = 2;
 
+static_assert(kMaxValueBytes <= kMaxChunkBytes, "regions also describe the parts of values");
+
 using Ranges = std::vector<SortKeyRange>;
 
 Ranges unite_ranges(Ranges ranges) {
@@ -240,6 +242,24 @@ void SalvageMerger::merge_erasers() {
   }
 }
 
+// Returns the value if the sources' kValuePart records together have all of its bytes.
+std::optional<std::string> SalvageMerger::assemble_value() const {
+  std::string value;
+  RunList missing_runs{{0, kMaxValueBytes}};
+  for (const Source& source : sources_) {
+    for (const Record& record : source.change) {
+      if (!updates_chunk(record.kind) || !has_tag(record, SalvageTag::kValuePart)) continue;
+      const RunList runs = *decode_region(record.region);
+      value.resize(std::max<size_t>(value.size(), runs.back().get_end()));
+      if (record.kind != RecordKind::kWrite || runs.size() != 1) continue;
+      value.replace(runs.front().offset, runs.front().length, record.payload);
+      missing_runs = subtract_runs(missing_runs, runs);
+    }
+  }
+  const bool is_whole = missing_runs.empty() || missing_runs.front().offset == value.size();
+  return is_whole && !value.empty() ? std::optional(std::move(value)) : std::nullopt;
+}
+
 void SalvageMerger::merge_value() {
   std::optional<Record> update;
   std::optional<Record> unreadable_update;
@@ -252,6 +272,11 @@ void SalvageMerger::merge_value() {
         update = record;
       }
     }
+  }
+  const std::optional<std::string> value =
+      !update && unreadable_update ? assemble_value() : std::nullopt;
+  if (value && unreadable_update) {
+    update = {.kind = RecordKind::kPut, .order = unreadable_update->order, .payload = *value};
   }
   // Any other source without a gap knows that the key is unchanged.
   const std::vector<const Source*> sources = list_sources_without_gap();

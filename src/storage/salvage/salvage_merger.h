@@ -70,6 +70,7 @@ class SalvageMerger {
   void record_lost_key(const RunList& runs);
   std::vector<const Source*> list_sources_without_gap() const;
   void merge_erasers();
+  std::optional<std::string> assemble_value() const;
   void merge_value();
   void merge_chunk();
 

@@ -21,6 +21,8 @@ enum class SalvageTag : uint8_t {
   kUnreadable = 1,
   // This copy does not know all changes from the record's sort key through the one in its payload.
   kGap = 2,
+  // The kWrite and kLostRegion records that describe the bytes of an unreadable value.
+  kValuePart = 3,
 };
 
 // `written_epoch` is that of a key update or an erasing record, and the highest one of a gap. Chunk

@@ -144,6 +144,19 @@ TEST(SalvageTest, CombinesTheIntactPiecesOfOneRecord) {
   EXPECT_TRUE(group.read_array(1, {0, kChunkBytes}) == data);
 }
 
+TEST(SalvageTest, CombinesTheIntactPiecesOfOneValue) {
+  Group group(1);
+  const std::string data = generate_bytes(group.random, 2 * kPieceBytes + 100);
+  group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, data}});
+  for (size_t index = 0; index < 3; ++index)
+    group.stores[index].flip_bit_in(data.substr(index * kPieceBytes, 16));
+  ASSERT_TRUE(group.salvage_stores().extents.empty());
+  const auto view = group.stores[2]->open_view(kReplica, 1);
+  EXPECT_TRUE(
+      group.simulation.run_task(view->get_value(kPutObject, "key"))->value_or(Buffer()).view() ==
+      data);
+}
+
 TEST(SalvageTest, LostPieceIsAnErrorUntilItIsOverwritten) {
   Group group(1);
   group.commit_records({make_write(0, std::string(kChunkBytes, 'o'))});

@@ -1,0 +1,113 @@
+"""Failed disks and lost data, as an operator meets them."""
+
+import random
+import shutil
+import unittest
+from pathlib import Path
+
+from cli_fixture import TIMEOUT_SECONDS, CliTestCase, encode_npy, wait_until
+
+PIECE_BYTES = 16384
+
+
+def encode_bytes(data):
+    return encode_npy("|u1", (len(data),), data)
+
+
+class DiskFailureTest(CliTestCase):
+    def create_container(self, server_count, group_count):
+        self.stop_cluster_on_cleanup("cluster")
+        options = ["--servers", server_count, "--coordinators", 1, "--group-count", group_count]
+        options += ["--set", "rebuild_delay_ms=1000", "--set", "lag_timeout_ms=1000"]
+        self.run_command("cluster", "up", "--directory", "cluster", *options)
+        self.run_command("container", "create", "ocean")
+        nodes = self.get_nodes()
+        return [Path(nodes[f"server-{index}"]["data_directory"]) for index in range(server_count)]
+
+    def wait_for_problem(self, kind):
+        def find_problem():
+            problems = self.run_json("cluster", "status")["problem_details"]
+            return next((problem for problem in problems if problem["kind"] == kind), None)
+
+        return wait_until(find_problem)
+
+    def read_array(self, start, count, *options, **expected):
+        box = ["--start", start, "--count", count]
+        output = self.run_command("get", "ocean", "state", *box, *options, **expected)
+        return output if expected else output[-count:]
+
+    def test_server_with_a_failed_disk_is_replaced(self):
+        shutil.rmtree(self.create_container(4, 8)[0])
+        self.run_command("put", "ocean", "table", "key", "value")
+        self.assertIn("server-0", self.wait_for_problem("disk_failed")["cause"])
+        self.assertIn(b'cluster_problems{kind="disk_failed"} 1', self.run_command("metrics"))
+        wait_until(lambda: self.get_nodes()["server-0"]["group_count"] == 0)
+        self.assertEqual(self.get_nodes()["server-0"]["state"], "disk_failed")
+        self.assertEqual(self.run_json("verify", "ocean")["verified_replica_count"], 24)
+
+    def test_piece_that_is_damaged_everywhere_is_named_and_the_rest_is_kept(self):
+        directories = self.create_container(3, 1)
+        data = random.Random(1).randbytes(3 * PIECE_BYTES)
+        for contents in (bytes(len(data)), data):
+            self.run_command("put", "ocean", "state", stdin=encode_bytes(contents))
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.run_command("cluster", "down")
+        for path in (path for directory in directories for path in directory.glob("*.segment")):
+            path.write_bytes(path.read_bytes().replace(data[:16], bytes(16)))
+        self.run_command("cluster", "up")
+        self.run_command("loss", "accept", "ocean", exit_code=3)
+        self.run_command("verify", "ocean", exit_code=6)
+
+        problem = self.wait_for_problem("data_lost")
+        self.assertRegex(problem["cause"], '"ocean".* epoch 2')
+        writer = self.start_command("put", "ocean", "table", "key", "value")
+        wait_until(lambda: problem["remedy"] in self.run_json("epoch", "show", "ocean")["detail"])
+        [loss] = self.run_json("loss", "show", "ocean")["objects"]
+        self.assertEqual(
+            [loss[field] for field in ("object", "part", "first_epoch", "chunk_bytes")],
+            ["state", "data", 2, PIECE_BYTES],
+        )
+        self.assertEqual(self.run_json("loss", "accept", "ocean")["snapshot"], "before-loss-1")
+        self.assertEqual(writer.wait(TIMEOUT_SECONDS), 0)
+        self.assertIn("data_lost", self.read_array(PIECE_BYTES - 1, 2, exit_code=6))
+        self.assertEqual(self.read_array(PIECE_BYTES, 2 * PIECE_BYTES), data[PIECE_BYTES:])
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.assertIn("data_lost", self.run_command("verify", "ocean", exit_code=6))
+        self.run_command("put", "ocean", "state", stdin=encode_bytes(data))
+        self.assertEqual(self.read_array(0, len(data)), data)
+
+    def test_checkpoints_continue_after_a_whole_group_is_lost(self):
+        directories = self.create_container(3, 1)
+        self.run_command("put", "ocean", "state", stdin=encode_bytes(b"1111"))
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.run_command("cluster", "down")
+        shutil.copytree(directories[0], self.directory / "old")
+        self.run_command("cluster", "up")
+        self.run_command("put", "ocean", "state", stdin=encode_bytes(b"2222"))
+        self.run_command("cluster", "down")
+        for directory in directories:
+            shutil.rmtree(directory)
+        (self.directory / "old").rename(directories[0])
+
+        self.start_command("coordinator", "--id", 0)
+        for index in range(2):
+            self.start_command("server", "--id", index)
+        self.assertIn("servers [2]", self.wait_for_problem("data_unreachable")["cause"])
+        self.run_command("loss", "accept", "ocean", exit_code=3)
+        self.start_command("server", "--id", 2)
+        self.wait_for_problem("data_lost")
+        objects = self.run_json("loss", "accept", "ocean")["objects"]
+        parts = {loss["part"] for loss in objects if loss["object"] == "state"}
+        self.assertEqual(parts, {"data", "definition", "attributes"})
+
+        self.assertIn("data_lost", self.read_array(0, 4, exit_code=6))
+        self.assertIn("data_lost", self.run_command("ls", "ocean", exit_code=6))
+        self.run_command("put", "ocean", "state", stdin=encode_bytes(b"3333"))
+        self.assertEqual(self.read_array(0, 4), b"3333")
+        self.assertEqual(self.read_array(0, 4, "--snapshot", "before-loss-1"), b"1111")
+        self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["state"])
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+
+
+if __name__ == "__main__":
+    unittest.main()

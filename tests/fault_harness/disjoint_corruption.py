@@ -1,0 +1,63 @@
+"""Damages every replica of a group, each in another extent."""
+
+import os
+import random
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from deployment import Deployment, HarnessError
+
+ARCHIVE_CONTAINER = "archive"
+PIECE_BYTES = 16384  # The unit of payload checksums.
+
+
+def flip_bit(directory: Path, marker: bytes) -> bool:
+    """Flips a bit of each segment's first copy of marker, and returns whether there was one."""
+    was_found = False
+    for path in directory.glob("*.segment"):
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            if (offset := file.read().find(marker)) >= 0:
+                os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), offset)
+                os.fsync(file.fileno())
+                was_found = True
+    return was_found
+
+
+def create_archive(deployment: Deployment) -> int:
+    """Returns the id of a new container, whose contents the history checker does not model."""
+    deployment.query_cluster("container", "create", ARCHIVE_CONTAINER)
+    return int(deployment.query_cluster("container", "show", ARCHIVE_CONTAINER)["id"])
+
+
+def corrupt_every_replica(deployment: Deployment, generator: random.Random) -> Callable[[], None]:
+    """Stores a value, and damages another piece of it on each replica.
+
+    Returns the check that the replicas are repaired, and that their container commits again.
+    """
+
+    def run_command(*arguments: object) -> None:
+        command = [*arguments, "--config", deployment.config_path]
+        deployment.wait_until(
+            f"success of {arguments[:3]}", lambda: deployment.run_cli(*command).returncode == 0
+        )
+
+    value = generator.randbytes(3 * PIECE_BYTES // 2).hex()
+    run_command("put", ARCHIVE_CONTAINER, "table", "key", value)
+    deployment.wait_until_healthy()
+    damaged_count = 0
+    for server in deployment.list_processes("server"):
+        assert server.data_directory
+        offset = damaged_count % 3 * PIECE_BYTES
+        damaged_count += flip_bit(server.data_directory, value[offset : offset + 64].encode())
+    if damaged_count < 3:
+        raise HarnessError(f"the value is on {damaged_count} servers; expected 3")
+
+    def check_repair() -> None:
+        run_command("verify", ARCHIVE_CONTAINER)
+        run_command("get", ARCHIVE_CONTAINER, "table", "key", "-o", "value")
+        if (deployment.directory / "value").read_text() != value:
+            raise HarnessError("the repaired value differs from the stored one")
+        run_command("put", ARCHIVE_CONTAINER, "table", "key", "")
+
+    return check_repair
