@@ -53,8 +53,13 @@ A commit returns before servers install it, so after a power loss the records di
 sums and group digests of the last few commits. No count was right: an idle group's record can lag by any number of small
 commits. Running totals per group and per container replace the lists with one equation of constant size.
 
-An epoch without any recorded decision is never published. Its batches may be complete, but the lost log may as well have
-aborted it for a conflict.
+An epoch without any recorded decision is not published by default. Its batches may be complete, but the lost log may as
+well have aborted it for a conflict.
+
+**Wrong guess:** that a commit which returned, and which no server recorded, was too rare to handle. With back-to-back
+commits on 8 real servers, one of six SIGKILLs of all nodes hit that window, and the only choice was to abort the epoch.
+Recording the seal in the manifest would add a sync to each commit. The ranks' sum now goes into the trailer of the
+segment that the seal flushes anyway, and `--commit` publishes the epoch if its batches add up to it.
 
 ## Keeping earlier logs out of Raft
 

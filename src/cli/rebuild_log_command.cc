@@ -1,3 +1,4 @@
+#include <charconv>
 #include <iostream>
 #include <thread>
 
@@ -19,7 +20,24 @@ constexpr auto kElectionTimeout = std::chrono::minutes(2);
 struct RebuildOptions {
   bool is_dry_run = false;
   bool is_forced = false;
+  std::vector<std::string> commits;
 };
+
+Result<coordinator::ConfirmedCommits> parse_commits(const std::vector<std::string>& arguments) {
+  coordinator::ConfirmedCommits commits;
+  for (const std::string& argument : arguments) {
+    const size_t separator = argument.rfind(':');
+    const char* const end = argument.data() + argument.size();
+    EpochNumber epoch = 0;
+    if (separator == std::string::npos ||
+        std::from_chars(argument.data() + separator + 1, end, epoch).ptr != end || epoch == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "--commit is {:?}; expected CONTAINER:EPOCH",
+                        argument);
+    }
+    commits[argument.substr(0, separator)].insert(epoch);
+  }
+  return commits;
+}
 
 // A coordinator that kept an earlier log could form a majority without the rebuilt one.
 Status check_coordinators_are_empty(AdminClient& admin) {
@@ -147,6 +165,8 @@ std::string format_report(const Json& report) {
 }
 
 Status run_rebuild(Session& session, const RebuildOptions& options) {
+  const auto commits = parse_commits(options.commits);
+  RETURN_IF_ERROR(commits);
   const auto admin = session.get_admin_client();
   RETURN_IF_ERROR(admin);
   const Config& config = (*admin)->get_config();
@@ -157,9 +177,9 @@ Status run_rebuild(Session& session, const RebuildOptions& options) {
   if (!options.is_dry_run) RETURN_IF_ERROR(check_coordinators_are_empty(**admin));
 
   Json missing_servers = Json::array();
-  const auto log =
-      coordinator::rebuild_log(fetch_inventories(**admin, missing_servers),
-                               list_configured_servers(config), (*admin)->generate_token() | 1);
+  const auto log = coordinator::rebuild_log(fetch_inventories(**admin, missing_servers),
+                                            list_configured_servers(config), *commits,
+                                            (*admin)->generate_token() | 1);
   RETURN_IF_ERROR(log);
   const bool should_install = !options.is_dry_run && (log->undecided.empty() || options.is_forced);
   if (should_install) RETURN_IF_ERROR(install_log(**admin, *log));
@@ -183,6 +203,11 @@ void add_rebuild_log_command(CommandTable& table) {
                              "Restore the coordinators' lost state from the servers", run_rebuild);
   table.add_directory_option(parser);
   parser.add_flag("--dry-run", options.is_dry_run, "Only show what would be restored");
+  parser
+      .add_option(
+          "--commit", options.commits,
+          "CONTAINER:EPOCH, an undecided epoch whose commit returned to its job; repeatable")
+      ->allow_extra_args(false);
   parser.add_flag("--force", options.is_forced, "Accept the consequences of undecided items");
 }
 

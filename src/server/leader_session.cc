@@ -84,6 +84,12 @@ void LeaderSession::handle_registration(const Response& response) {
   }
 
   const wire::Directive& directive = response->message.directive();
+  if (directive.log_index() < context_.cluster.get_log_index()) {
+    fail_registration(make_error(ErrorCode::kUnavailable,
+                                 "the leader's log index is {}, below {}; restart this server if "
+                                 "the coordinators were restored from a backup",
+                                 directive.log_index(), context_.cluster.get_log_index()));
+  }
   if (!directive.is_complete() || directive.has_map_delta() ||
       directive.log_index() < context_.cluster.get_log_index() ||
       (!directive.has_map() && !context_.cluster.is_synchronized())) {

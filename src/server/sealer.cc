@@ -189,7 +189,8 @@ Task<> Sealer::flush_seal(Seal& seal) {
     if (state.fetched_sources == state.flushed_sources) continue;
     covered_fetches[group] = {state.attempt, state.fetched_sources};
   }
-  const Status status = co_await context_.store.flush_epoch(seal.container, seal.epoch);
+  const Status status = co_await context_.store.flush_epoch(
+      seal.container, seal.epoch, find_order(seal)->digest().SerializeAsString());
   const Time now = context_.runtime.get_time();
   // A flush also follows each failed fetch, which must not keep the commit waiting.
   if (!seal.report) ++context_.progress_counter;

@@ -42,6 +42,12 @@ void add_replicas(const storage::Store& store, ContainerId container,
     replica.set_installed_through(store.get_replica_state({container, group}).installed_through);
   }
   for (const auto& [epoch, pending_groups] : store.list_pending_epochs(container)) {
+    if (const std::string digest = store.find_seal(container, epoch); !digest.empty()) {
+      wire::Inventory::Seal& seal = *inventory.add_seals();
+      seal.set_container(container.value);
+      seal.set_epoch(epoch);
+      EPOCHSTORE_CHECK(seal.mutable_digest()->ParseFromString(digest));
+    }
     for (const GroupId group : pending_groups) {
       wire::GroupHistory::Commit& pending = *replicas.at(group)->add_pending_epochs();
       pending.set_epoch(epoch);

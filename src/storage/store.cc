@@ -45,8 +45,11 @@ class SegmentStore final : public Store {
 
   Status append_batch(const Batch& batch) override { return pending_.append_batch(batch); }
   size_t get_buffered_bytes() const override { return context_.buffered_bytes; }
-  Task<Status> flush_epoch(ContainerId container, EpochNumber epoch) override {
-    return pending_.flush_epoch(container, epoch);
+  Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
+    return pending_.flush_epoch(container, epoch, std::move(seal));
+  }
+  std::string find_seal(ContainerId container, EpochNumber epoch) const override {
+    return pending_.find_seal(container, epoch);
   }
   Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const override {
     return pending_.get_durable_digest(replica, epoch);

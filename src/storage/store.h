@@ -154,7 +154,11 @@ class Store {
   virtual size_t get_buffered_bytes() const = 0;
   // Makes the pending batches appended so far durable. After a failed write or sync the affected
   // batches are forgotten, so that they can be appended again, and the error is returned.
-  virtual Task<Status> flush_epoch(ContainerId container, EpochNumber epoch) = 0;
+  // If the flush ends a segment, it stores the few bytes of `seal` there, at no cost in I/O.
+  virtual Task<Status> flush_epoch(ContainerId container, EpochNumber epoch,
+                                   std::string seal = {}) = 0;
+  // Returns the `seal` of any of the pending epoch's segments, or an empty string.
+  virtual std::string find_seal(ContainerId container, EpochNumber epoch) const = 0;
   // Of the pending batches that are durable.
   virtual Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const = 0;
 

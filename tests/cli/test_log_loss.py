@@ -28,6 +28,9 @@ class LogLossTest(CliTestCase):
         self.assertIn("has a log", self.run_command("cluster", "rebuild-log", exit_code=1))
         output = self.run_command("cluster", "rebuild-log", "--dry-run")
         self.assertRegex(output, rb"\nocean +2 .*\nnothing was changed\n$")
+        for commit, exit_code in [("ocean", 2), ("ocean:3x", 2), ("sea:3", 3), ("ocean:3", 1)]:
+            arguments = ["cluster", "rebuild-log", "--dry-run", "--commit", commit]
+            self.run_command(*arguments, exit_code=exit_code)
         directories = self.list_coordinator_directories()
         for directory in directories:
             shutil.copytree(directory, self.directory / "backup" / directory.name)

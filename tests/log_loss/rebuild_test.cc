@@ -179,9 +179,37 @@ TEST_F(WideRebuildTest, DoesNotServeAnEpochWhoseDigestsDoNotAddUp) {
   EXPECT_EQ(check_snapshot({.name = "spin-up"}), "epoch 1");
 }
 
+TEST_F(WideRebuildTest, RefusesToCommitAnIncompleteEpoch) {
+  wire::Message request;
+  request.mutable_get_cluster_map();
+  const wire::GroupEntry group = call_leader(request)->message.cluster_map().groups(0);
+  std::map<uint32_t, simulation::DiskImage> images;
+  for (const wire::Member& member : group.members()) {
+    simulation::SimulatedDisk& disk = server_nodes[member.server()]->get_disk();
+    images[member.server()] = disk.capture_image();
+    disk.get_options().min_latency = disk.get_options().max_latency = 1h;
+  }
+  {
+    const auto client = make_client();
+    TaskScope tasks;
+    tasks.spawn(write_epoch(*client, 2, 0, kChunkCount), [](const Status&) {});
+    simulation.run_for(100ms);
+    replace_logs({});
+  }
+  for (const auto& [server, image] : images) {
+    stop_server(server);
+    server_nodes[server]->get_disk().restore_image(image);
+    server_nodes[server]->get_disk().get_options() = {};
+    start_server(server);
+  }
+  EXPECT_THAT(rebuild_log({{"ocean", {2}}}).status().message(), HasSubstr("do not add up"));
+  EXPECT_THAT(rebuild_log({{"ocean", {3}}}).status().message(), HasSubstr("has no batches"));
+  EXPECT_THAT(rebuild_log()->undecided, ElementsAre(HasSubstr("not known to be complete")));
+}
+
 // Every node loses power at a random instant just after a commit, the logs are lost, and one
 // server is missing.
-TEST(RebuildPropertyTest, RestoresEveryCommitOrReportsIt) {
+TEST(RebuildPropertyTest, RestoresEveryCommitThatReturned) {
   int reported_count = 0;
   int restored_count = 0;
   for (uint64_t seed = 1; seed <= 60; ++seed) {
@@ -213,22 +241,23 @@ TEST(RebuildPropertyTest, RestoresEveryCommitOrReportsIt) {
     cluster.stop_server(absent_server);
     cluster.start_coordinators();
 
-    const coordinator::RebuiltLog log = *cluster.rebuild_log();
-    if (log.undecided.empty()) {
+    coordinator::RebuiltLog log = *cluster.rebuild_log();
+    const bool is_reported = !log.undecided.empty();
+    if (!is_reported) {
       ++restored_count;
     } else {
       ASSERT_THAT(log.undecided,
                   ElementsAre(HasSubstr(fmt::format("epoch {} has batches", epoch))));
-      cluster.expected_contents.erase(epoch);
+      log = *cluster.rebuild_log({{"ocean", {epoch}}});
+      EXPECT_THAT(log.undecided, IsEmpty());
       ++reported_count;
     }
     ASSERT_EQ(cluster.install_log(log).to_string(), "ok");
-    EXPECT_EQ(cluster.check_snapshot(),
-              fmt::format("epoch {}", cluster.expected_contents.rbegin()->first));
+    EXPECT_EQ(cluster.check_snapshot(), fmt::format("epoch {}", epoch));
     cluster.start_nodes();
     if (!cluster.describe_problems(*cluster.server_nodes[absent_server]).empty()) {
       // It alone recorded the commit of the reported epoch.
-      EXPECT_FALSE(log.undecided.empty());
+      EXPECT_TRUE(is_reported);
       cluster.stop_server(absent_server);
       cluster.server_nodes[absent_server]->get_disk().restore_image({});
       cluster.start_server(absent_server);

@@ -157,7 +157,7 @@ class TestCluster {
   }
 
   // From the servers that run.
-  Result<coordinator::RebuiltLog> rebuild_log() {
+  Result<coordinator::RebuiltLog> rebuild_log(const coordinator::ConfirmedCommits& commits = {}) {
     std::vector<wire::Inventory> inventories;
     std::vector<wire::ServerEntry> entries(servers_.size());
     wire::Message request;
@@ -168,7 +168,8 @@ class TestCluster {
       if (!servers_[index]) continue;
       inventories.push_back(call_node(*server_nodes[index], request)->message.inventory());
     }
-    return coordinator::rebuild_log(inventories, entries, client_node_.generate_random() | 1);
+    return coordinator::rebuild_log(inventories, entries, commits,
+                                    client_node_.generate_random() | 1);
   }
 
   Status install_log(const coordinator::RebuiltLog& log) {

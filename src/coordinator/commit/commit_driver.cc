@@ -14,7 +14,10 @@ void CommitDriver::anticipate_finish(const wire::FinishEpochRequest& request) {
   const OpenEpoch* epoch = context_.state.find_open_epoch(id);
   if (!epoch || epoch->is_sealed() || !epoch->check_finish(request).is_ok()) return;
   EpochProgress& progress = epochs_[id];
-  for (const auto& rank : request.ranks()) progress.finishing_ranks.insert(rank.rank());
+  for (const auto& rank : request.ranks()) {
+    if (!progress.finishing_ranks.insert(rank.rank()).second) continue;
+    progress.finishing_digest += decode_digest(rank.digest());
+  }
   if (progress.finishing_ranks.size() == epoch->get_writer_count() &&
       !std::exchange(progress.is_sealed_early, true)) {
     context_.increment_metric("early_seals_total");
@@ -145,6 +148,8 @@ void CommitDriver::add_seal_orders(uint32_t server, const Container& container,
     if (!epoch.is_sealed() && !(progress && progress->is_sealed_early)) continue;
     wire::SealOrder& order = *directive.add_seals();
     order.set_epoch(number);
+    *order.mutable_digest() =
+        encode_digest(epoch.is_sealed() ? epoch.get_digest() : progress->finishing_digest);
     if (const Certifier* certifier = find_certifier(id))
       certifier->add_repair_orders(server, order);
   }

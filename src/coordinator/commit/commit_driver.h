@@ -31,6 +31,7 @@ class CommitDriver {
  private:
   struct EpochProgress {
     std::unordered_set<uint32_t> finishing_ranks;  // Finished, in the log or not; never iterated.
+    Digest finishing_digest;                       // The sum over `finishing_ranks`.
     bool is_sealed_early = false;
     std::map<uint32_t, wire::SealReport> reports;  // By server, from its current session.
   };

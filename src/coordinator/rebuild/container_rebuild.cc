@@ -118,22 +118,36 @@ void rebuild_histories(const wire::ContainerDirective& newest, const ContainerIn
   }
 }
 
+// Maps each to whether its batches add up to the sum that its ranks reported.
+std::map<EpochNumber, bool> list_undecided_epochs(const wire::ContainerDirective& newest,
+                                                  const ContainerInventory& inventory) {
+  std::map<EpochNumber, Digest> sums;
+  for (const auto& [group, replicas] : inventory.replicas) {
+    for (const auto& [epoch, digest] : find_pending_digests(inventory, group)) {
+      if (epoch <= newest.highest_committed_epoch()) continue;
+      if (!contains_epoch(newest.aborted_epochs(), epoch)) sums[epoch] += decode_digest(digest);
+    }
+  }
+  std::map<EpochNumber, bool> epochs;
+  for (const auto& [epoch, sum] : sums) {
+    const wire::Digest* expected = find_or_null(inventory.sealed_digests, epoch);
+    epochs[epoch] = expected && decode_digest(*expected) == sum;
+  }
+  return epochs;
+}
+
 void rebuild_outcomes(const wire::ContainerDirective& newest, const ContainerInventory& inventory,
                       stored::Container& container, std::vector<std::string>& undecided) {
   stored::Outcomes& outcomes = *container.mutable_outcomes();
   *outcomes.mutable_committed() = newest.committed_epochs();
   *outcomes.mutable_aborted() = newest.aborted_epochs();
-  std::set<EpochNumber> open_epochs;
-  for (const auto& [group, replicas] : inventory.replicas) {
-    for (const auto& [epoch, digest] : find_pending_digests(inventory, group)) {
-      if (epoch <= newest.highest_committed_epoch()) continue;
-      if (!contains_epoch(newest.aborted_epochs(), epoch)) open_epochs.insert(epoch);
-    }
-  }
-  for (const EpochNumber epoch : open_epochs) {
+  for (const auto& [epoch, is_complete] : list_undecided_epochs(newest, inventory)) {
     undecided.push_back(fmt::format(
-        "container {}: epoch {} has batches, but no server recorded a decision; it is aborted",
-        quote_text(newest.info().name()), epoch));
+        "container {}: epoch {} has batches, but no server recorded a decision; {}",
+        quote_text(newest.info().name()), epoch,
+        is_complete
+            ? "it is complete, and is aborted unless --commit confirms that its commit returned"
+            : "it is not known to be complete, and is aborted"));
     wire::EpochRange& range = *outcomes.add_aborted();
     range.set_first(epoch);
     range.set_last(epoch);
@@ -169,6 +183,33 @@ stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
 }
 
 }  // namespace
+
+Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& inventory,
+                            wire::ContainerDirective& newest) {
+  if (contains_epoch(newest.committed_epochs(), epoch)) return {};
+  const auto refuse_commit = [&](std::string_view reason) {
+    return make_error(ErrorCode::kConflict, "epoch {} of container {} cannot commit: {}", epoch,
+                      quote_text(newest.info().name()), reason);
+  };
+  const std::map<EpochNumber, bool> epochs = list_undecided_epochs(newest, inventory);
+  if (!epochs.contains(epoch)) return refuse_commit("it was aborted, or has no batches");
+  const auto [lowest_epoch, is_complete] = *epochs.begin();
+  if (lowest_epoch != epoch)
+    return refuse_commit(fmt::format("epoch {} is undecided", lowest_epoch));
+  if (!is_complete) return refuse_commit("its batches do not add up to a recorded sum");
+
+  Digest total = decode_digest(newest.total());
+  *newest.mutable_total() =
+      encode_digest(total += decode_digest(inventory.sealed_digests.at(epoch)));
+  newest.set_highest_committed_epoch(epoch);
+  newest.add_retained_epochs(epoch);
+  wire::EpochRange& range = *newest.add_committed_epochs();
+  range.set_first(epoch);
+  range.set_last(epoch);
+  newest.mutable_info()->set_highest_committed_epoch(epoch);
+  newest.mutable_info()->set_next_epoch(std::max(newest.info().next_epoch(), epoch + 1));
+  return {};
+}
 
 stored::Container rebuild_container(const wire::ContainerDirective& newest,
                                     const ContainerInventory& inventory,

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
 #include "protocol/schema/inventory.pb.h"
 
 namespace epochstore::coordinator {
@@ -14,10 +16,16 @@ struct ContainerInventory {
   std::map<uint32_t /*server*/, const wire::ContainerDirective*> records;
   std::map<uint32_t /*group*/, std::map<uint32_t /*server*/, const wire::Inventory::Replica*>>
       replicas;
+  std::map<EpochNumber, wire::Digest> sealed_digests;
 };
 
 // By group, the members whose records cover it.
 using GroupSources = std::vector<std::vector<uint32_t>>;
+
+// Adds the commit of `epoch` to the record `newest`. Fails unless that is the lowest undecided
+// epoch and the servers hold all of its batches.
+Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& inventory,
+                            wire::ContainerDirective& newest);
 
 // `newest` is the container's record at the highest revision. Appends to `undecided` as described
 // for RebuiltLog.

@@ -10,6 +10,7 @@
 #include "coordinator/rebuild/container_rebuild.h"
 #include "coordinator/state/state_machine.h"
 #include "protocol/container_record.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -126,19 +127,32 @@ void report_missing_members(const Inventories& inventories, const wire::ClusterM
                   group_count, fmt::join(needed_servers, ", ")));
 }
 
-void rebuild_containers(const Inventories& inventories, const GroupSources& sources,
-                        RebuiltLog& log) {
+Status rebuild_containers(const Inventories& inventories, const GroupSources& sources,
+                          ConfirmedCommits commits, RebuiltLog& log) {
   std::map<uint64_t, ContainerInventory> containers;
   for (const wire::Inventory* inventory : inventories) {
     for (const wire::ContainerDirective& record : inventory->containers()) {
       containers[record.container()].records[inventory->server()] = &record;
     }
+    for (const wire::Inventory::Seal& seal : inventory->seals()) {
+      containers[seal.container()].sealed_digests[seal.epoch()] = seal.digest();
+    }
     for (const wire::Inventory::Replica& replica : inventory->replicas()) {
-      containers[replica.container()].replicas[replica.group()][inventory->server()] = &replica;
+      ContainerInventory& container = containers[replica.container()];
+      // Any other server is about to drop the replica.
+      if (replica.group() < sources.size() &&
+          find_member(log.snapshot.map().groups(static_cast<int>(replica.group())),
+                      inventory->server())) {
+        container.replicas[replica.group()][inventory->server()] = &replica;
+      }
     }
   }
   const wire::Inventory& newest = *inventories.front();
-  for (const wire::ContainerDirective& record : newest.containers()) {
+  for (wire::ContainerDirective record : newest.containers()) {
+    for (const EpochNumber epoch : commits[record.info().name()]) {
+      RETURN_IF_ERROR(add_confirmed_commit(epoch, containers.at(record.container()), record));
+    }
+    commits.erase(record.info().name());
     stored::Container& container = *log.snapshot.add_containers() =
         rebuild_container(record, containers.at(record.container()), sources, log.undecided);
     // Fences every launch that took the container over under an earlier log.
@@ -152,13 +166,16 @@ void rebuild_containers(const Inventories& inventories, const GroupSources& sour
     next_container = entry->first + 1;
   }
   log.snapshot.set_next_container(next_container + kSkippedIdCount);
+  if (commits.empty()) return {};
+  return make_error(ErrorCode::kNotFound, "container {} does not exist",
+                    quote_text(commits.begin()->first));
 }
 
 }  // namespace
 
 Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
                                const std::vector<wire::ServerEntry>& configured_servers,
-                               uint64_t leadership) {
+                               const ConfirmedCommits& commits, uint64_t leadership) {
   const Result<Inventories> sorted = sort_inventories(inventories);
   RETURN_IF_ERROR(sorted);
   RETURN_IF_ERROR(check_common_history(*sorted));
@@ -173,7 +190,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   const Result<GroupSources> sources = rebuild_groups(*sorted, map);
   RETURN_IF_ERROR(sources);
   report_missing_members(*sorted, map, log.undecided);
-  rebuild_containers(*sorted, *sources, log);
+  RETURN_IF_ERROR(rebuild_containers(*sorted, *sources, commits, log));
 
   // A server that still runs can replace an incarnation that has never reported, but not the
   // absence of one.

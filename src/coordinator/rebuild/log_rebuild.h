@@ -1,11 +1,14 @@
 // Derives the coordinators' state from the servers' inventories; see docs/commit-protocol.md.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
+#include "epochstore/types.h"
 #include "protocol/schema/inventory.pb.h"
 
 namespace epochstore::coordinator {
@@ -19,10 +22,13 @@ struct RebuiltLog {
   std::vector<std::string> undecided;
 };
 
+// By container name, the epochs whose commit an operator knows to have returned.
+using ConfirmedCommits = std::map<std::string, std::set<EpochNumber>>;
+
 // `inventories` are whole, and of distinct servers. `configured_servers` is indexed by server id,
 // and describes those without an inventory. `leadership` is random and not 0.
 Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
                                const std::vector<wire::ServerEntry>& configured_servers,
-                               uint64_t leadership);
+                               const ConfirmedCommits& commits, uint64_t leadership);
 
 }  // namespace epochstore::coordinator

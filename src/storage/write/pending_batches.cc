@@ -258,12 +258,16 @@ Task<> PendingBatches::finish_segment(EpochKey key, size_t segment_index,
   co_await context_.measure_space();
 }
 
-Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch) {
+Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch,
+                                         std::string seal) {
   const EpochKey key{container, epoch};
   if (const auto position = epochs_.find(key); position != epochs_.end()) {
     Epoch& state = position->second;
     for (auto& [id, group] : state.groups) write_window_packed(key, state, group);
-    if (state.writer) close_segment(key, state);
+    if (state.writer) {
+      state.writer->get_segment()->info.set_seal(std::move(seal));
+      close_segment(key, state);
+    }
   }
   std::vector<Completion<Status>> completions;
   for (auto closing = closing_segments_.lower_bound({key, 0});
@@ -275,6 +279,17 @@ Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoc
     if (Status status = co_await completion; result.is_ok()) result = std::move(status);
   }
   co_return result;
+}
+
+std::string PendingBatches::find_seal(ContainerId container, EpochNumber epoch) const {
+  const auto position = epochs_.find({container, epoch});
+  if (position == epochs_.end()) return {};
+  for (const auto& [id, group] : position->second.groups) {
+    for (const auto& [segment_id, part] : group.parts) {
+      if (!part.segment->info.seal().empty()) return part.segment->info.seal();
+    }
+  }
+  return {};
 }
 
 Task<Status> PendingBatches::flush_all() {

@@ -22,7 +22,8 @@ class PendingBatches {
   // The digest and catalog updates of `section` leave out the batches that are already pending.
   void add_recovered_batches(const std::shared_ptr<Segment>& segment, GroupId id,
                              BatchSection section);
-  Task<Status> flush_epoch(ContainerId container, EpochNumber epoch);
+  Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal = {});
+  std::string find_seal(ContainerId container, EpochNumber epoch) const;
   Task<Status> flush_all();
 
   Digest get_durable_digest(ReplicaId replica, EpochNumber epoch) const;
