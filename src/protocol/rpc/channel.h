@@ -60,6 +60,8 @@ class Channel {
   // How long a peer that awaits a response has sent no frame, although it could have pinged.
   Duration get_caller_silence() const;
   size_t get_queued_bytes() const;
+  // Includes the bytes of an incomplete frame. Zero once closed.
+  uint64_t get_received_bytes() const;
   const Principal& get_principal() const;
 
  private:
