@@ -174,6 +174,7 @@ class TestServer {
     }
     if (is_heartbeat) previously_installed_ = installed;
     report.set_capacity_bytes(capacity_bytes);
+    report.set_available_bytes(capacity_bytes);
     if (capacity_bytes != 0) report_space(progress);
     channel_->send(message);
   }

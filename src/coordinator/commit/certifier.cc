@@ -6,6 +6,7 @@
 
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
+#include "protocol/space_remedy.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -202,8 +203,8 @@ std::optional<std::string> Certifier::find_abort_reason() {
   if (is_whole && tally_->get_short_group_count() == 0) return std::nullopt;
   if (!tally_->get_full_groups().empty()) {
     context_.increment_metric("no_space_aborts_total");
-    return fmt::format("no_space: fewer than {} replicas of group {} have space", kMinCopyCount,
-                       *tally_->get_full_groups().begin());
+    return fmt::format("no_space: fewer than {} replicas of group {} have space; {}", kMinCopyCount,
+                       *tally_->get_full_groups().begin(), kNoSpaceRemedy);
   }
   // A report can predate the end of a flush that is being retried, hence the delay.
   std::optional<std::string> loss = describe_batch_loss();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/lookup.h"
+#include "coordinator/leader/space_problems.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -293,6 +294,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     status.set_unavailable_group_count(status.unavailable_group_count() + (complete_count == 0));
     status.set_moving_group_count(status.moving_group_count() + is_moving);
   }
+  add_space_problems(context_, space_, status);
   return status;
 }
 
