@@ -32,8 +32,11 @@ bool has_attribute_header(const std::string& value) {
 
 }  // namespace
 
-ReadTarget LegacyView::make_target(const ObjectId& object) const {
-  return {.container = container_, .epoch = epoch_, .object = object};
+ReadTarget LegacyView::make_target(const ObjectId& object, bool may_omit_lost_keys) const {
+  return {.container = container_,
+          .epoch = epoch_,
+          .object = object,
+          .may_omit_lost_keys = may_omit_lost_keys};
 }
 
 bool LegacyView::is_certain_attribute(const ObjectId& object, GroupId group,
@@ -43,17 +46,20 @@ bool LegacyView::is_certain_attribute(const ObjectId& object, GroupId group,
 }
 
 Task<Result<Page<KeyValuePair>>> LegacyView::list_object_names(std::string start_key) {
-  return list_key_page(context_, make_target(kCatalogObject), list_all_groups(context_),
+  return list_key_page(context_, make_target(kCatalogObject, /*may_omit_lost_keys=*/true),
+                       list_all_groups(context_),
                        {.start_key = std::move(start_key), .limit = kNamesPerPage});
 }
 
 Task<Result<std::optional<GroupId>>> LegacyView::find_shared_group(ObjectId object) {
   if (!shared_groups_) {
     const auto entries =
-        co_await list_all_keys(context_, make_target(kCatalogObject), list_all_groups(context_));
+        co_await list_all_keys(context_, make_target(kCatalogObject, /*may_omit_lost_keys=*/true),
+                               list_all_groups(context_));
     CO_RETURN_IF_ERROR(entries);
     std::set<ObjectId> key_value_ids;
     for (const auto& [name, value] : *entries) {
+      if (value.empty()) continue;  // The entry is lost.
       const auto array = decode_catalog_entry(name, value);
       CO_RETURN_IF_ERROR(array);
       if (!*array) key_value_ids.insert(get_legacy_object_id(name));
@@ -69,10 +75,12 @@ Task<Result<std::optional<GroupId>>> LegacyView::find_shared_group(ObjectId obje
   co_return shared == shared_groups_->end() ? std::nullopt : std::optional(shared->second);
 }
 
-Task<Result<std::vector<LegacyAttribute>>> LegacyView::read_attributes(std::string object_name) {
+Task<Result<std::vector<LegacyAttribute>>> LegacyView::read_attributes(std::string object_name,
+                                                                       bool may_omit_lost_keys) {
   const ObjectId object = get_legacy_attribute_object_id(object_name);
   const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
-  auto records = co_await list_all_keys(context_, make_target(object), std::vector{group});
+  auto records =
+      co_await list_all_keys(context_, make_target(object, may_omit_lost_keys), std::vector{group});
   CO_RETURN_IF_ERROR(records);
   std::vector<LegacyAttribute> attributes;
   for (KeyValuePair& record : *records) {

@@ -31,16 +31,18 @@ class LegacyView {
   LegacyView(Context& context, ContainerId container, EpochNumber epoch)
       : context_(context), container_(container), epoch_(epoch) {}
 
-  // Returns one page of the object names, as keys.
+  // Returns one page of the object names that are not lost, as keys.
   Task<Result<Page<KeyValuePair>>> list_object_names(std::string start_key);
-  Task<Result<std::vector<LegacyAttribute>>> read_attributes(std::string object_name);
+  // With `may_omit_lost_keys`, lost data is no error, and a lost value is empty.
+  Task<Result<std::vector<LegacyAttribute>>> read_attributes(std::string object_name,
+                                                             bool may_omit_lost_keys = false);
   Task<Result<Page<KeyValuePair>>> list_keys(ObjectId object, ListOptions options);
   // `values` were read for `keys` of `object`. Clears those that are another object's attributes.
   Task<Status> remove_attributes(ObjectId object, std::span<const std::string> keys,
                                  std::span<std::optional<std::string>> values);
 
  private:
-  ReadTarget make_target(const ObjectId& object) const;
+  ReadTarget make_target(const ObjectId& object, bool may_omit_lost_keys = false) const;
   // If `object` is the id of both keys and attributes, returns the group of the attributes.
   Task<Result<std::optional<GroupId>>> find_shared_group(ObjectId object);
   // Whether the record, which is stored in `group`, cannot be a key.

@@ -5,7 +5,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/error.h"
 #include "epochstore/types.h"
+#include "protocol/data/catalog.h"
 
 // How an upgraded container stores attributes after its last_legacy_epoch.
 //
@@ -19,15 +21,23 @@ namespace epochstore::client {
 inline constexpr std::string_view kMigratedKeyPrefix("\0", 1);
 // The object has been deleted since the upgrade, so its migrated values do not count.
 inline constexpr std::string_view kDeletedObjectKey = kMigratedKeyPrefix;
+// Some of the object's attributes were lost before their migration, perhaps with their names.
+inline constexpr std::string_view kLostAttributesKey("\0\0", 2);
 // The value of a deleted attribute. It is not a valid AttributeValue.
 inline constexpr std::string_view kDeletedAttributeValue("\0", 1);
+// The migrated value of an attribute whose loss an operator had accepted. Also no AttributeValue.
+inline constexpr std::string_view kLostAttributeValue = "\1";
 
 // `records` are all entries of an attribute object, ascending. Returns the attributes' values.
-inline std::map<std::string, std::string> resolve_migrated_attributes(
+inline Result<std::map<std::string, std::string>> resolve_migrated_attributes(
     std::vector<KeyValuePair> records) {
   const bool was_deleted = !records.empty() && records.front().key == kDeletedObjectKey;
   std::map<std::string, std::string> values;
   for (auto& [key, value] : records) {
+    if (key == kLostAttributesKey && !was_deleted) {
+      return Status(ErrorCode::kDataLost,
+                    "some attributes are lost; delete and rewrite the object");
+    }
     if (key.starts_with(kMigratedKeyPrefix)) {
       if (!was_deleted) values[key.substr(kMigratedKeyPrefix.size())] = std::move(value);
     } else if (value == kDeletedAttributeValue) {
@@ -35,6 +45,11 @@ inline std::map<std::string, std::string> resolve_migrated_attributes(
     } else {
       values[key] = std::move(value);
     }
+  }
+  for (const auto& [name, value] : values) {
+    if (value != kLostAttributeValue) continue;
+    return make_error(ErrorCode::kDataLost, "the value of attribute {} is lost; set or delete it",
+                      quote_text(name));
   }
   return values;
 }

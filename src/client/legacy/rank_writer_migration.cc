@@ -13,11 +13,32 @@ namespace {
 
 constexpr size_t kMaxConcurrentObjectCount = 64;
 
+// Lost attributes must not prevent further epochs, so the migration copies what is left.
+Task<Result<std::vector<LegacyAttribute>>> read_remaining_attributes(LegacyView& view,
+                                                                     std::string object_name) {
+  auto attributes = co_await view.read_attributes(object_name);
+  if (attributes.status().code() != ErrorCode::kDataLost) co_return attributes;
+  attributes = co_await view.read_attributes(object_name, /*may_omit_lost_keys=*/true);
+  CO_RETURN_IF_ERROR(attributes);
+  for (LegacyAttribute& attribute : *attributes) {
+    if (attribute.value.empty()) attribute.value = kLostAttributeValue;
+  }
+  // Only a deletion ends this marker's effect, so the container itself gets none.
+  if (!object_name.empty()) {
+    attributes->push_back(
+        {.name = std::string(kLostAttributesKey.substr(kMigratedKeyPrefix.size())),
+         .may_be_key = true});
+  }
+  co_return attributes;
+}
+
 // Returns the attributes of each object that a key of `objects` names. Runs on the loop.
 Task<Result<std::vector<std::vector<LegacyAttribute>>>> read_attribute_lists(
     LegacyView& view, std::span<const KeyValuePair> objects) {
   std::vector<Task<Result<std::vector<LegacyAttribute>>>> reads;
-  for (const KeyValuePair& object : objects) reads.push_back(view.read_attributes(object.key));
+  for (const KeyValuePair& object : objects) {
+    reads.push_back(read_remaining_attributes(view, object.key));
+  }
   std::vector<std::vector<LegacyAttribute>> lists;
   for (auto& attributes : co_await wait_for_all(std::move(reads))) {
     CO_RETURN_IF_ERROR(attributes);

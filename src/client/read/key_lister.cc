@@ -144,6 +144,7 @@ class KeyLister {
     body.set_start_key(*source.start_key);
     body.set_limit(get_request_limit(source));
     body.set_include_values(options_.include_values);
+    body.set_may_omit_lost_keys(target_.may_omit_lost_keys);
 
     const Response response = co_await call_server(*source.server, std::move(request));
     const Status status = response.is_ok() ? accept_entries(source, *response) : response.status();

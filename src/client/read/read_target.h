@@ -20,6 +20,7 @@ struct ReadTarget {
   ObjectId object;
   std::string fill_value;
   ReplicaPolicy policy = ReplicaPolicy::kAffinity;
+  bool may_omit_lost_keys = false;  // See wire::ListRequest.
 
   // `request` is a ReadRequest or a ListRequest.
   template <typename Request>
