@@ -1,0 +1,161 @@
+"""Upgrades a stopped cluster of release 0.2.0, which check_upgrade.py --create-archive wrote."""
+
+import copy
+import json
+import random
+import tarfile
+from importlib.metadata import version
+from pathlib import Path
+
+import pytest
+from check_upgrade import check_filled_cluster, crash_during_start, read_expected
+from harness import EXECUTABLE, run_command, wait_until
+from test_released_formats import run_cluster
+from upgrade_model import (
+    ATTRIBUTE_NAMES,
+    DAMAGED_TEXT,
+    KEY_VALUE_NAMES,
+    KEYS,
+    OBJECT_NAMES,
+    delete_object,
+    put_values,
+    read_model,
+    require_object,
+    update_object,
+)
+
+import epochstore
+
+ARCHIVE = Path(__file__).parent / "released_formats/upgrade/0.2.0.tar.xz"
+FIRST_EPOCH = 11  # The old release committed epoch 9, and left epoch 10 open.
+
+
+def open_container(directory, name):
+    """Returns the container, through a new client, and the model of its last epoch."""
+    container = epochstore.connect(directory / f"{name}-writer.toml").open_container(name)
+    return container, read_expected(directory)["models"][name]["9"]
+
+
+def check_epoch(container, model, epoch=None):
+    with container.acquire_snapshot(epoch=epoch) as snapshot:
+        assert read_model(snapshot) == model
+
+
+def check_status_shows_the_version_and_the_aborted_epoch(directory):
+    options = ("--json", "--config", directory / "cluster.toml")
+    status = json.loads(run_command(EXECUTABLE, "cluster", "status", *options))
+    assert [node["version"] for node in status["nodes"]] == [version("epochstore")] * 6
+    epoch = json.loads(run_command(EXECUTABLE, "epoch", "show", "sequential", 10, *options))
+    assert epoch["state"] == "aborted" and "upgraded" in epoch["detail"]
+
+
+def check_random_updates_change_only_the_named_object(directory):
+    container, model = open_container(directory, "sequential")
+    generator = random.Random(1)
+    container.open_epoch(FIRST_EPOCH).abort()
+    for number in range(FIRST_EPOCH + 1, FIRST_EPOCH + 30):
+        with container.open_epoch(number) as epoch:
+            if generator.random() < 0.5:
+                delete_object(epoch, model, generator.choice(OBJECT_NAMES))
+            for name in generator.sample(["", *OBJECT_NAMES], 2):
+                update_object(epoch, model, name, generator, KEYS + ATTRIBUTE_NAMES)
+        check_epoch(container, model)
+    for number in [2, 4]:
+        check_epoch(
+            container, read_expected(directory)["models"]["sequential"][str(number)], number
+        )
+
+
+def check_repeated_migration_does_not_undo_an_earlier_epoch(directory):
+    container, model = open_container(directory, "pipelined")
+    first, second = (container.open_epoch(FIRST_EPOCH + offset) for offset in range(2))
+    generator = random.Random(2)
+    delete_object(first, model, "uvel2")
+    for name in ["", *OBJECT_NAMES]:
+        update_object(first, model, name, generator, KEYS)
+    for name in KEY_VALUE_NAMES:
+        put_values(first, model, name, dict.fromkeys(ATTRIBUTE_NAMES, "new"))
+    for epoch in [first, second]:
+        epoch.commit()
+        check_epoch(container, model)
+
+
+def check_another_rank_deletes_objects_in_the_migrating_epoch(directory):
+    container, model = open_container(directory, "deleted")
+    old_model = copy.deepcopy(model)
+    first, second = (
+        container.open_epoch(FIRST_EPOCH, run_id="run", rank=rank, writer_count=2)
+        for rank in range(2)
+    )
+    for name in ["vvel2", "uvel2", "uflux1", "vbt2"]:
+        delete_object(second, model, name)
+        require_object(second, model, name)
+    commit = second.commit_async()
+    first.commit()
+    commit.result()
+    check_epoch(container, model)
+    check_epoch(container, old_model, 9)
+
+
+def check_migrations_of_concurrent_runs_do_not_conflict(directory):
+    container, model = open_container(directory, "concurrent")
+    other_container, _ = open_container(directory, "concurrent")
+    first = container.open_epoch(FIRST_EPOCH, run_id="first")
+    second = other_container.open_epoch(FIRST_EPOCH + 1, run_id="second")
+    generator = random.Random(3)
+    update_object(first, model, "uvel1", generator, ATTRIBUTE_NAMES)
+    update_object(second, model, "vvel2", generator, KEYS)
+    first.commit()
+    second.commit()
+    check_epoch(container, model)
+
+
+def check_lost_attributes_do_not_prevent_the_migration(directory):
+    options = ("--config", directory / "cluster.toml")
+    run_command(EXECUTABLE, "verify", "damaged", *options, should_succeed=False)
+    container = epochstore.connect(directory / "cluster.toml").open_container("damaged")
+
+    def list_problem_kinds():
+        status = json.loads(run_command(EXECUTABLE, "cluster", "status", "--json", *options))
+        return [problem["kind"] for problem in status["problem_details"]]
+
+    def count_lost_objects():
+        loss = json.loads(run_command(EXECUTABLE, "loss", "show", "damaged", "--json", *options))
+        return len(loss["objects"])
+
+    wait_until(lambda: "data_lost" in list_problem_kinds() and count_lost_objects() == 2)
+    run_command(EXECUTABLE, "loss", "accept", "damaged", *options)
+    container.open_epoch(2).commit()
+    with container.acquire_snapshot() as snapshot:
+        for owner in [snapshot, snapshot.open_key_value("table")]:
+            with pytest.raises(epochstore.DataLostError):
+                dict(owner.attrs)
+    with container.open_epoch(3) as epoch:
+        epoch.attrs["history"] = "new"
+        epoch.delete_object("table")
+        epoch.require_key_value("table")
+    with container.acquire_snapshot() as snapshot:
+        assert dict(snapshot.attrs) == {"history": "new", "units": "m"}
+        assert dict(snapshot.open_key_value("table").attrs) == {}
+
+
+def test_interrupted_upgrade(output_directory):
+    # One test for all checks, since the archive's cluster has fixed addresses.
+    directory = output_directory
+    with tarfile.open(ARCHIVE) as archive:
+        archive.extractall(directory, filter="data")
+    crash_during_start(directory, 0.01, is_after_election=False)
+    for delay_seconds in [0, 0.005, 0.1]:
+        crash_during_start(directory, delay_seconds, is_after_election=True)
+    with run_cluster(directory):
+        check_filled_cluster(directory)
+        check_status_shows_the_version_and_the_aborted_epoch(directory)
+        check_random_updates_change_only_the_named_object(directory)
+        check_repeated_migration_does_not_undo_an_earlier_epoch(directory)
+        check_another_rank_deletes_objects_in_the_migrating_epoch(directory)
+        check_migrations_of_concurrent_runs_do_not_conflict(directory)
+
+    for path in directory.glob("data/*/*.segment"):
+        path.write_bytes(path.read_bytes().replace(DAMAGED_TEXT.encode(), bytes(len(DAMAGED_TEXT))))
+    with run_cluster(directory):
+        check_lost_attributes_do_not_prevent_the_migration(directory)
