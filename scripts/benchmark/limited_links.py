@@ -55,6 +55,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     )
     add = parser.add_argument
     add("--servers", type=int, default=12, help=f"at least {COORDINATOR_COUNT}")
+    add("--groups", type=int, help="replica groups; None: that of cluster init")
     add("--client-hosts", type=int, default=3, help="hosts that share the processes")
     add("--server-mbit", type=float, default=200, help="link rate, each way")
     add("--coordinator-mbit", type=float, default=1000, help="link rate; 0: unlimited")
@@ -135,6 +136,8 @@ class Testbed:
         options = [f"--directory={self.directory}", f"--hosts={host_file}"]
         options += [f"--data-directory={self.directory}/data"]
         options += [f"--coordinators={len(coordinators)}"]
+        if self.arguments.groups:
+            options += [f"--group-count={self.arguments.groups}"]
         options += [f"--set={setting}" for setting in self.arguments.set]
         if (result := self.run_cli(servers[0], "cluster", "init", *options)).returncode != 0:
             sys.exit(f"cluster init failed: {result.stderr}")

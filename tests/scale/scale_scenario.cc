@@ -32,6 +32,7 @@ class ScaleScenario {
     if (!report.status.is_ok()) return report;
     Metrics::Values initial_metrics = simulation_.sum_metrics();
     report.status = run_job(report);
+    simulation_.run_for(1s);  // A commit can return before every server has found a new leader.
     Metrics::Values metrics = simulation_.sum_metrics();
     const auto get_increase = [&](const std::string& name) {
       return static_cast<uint64_t>(metrics[name] - initial_metrics[name]);

@@ -41,7 +41,7 @@ struct ScaleReport {
   // From the moment at which all ranks commit at once, until each has the decision.
   std::optional<double> commit_seconds;
   std::optional<double> fault_commit_seconds;
-  // These count from the start of the launch.
+  // These count from the start of the launch until a second after the last step.
   uint64_t election_count = 0;
   uint64_t reconnect_count = 0;
   uint64_t server_session_count = 0;
