@@ -35,7 +35,11 @@ void PeerClient::check_timeouts() {
     const bool has_failed = silence >= context_.settings.lag_timeout ||
                             (is_silent && context_.cluster.is_suspected(server));
     for (auto call = peer.calls.begin(); call != peer.calls.end();) {
-      if (has_failed || now >= call->second.deadline ||
+      // A relay does not start for a suspected peer. One that started just before the suspicion
+      // would otherwise cost its writer a second suspect_timeout.
+      const bool is_skipped = call->second.policy == FailurePolicy::kSkipIfLagging &&
+                              context_.cluster.is_suspected(server);
+      if (has_failed || is_skipped || now >= call->second.deadline ||
           (is_silent && call->second.policy != FailurePolicy::kTolerateStall)) {
         expired_calls.push_back(std::move(call->second.on_response));
         call = peer.calls.erase(call);
