@@ -2,11 +2,16 @@
 
 #include "server/batch_keys.h"
 #include "server_fixture/server_fixture.h"
+#include "storage/store.h"
 
 namespace epochstore::server {
 namespace {
 
 using namespace std::chrono_literals;
+
+uint64_t get_data_bytes(simulation::SimulatedNode& node) {
+  return node.get_disk().get_used_bytes() - storage::kReserveFileBytes;
+}
 
 class CatchUpTest : public ServerFixture {
  protected:
@@ -101,13 +106,13 @@ TEST_F(CatchUpTest, AbortedBatchesOnAnOldDiskNeverBecomeVisible) {
 TEST_F(CatchUpTest, AbortFreesTheBatches) {
   write_to_servers({0}, make_put(1, "key", std::string(100'000, 'x')));
   simulation.run_for(1s);
-  ASSERT_GT(get_node(0).get_disk().get_used_bytes(), 50'000);
+  ASSERT_GT(get_data_bytes(get_node(0)), 50'000);
   auto& aborted = *get_container().add_aborted_epochs();
   aborted.set_first(1);
   aborted.set_last(1);
   publish_state();
   simulation.run_for(5s);
-  EXPECT_LT(get_node(0).get_disk().get_used_bytes(), 50'000);
+  EXPECT_LT(get_data_bytes(get_node(0)), 50'000);
 }
 
 TEST_F(CatchUpTest, DeletedKeyDoesNotReappearOnAReplicaBehindTheTombstoneHorizon) {
@@ -198,7 +203,7 @@ TEST_F(CatchUpTest, DropsDataOnlyWhenRemovedOrDeleted) {
   commit_large_epoch(1, kMembers);
   const auto has_data = [&](uint32_t server) {
     simulation.run_for(5s);
-    return get_node(server).get_disk().get_used_bytes() > 100'000;
+    return get_data_bytes(get_node(server)) > 100'000;
   };
   coordinator.state.mutable_map()->mutable_servers(2)->set_state(wire::ServerEntry::DRAINING);
   set_members({0, 1, 2, 3});
@@ -218,7 +223,7 @@ TEST_F(CatchUpTest, RemovalDuringATransferLeavesNoData) {
   ASSERT_TRUE(wait_for_metric(3, "transferred_bytes_total"));
   set_members(kMembers);
   simulation.run_for(5s);
-  EXPECT_LT(get_node(3).get_disk().get_used_bytes(), 10'000);
+  EXPECT_LT(get_data_bytes(get_node(3)), 10'000);
 }
 
 class WaitingReplicaTest : public CatchUpTest {

@@ -141,7 +141,11 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
                                            missing.awaited_servers.end());
     }
   }
-  for (const auto& [epoch, byte_count] : context_.store.get_retained_bytes(id)) {
+  const storage::ContainerUsage usage = context_.store.get_container_usage(id);
+  report.set_checkpoint_bytes(usage.checkpoint_bytes);
+  auto retained_bytes = context_.store.get_retained_bytes(id);
+  if (!retained_bytes.empty()) retained_bytes.rbegin()->second += usage.index_bytes;
+  for (const auto& [epoch, byte_count] : retained_bytes) {
     auto& entry = *report.add_retained_bytes();
     entry.set_epoch(epoch);
     entry.set_byte_count(byte_count);

@@ -122,6 +122,7 @@ class ServerCore {
     report.set_map_version(context_.cluster.get_map().version());
     report.set_used_bytes(usage.used_bytes);
     report.set_available_bytes(usage.available_bytes);
+    report.set_capacity_bytes(std::max<uint64_t>(usage.capacity_bytes, 1));  // 0 means unknown.
     report.set_transferred_bytes(reconciler_.get_catch_up().get_transferred_bytes());
     report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
     report.set_progress_counter(context_.progress_counter);
@@ -199,6 +200,7 @@ class StorageServer final : public Server {
     const Settings& settings = options.cluster.settings;
     storage::StoreOptions store_options;
     store_options.memory_bytes = Limits(settings).store_bytes;
+    store_options.reserve_file_bytes = storage::kReserveFileBytes;
     store_options.capacity_bytes = settings.server_capacity_bytes;
     store_options.segment_bytes = settings.segment_bytes;
     if (settings.should_recycle_segments) {

@@ -6,6 +6,7 @@
 #include "storage/recovery.h"
 #include "storage/salvage/salvage_export.h"
 #include "storage/transfer.h"
+#include "storage/write/checkpoint_estimator.h"
 
 namespace epochstore::storage {
 namespace {
@@ -37,6 +38,8 @@ class SegmentStore final : public Store {
 
   Task<Status> start() {
     CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, reader_, pending_));
+    restore_checkpoint_estimates();
+    co_await context_.reserve.restore_file();
     tasks_.spawn(track_space());
     tasks_.spawn(recheck_damaged_replicas());
     if (context_.options.scrub_interval > Duration::zero()) tasks_.spawn(scrub_replicas());
@@ -46,7 +49,8 @@ class SegmentStore final : public Store {
   Status append_batch(const Batch& batch) override { return pending_.append_batch(batch); }
   size_t get_buffered_bytes() const override { return context_.buffered_bytes; }
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
-    return pending_.flush_epoch(container, epoch, std::move(seal));
+    co_await context_.reserve.wait_for_release();
+    co_return co_await pending_.flush_epoch(container, epoch, std::move(seal));
   }
   std::string find_seal(ContainerId container, EpochNumber epoch) const override {
     return pending_.find_seal(container, epoch);
@@ -79,6 +83,10 @@ class SegmentStore final : public Store {
     const bool has_readers = context_.runtime.get_time() < context_.last_read_time + kReaderTimeout;
     for (auto& segment : *segments) {
       if (has_readers && !segment->was_installed) reader_.prefetch_index(segment);
+      if (!segment->was_installed) {
+        checkpoints_[id.container].add_bytes(epoch, segment->get_size(),
+                                             context_.runtime.get_time());
+      }
       segment->was_installed = true;
       replica.segments.push_back(std::move(segment));
     }
@@ -97,6 +105,10 @@ class SegmentStore final : public Store {
     table_.drop_replica(replica);
     pending_.drop_replica(replica);
     aggregator_.release_container(replica.container);
+    const auto other = table_.get_replicas().lower_bound({replica.container, GroupId(0)});
+    if (other == table_.get_replicas().end() || other->first.container != replica.container) {
+      checkpoints_.erase(replica.container);
+    }
   }
 
   std::vector<ReplicaId> list_replicas() const override {
@@ -131,10 +143,16 @@ class SegmentStore final : public Store {
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const override {
     return aggregator_.get_retained_bytes(container);
   }
+  ContainerUsage get_container_usage(ContainerId container) const override {
+    const auto estimator = checkpoints_.find(container);
+    return {estimator != checkpoints_.end() ? estimator->second.get_checkpoint_bytes() : 0,
+            aggregator_.get_index_bytes(container)};
+  }
   StoreUsage get_usage() const override {
     return {context_.used_bytes + context_.spare_pool.get_byte_count(),
             context_.get_available_bytes(),
-            !aggregator_.is_idle() || !table_.is_idle() || context_.spare_pool.is_expiring()};
+            !aggregator_.is_idle() || !table_.is_idle() || context_.spare_pool.is_expiring(),
+            context_.get_usable_bytes()};
   }
 
   void set_metadata(const std::string& key, std::string value) override {
@@ -159,6 +177,20 @@ class SegmentStore final : public Store {
     });
   }
 
+  void restore_checkpoint_estimates() {
+    std::map<std::tuple<ContainerId, EpochNumber, uint64_t /*segment id*/>, uint64_t> sizes;
+    for (const auto& [id, replica] : table_.get_replicas()) {
+      for (const auto& segment : replica.segments) {
+        sizes[{id.container, segment->info.batch_epoch(), segment->info.id()}] =
+            segment->get_size();
+      }
+    }
+    for (const auto& [key, size] : sizes) {
+      const auto& [container, epoch, segment_id] = key;
+      if (epoch != 0) checkpoints_[container].add_bytes(epoch, size, context_.runtime.get_time());
+    }
+  }
+
   // Other programs can fill the file system too.
   Task<> track_space() {
     while (true) {
@@ -166,6 +198,7 @@ class SegmentStore final : public Store {
           context_.spare_pool.get_byte_count() == 0 ? kSpaceInterval : kSpareSpaceInterval);
       co_await context_.spare_pool.release_unneeded_space();
       co_await context_.measure_space();
+      co_await context_.reserve.restore_file();
     }
   }
 
@@ -220,6 +253,7 @@ class SegmentStore final : public Store {
   ReplicaTable table_{context_};
   PendingBatches pending_{context_, table_, reader_};
   Aggregator aggregator_{context_, table_, reader_};
+  std::map<ContainerId, CheckpointEstimator> checkpoints_;
   std::unique_ptr<Timer> drain_timer_;
   TaskScope tasks_;
 };

@@ -34,10 +34,14 @@ struct ReplicaState {
   bool is_damaged = false;
 };
 
+// Of a server. It holds the erasing records of a few thousand objects and groups.
+inline constexpr uint64_t kReserveFileBytes = uint64_t{256} << 10;
+
 struct StoreOptions {
   uint64_t memory_bytes = 0;    // Budget for indexes and caches, without write buffers.
   uint64_t capacity_bytes = 0;  // 0: the whole file system.
   uint64_t segment_bytes = 0;
+  uint64_t reserve_file_bytes = 0;  // A multiple of kDiskBlockBytes; see SpaceReserve.
   Duration scrub_interval{};
   Duration spare_file_retention{};  // After the last append. 0: segments are not recycled.
   // Runs from the event loop after `durable_through` or `is_damaged` changed, a pending batch was
@@ -53,6 +57,12 @@ struct StoreUsage {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;      // For new batches, after the reserve for aggregation.
   bool has_background_work = false;  // Aggregation or deletion is under way.
+  uint64_t capacity_bytes = 0;       // Without the reserve.
+};
+
+struct ContainerUsage {
+  uint64_t checkpoint_bytes = 0;  // See CheckpointEstimator.
+  uint64_t index_bytes = 0;  // Live bytes beyond get_retained_bytes(), as aggregation last found.
 };
 
 struct ListQuery {
@@ -206,6 +216,7 @@ class Store {
                                    std::vector<EpochNumber> retained_epochs) = 0;
   // Per retained epoch, the bytes visible at it and at no later one, as aggregation last found.
   virtual std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const = 0;
+  virtual ContainerUsage get_container_usage(ContainerId container) const = 0;
   virtual StoreUsage get_usage() const = 0;
 
   // Small values that the manifest holds for the caller. A change becomes durable no later than any

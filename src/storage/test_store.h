@@ -51,6 +51,7 @@ struct TestOptions {
   uint64_t memory_bytes = uint64_t{64} << 20;
   uint64_t segment_bytes = uint64_t{4} << 20;
   uint64_t capacity_bytes = 0;
+  uint64_t reserve_file_bytes = 0;
   Duration scrub_interval{};
   Duration spare_file_retention = std::chrono::seconds(3);
 };
@@ -122,6 +123,7 @@ class TestStore {
                                          {.memory_bytes = options_.memory_bytes,
                                           .capacity_bytes = options_.capacity_bytes,
                                           .segment_bytes = options_.segment_bytes,
+                                          .reserve_file_bytes = options_.reserve_file_bytes,
                                           .scrub_interval = options_.scrub_interval,
                                           .spare_file_retention = options_.spare_file_retention,
                                           .on_change = [](ContainerId) {},

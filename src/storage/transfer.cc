@@ -146,20 +146,30 @@ class ReplicaImport final : public Import {
   }
 
  private:
+  Task<Status> admit_record(const Record& record) {
+    const uint64_t byte_count =
+        kObjectPrefixBytes + record.key.size() + record.region.size() + record.payload.size();
+    const SpaceUse min_use = range_.after_epoch == 0 ? SpaceUse::kData : SpaceUse::kCatchUp;
+    if (!context_.reserve.admit_write(byte_count, std::max(min_use, classify_record(record)))) {
+      co_return make_error(ErrorCode::kNoSpace, "no space for a transferred record of {} bytes",
+                           byte_count);
+    }
+    co_await context_.reserve.wait_for_release();
+    co_return Status();
+  }
+
   Task<Status> store_part(Buffer part) {
     if (part.empty()) co_return Status();
     const Result<std::vector<TransferRecord>> records = decode_transfer_part(part, id_.group);
     CO_RETURN_IF_ERROR(records);
-    if (part.size() > context_.get_available_bytes()) {
-      co_return make_error(ErrorCode::kNoSpace, "no space for a transfer part of {} bytes",
-                           part.size());
-    }
+    const bool has_space = part.size() <= context_.get_available_bytes();
     for (const auto& [sort_key, record] : *records) {
       if (!is_valid_record(record) || record.order.epoch <= range_.after_epoch ||
           record.order.epoch > range_.through_epoch) {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
+      if (!has_space) CO_RETURN_IF_ERROR(co_await admit_record(record));
       sink_.add_record(id_.group, sort_key, record);
       if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
     }

@@ -25,6 +25,9 @@ void ClientProcess::start() {
                               .unreachable_timeout = std::chrono::days(365)};
   options.process.set_host(node_.get_name());
   options.process.set_pid(++pid_);
+  options.is_proven_dead = [this](const wire::ProcessIdentity& holder) {
+    return holder.host() == node_.get_name() && holder.pid() < pid_;
+  };
   state_ = std::make_unique<State>(node_, scenario_.cluster, std::move(options));
 }
 

@@ -332,6 +332,7 @@ Task<> FaultInjector::fill_disks() {
   const SimulatedCluster::NodeList servers = cluster_.list_servers();
   for (ClusterNode* server : servers) {
     if (random_.generate_bool()) continue;
+    environment_.has_filled_disks = true;
     log_fault("disk is nearly full", server->get_node());
     server->expect_disk_errors();
     SimulatedDisk& disk = server->get_node().get_disk();

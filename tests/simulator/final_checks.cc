@@ -4,6 +4,7 @@
 #include <set>
 
 #include "simulator/snapshot_checker.h"
+#include "storage/store.h"
 
 namespace epochstore::simulation {
 namespace {
@@ -89,7 +90,7 @@ Task<Status> release_leaked_pins(TestEnvironment& environment, const ContainerHa
 Task<> wait_for_freed_space(TestEnvironment& environment, uint64_t max_bytes_per_server) {
   for (const ClusterNode* server : environment.cluster.list_servers()) {
     SimulatedNode& node = server->get_node();
-    while (node.get_disk().get_used_bytes() > max_bytes_per_server) {
+    while (node.get_disk().get_used_bytes() > max_bytes_per_server + storage::kReserveFileBytes) {
       environment.controller.log(LogLevel::kDebug, "{} uses {} bytes; expected at most {}",
                                  node.get_name(), node.get_disk().get_used_bytes(),
                                  max_bytes_per_server);

@@ -48,7 +48,9 @@ Task<> ReaderWorkload::run_session(ClientProcess& process, ContainerHandle handl
   const auto container = co_await process.open_container(handle);
   const Status status =
       container.is_ok() ? co_await run_random_action(node, *container) : container.status();
-  if (status.is_ok()) co_return;
+  if (status.is_ok() || (status.code() == ErrorCode::kNoSpace && environment_.has_filled_disks)) {
+    co_return;
+  }
   history_.report_violation("{} of container {} got {}", node.get_name(), handle.id,
                             status.to_string());
 }

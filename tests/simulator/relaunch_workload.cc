@@ -123,7 +123,11 @@ Task<Status> RelaunchWorkload::take_over(Rank& rank, EpochOptions& options, bool
 Task<Status> RelaunchWorkload::open_snapshot(Rank& rank) {
   const auto container = co_await rank.process->open_container(container_);
   CO_RETURN_IF_ERROR(container);
-  const auto snapshot = co_await container->acquire_snapshot({});
+  auto snapshot = co_await container->acquire_snapshot({});
+  while (snapshot.status().code() == ErrorCode::kNoSpace && environment_.has_filled_disks) {
+    co_await rank.process->get_node().sleep_for(Administrator::kPollInterval);
+    snapshot = co_await container->acquire_snapshot({});
+  }
   CO_RETURN_IF_ERROR(snapshot);
   rank.base_epoch = (*snapshot)->get_epoch();
   observed_epoch_ = std::max(observed_epoch_, *rank.base_epoch);

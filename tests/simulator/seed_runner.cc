@@ -3,6 +3,7 @@
 #include "simulator/certificate_checker.h"
 #include "simulator/disk_failure_phases.h"
 #include "simulator/final_checks.h"
+#include "simulator/full_disk_workload.h"
 #include "simulator/reader_workload.h"
 #include "simulator/relaunch_workload.h"
 #include "simulator/writer_workload.h"
@@ -57,6 +58,10 @@ class SeedRun {
     run_phase("stopping readers", stop_readers());
     run_phase("freeing deleted objects", delete_objects());
     run_phase("freeing deleted containers", delete_containers());
+    if (environment_.random.generate_bool(0.05)) {
+      run_phase("waiting for health", wait_for_health());
+      run_phase("filling the disks", run_full_disk_workload(environment_));
+    }
     if (const size_t read_count = environment_.history.count_unchecked_reads()) {
       environment_.history.report_violation("{} reads are at epochs without an outcome",
                                             read_count);

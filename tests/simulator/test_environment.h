@@ -41,6 +41,7 @@ struct TestEnvironment {
   std::vector<ContainerHandle> containers;
   ClientList writers;
   ClientList readers;
+  bool has_filled_disks = false;  // From then on, readers may be refused a pin with kNoSpace.
 };
 
 }  // namespace epochstore::simulation

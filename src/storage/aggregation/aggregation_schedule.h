@@ -26,6 +26,7 @@ struct ContainerState {
   uint64_t unproductive_analysis_count = 0;  // Since the last one that freed a segment.
   LiveSpaceMap live_spaces;
   std::map<EpochNumber, uint64_t> retained_bytes;
+  uint64_t index_bytes = 0;
 };
 
 bool is_analysis_due(const StoreContext& context, const ContainerState& state,

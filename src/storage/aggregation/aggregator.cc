@@ -68,6 +68,11 @@ std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId conta
                                        : std::map<EpochNumber, uint64_t>();
 }
 
+uint64_t Aggregator::get_index_bytes(ContainerId container) const {
+  const auto position = containers_.find(container);
+  return position != containers_.end() ? position->second.index_bytes : 0;
+}
+
 std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
                                                 const Replica& replica) {
   const EpochNumber last_view =
@@ -273,6 +278,10 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     if (incomplete_ids.contains(segment_id)) continue;
     state.live_spaces[segment_id] = counter.get_live_space(*usage.segment);
   }
+  state.index_bytes = 0;
+  for (const auto& [id, live] : state.live_spaces) state.index_bytes += live.rewritten_bytes;
+  for (const auto& [epoch, bytes] : retained_bytes)
+    state.index_bytes -= std::min(state.index_bytes, bytes);
   const bool has_freed_segment = usages.size() < segment_count;
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;

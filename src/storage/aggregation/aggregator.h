@@ -21,6 +21,7 @@ class Aggregator {
   // Call after a drop. Forgets the container if that was its last replica.
   void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
+  uint64_t get_index_bytes(ContainerId container) const;
   // An analysis that is neither urgent nor due within a few seconds does not count as work.
   bool is_idle() const;
 

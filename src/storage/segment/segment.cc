@@ -21,10 +21,19 @@ uint64_t StoreContext::get_free_bytes() const {
   return subtract_saturating(get_capacity_bytes(), used_bytes);
 }
 
-uint64_t StoreContext::get_available_bytes() const {
+uint64_t StoreContext::get_reserve_bytes() const {
   constexpr uint64_t kMinReserveBytes = 16 * kDiskBlockBytes;
-  const uint64_t reserve_bytes = std::min(get_capacity_bytes() / 8, 2 * options.segment_bytes);
-  return subtract_saturating(get_free_bytes(), std::max(reserve_bytes, kMinReserveBytes));
+  return std::max(kMinReserveBytes, std::min(get_capacity_bytes() / 8, 2 * options.segment_bytes));
+}
+
+uint64_t StoreContext::get_available_bytes() const {
+  return subtract_saturating(get_free_bytes(), get_reserve_bytes());
+}
+
+uint64_t StoreContext::get_usable_bytes() const {
+  uint64_t byte_count = file_system_bytes + spare_pool.get_byte_count();
+  if (options.capacity_bytes != 0) byte_count = std::min(byte_count, options.capacity_bytes);
+  return subtract_saturating(byte_count, get_reserve_bytes());
 }
 
 Task<> StoreContext::measure_space() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/format/storage.pb.h"
+#include "storage/segment/space_reserve.h"
 #include "storage/segment/spare_pool.h"
 #include "storage/store.h"
 
@@ -39,6 +40,7 @@ struct StoreContext {
   size_t buffered_bytes = 0;
   Time earliest_punch_time = Time::min();  // Postponed when punching holes fails.
   SparePool spare_pool{*this};
+  SpaceReserve reserve{*this};
   Time last_append_time = Time::min();
   Time last_read_time = Time::min();
   Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
@@ -51,8 +53,11 @@ struct StoreContext {
   bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
   uint64_t get_capacity_bytes() const;
   uint64_t get_free_bytes() const;
-  // Without the reserve, which lets aggregation and the manifest proceed on a full disk.
+  // The reserve lets deletions, aggregation and the manifest proceed on a full disk.
+  uint64_t get_reserve_bytes() const;
+  // The free bytes and the capacity, each without the reserve. Spare files count as usable.
   uint64_t get_available_bytes() const;
+  uint64_t get_usable_bytes() const;
   // Limits the index entries that a segment holds in memory while it is written.
   uint64_t get_max_entry_memory_bytes() const {
     return std::min(options.memory_bytes / 16, uint64_t{1} << 30);

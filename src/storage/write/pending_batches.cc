@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/space_remedy.h"
 #include "storage/write/batch_reader.h"
 
 namespace epochstore::storage {
@@ -66,10 +67,13 @@ Status PendingBatches::append_batch(const Batch& batch) {
     return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} has committed",
                       header.epoch, installed_through);
   }
-  if (batch.bytes.size() + window_bytes_ > context_.get_available_bytes()) {
+  if (const uint64_t byte_count = batch.bytes.size() + window_bytes_;
+      byte_count > context_.get_available_bytes() &&
+      !context_.reserve.admit_write(byte_count, classify_batch(batch))) {
     context_.count_event("storage_no_space_total");
-    return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used",
-                      batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes());
+    return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used; {}",
+                      batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes(),
+                      kNoSpaceRemedy);
   }
 
   context_.last_append_time = context_.runtime.get_time();

@@ -1,0 +1,147 @@
+"""Full servers, leaked pins, and the protections of snapshots and epochs, on running clusters."""
+
+import json
+
+import pytest
+from harness import EXECUTABLE, list_pins, make_python_command, run_command, wait_until
+
+import epochstore
+
+KILLED_READER = "import os\nsnapshot = container.acquire_snapshot()\nos.kill(os.getpid(), 9)"
+
+
+@pytest.fixture
+def small_container(output_directory, monkeypatch):
+    """Its servers have 14 MiB each, after their reserve."""
+    options = ["--servers", 3, "--coordinators", 1, "--group-count", 16]
+    options += ["--set", f"server_capacity_bytes={16 << 20}", "--set", f"segment_bytes={1 << 20}"]
+    monkeypatch.setenv("EPOCHSTORE_CONFIG", str(output_directory / "cluster.toml"))
+    try:
+        run_command(EXECUTABLE, "cluster", "up", "--directory", output_directory, *options)
+        yield epochstore.connect().create_container("ocean", retain_count=1)
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", "--directory", output_directory)
+
+
+def get_status():
+    return json.loads(run_command(EXECUTABLE, "cluster", "status", "--json"))
+
+
+def wait_for_available_bytes(byte_count):
+    wait_until(
+        lambda: all(
+            node["available_bytes"] > byte_count
+            for node in get_status()["nodes"]
+            if node["role"] == "server"
+        )
+    )
+
+
+def commit_array(container, name, byte_count):
+    with container.open_epoch(container.get_next_epoch(), independent=True) as epoch:
+        epoch.require_array(name, byte_count, "uint8")[:] = epoch.number
+
+
+def test_held_epochs_leave_room_for_checkpoints(small_container):
+    snapshots, refusals = [], []
+    for _ in range(10):
+        wait_for_available_bytes(2_200_000)
+        commit_array(small_container, "state", 2 << 20)
+        # The servers report an epoch's size once they have installed it.
+        wait_until(lambda: get_status()["degraded_group_count"] == 0)
+        try:
+            snapshots.append(small_container.acquire_snapshot())
+        except epochstore.NoSpaceError as error:
+            refusals.append(str(error))
+    assert 2 <= len(snapshots) <= 4
+    assert all("epoch 1 by pin" in message for message in refusals)
+    assert "held_epoch_limit" in [problem["kind"] for problem in get_status()["problem_details"]]
+    for snapshot in snapshots:
+        assert (snapshot.open_array("state")[:] == snapshot.epoch).all()
+        snapshot.release()
+    small_container.create_named_snapshot("last")
+
+
+def test_full_cluster_names_the_remedy_and_commits_deletions(small_container):
+    names = []
+    for byte_count in (4 << 20, 1 << 18, 1 << 14, 1):
+        with pytest.raises(epochstore.EpochAbortedError, match="no_space.*delete objects"):
+            while True:
+                commit_array(small_container, f"output{len(names)}", byte_count)
+                names.append(f"output{len(names)}")
+    number = small_container.get_next_epoch() - 1
+    assert "delete objects" in run_command(EXECUTABLE, "epoch", "show", "ocean", number)
+    wait_until(lambda: "no room" in run_command(EXECUTABLE, "cluster", "status"))
+    with small_container.acquire_snapshot() as snapshot:
+        assert snapshot.open_array("output0")[-1] == 1
+    with small_container.open_epoch(number + 1, independent=True) as epoch:
+        for name in names:
+            epoch.delete_object(name)
+    wait_for_available_bytes(12 << 20)
+    commit_array(small_container, "next", 8 << 20)
+
+
+def test_credential_prunes_only_its_own_dead_holders(container, output_directory, monkeypatch):
+    def list_pin_ids():
+        return {pin["pin"] for pin in list_pins(container)}
+
+    commit_array(container, "state", 1)
+    alice, bob = output_directory / "alice.toml", output_directory / "bob.toml"
+    for path in (alice, bob):
+        run_command(EXECUTABLE, "credential", "issue", container.name, "--output", path)
+    monkeypatch.setenv("EPOCHSTORE_CONFIG", str(alice))
+    with epochstore.connect(alice).open_container(container.name).acquire_snapshot():
+        live_pins = list_pin_ids()
+        for prune_pins in (
+            lambda path: run_command(EXECUTABLE, "snapshot", "prune", "--config", path),
+            lambda path: epochstore.connect(path).open_container(container.name),
+        ):
+            run_command(*make_python_command(container, KILLED_READER), should_succeed=False)
+            prune_pins(bob)
+            assert len(list_pin_ids()) == 2
+            prune_pins(alice)
+            assert list_pin_ids() == live_pins
+
+
+def test_renewal_outlasts_the_original_time_to_live(container):
+    commit_array(container, "state", 1)
+    renewed = container.acquire_snapshot(time_to_live=2)
+    renewed.renew(3600)
+    expiring = container.acquire_snapshot(time_to_live=2)
+    wait_until(lambda: len(list_pins(container)) < 2)
+    renewed.renew()
+    with pytest.raises(epochstore.SnapshotReleasedError, match="expired"):
+        expiring.renew()
+    with pytest.raises(epochstore.InvalidArgumentError, match="borrowed"):
+        container.borrow_snapshot(1).renew()
+
+
+def test_deleting_a_named_snapshot_needs_force(client, container):
+    commit_array(container, "state", 1)
+    container.create_named_snapshot("spin-up")
+    with pytest.raises(epochstore.ConflictError, match="spin-up"):
+        client.delete_container(container.name)
+    client.delete_container(container.name, force=True)
+
+
+@pytest.mark.parametrize("has_finished", [True, False])
+def test_revoked_rank_learns_the_decision(container, output_directory, has_finished):
+    def run_json(*arguments):
+        return json.loads(run_command(EXECUTABLE, *arguments, "--json"))
+
+    path = output_directory / "job.toml"
+    credential = run_json(
+        "credential", "issue", container.name, "--access=read-write", "--output", path
+    )
+    options = {"run_id": "job", "writer_count": 2}
+    revoked_rank = epochstore.connect(path).open_container(container.name).open_epoch(1, **options)
+    other_rank = container.open_epoch(1, rank=1, **options)
+    if has_finished:
+        revoked_rank.commit_async()
+        wait_until(lambda: run_json("epoch", "show", container.name, 1)["finished_count"] == 1)
+    run_json("credential", "revoke", credential["id"])
+    if has_finished:
+        assert other_rank.commit() == revoked_rank.commit()
+    else:
+        with pytest.raises(epochstore.EpochAbortedError, match="revoked"):
+            revoked_rank.commit()

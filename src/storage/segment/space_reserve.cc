@@ -1,0 +1,85 @@
+#include "storage/segment/space_reserve.h"
+
+#include <algorithm>
+
+#include "protocol/data/placement.h"
+#include "storage/segment/segment.h"
+
+namespace epochstore::storage {
+
+SpaceUse classify_record(const Record& record) {
+  switch (record.kind) {
+    case RecordKind::kEraseKey:
+    case RecordKind::kEraseObject:
+    case RecordKind::kTruncate:
+      return SpaceUse::kObjectDeletion;
+    case RecordKind::kDeleteKey:
+    case RecordKind::kPunch:
+      return SpaceUse::kKeyDeletion;
+    default:
+      // A rank declares each object that it shrinks or deletes from.
+      return record.object == kCatalogObject ? SpaceUse::kObjectDeletion : SpaceUse::kData;
+  }
+}
+
+SpaceUse classify_batch(const BatchView& batch) {
+  SpaceUse use = SpaceUse::kObjectDeletion;
+  for (RecordReader reader(batch); use != SpaceUse::kData && reader.read_next();) {
+    use = std::min(use, classify_record(reader.get_record()));
+  }
+  return use;
+}
+
+bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
+  if (use != SpaceUse::kObjectDeletion) {
+    const uint64_t reserve_bytes = context_.get_reserve_bytes();
+    const uint64_t usable_bytes =
+        use == SpaceUse::kData ? 0 : reserve_bytes / (use == SpaceUse::kCatchUp ? 4 : 2);
+    return byte_count + reserve_bytes - usable_bytes <= context_.get_free_bytes();
+  }
+  // For a segment's index, trailer and padding.
+  constexpr uint64_t kOverheadBytes = 4 * kDiskBlockBytes;
+  const uint64_t required_bytes = context_.used_bytes + byte_count + kOverheadBytes;
+  if (required_bytes + context_.options.reserve_file_bytes > context_.file_system_bytes &&
+      file_state_ == FileState::kPresent) {
+    tasks_.spawn(remove_file());
+  }
+  const uint64_t released_bytes =
+      file_state_ == FileState::kRemoving ? context_.options.reserve_file_bytes : 0;
+  return required_bytes <= context_.file_system_bytes + released_bytes;
+}
+
+Task<> SpaceReserve::remove_file() {
+  file_state_ = FileState::kRemoving;
+  context_.count_event("storage_reserve_releases_total");
+  const Status status = co_await context_.disk.remove_file(kFileName);
+  // A journaling file system reuses freed blocks only after its transaction has committed.
+  std::ignore = co_await context_.disk.sync_directory();
+  co_await context_.measure_space();
+  file_state_ = status.is_ok() ? FileState::kMissing : FileState::kUnknown;
+  on_removal_.notify_all();
+}
+
+Task<> SpaceReserve::wait_for_release() {
+  while (file_state_ == FileState::kRemoving) co_await on_removal_.wait();
+}
+
+Task<> SpaceReserve::restore_file() {
+  const uint64_t size = context_.options.reserve_file_bytes;
+  if (size == 0) co_return;
+  if (file_state_ == FileState::kUnknown) {
+    const Result<Buffer> last_byte = co_await context_.disk.read_file(kFileName, size - 1, 1);
+    if (!last_byte.is_ok() && last_byte.status().code() != ErrorCode::kNotFound) co_return;
+    file_state_ =
+        last_byte.is_ok() && !last_byte->empty() ? FileState::kPresent : FileState::kMissing;
+  }
+  if (file_state_ != FileState::kMissing || context_.get_available_bytes() < size) co_return;
+  if (!(co_await context_.disk.create_file(kFileName)).is_ok()) co_return;
+  // Not every file system can allocate without writing.
+  const Buffer contents = context_.runtime.get_buffer_pool().allocate_aligned(size);
+  std::fill_n(contents.data(), size, 'R');
+  if ((co_await context_.disk.write_file(kFileName, 0, {contents})).is_ok())
+    file_state_ = FileState::kPresent;
+}
+
+}  // namespace epochstore::storage

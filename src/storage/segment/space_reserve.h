@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/task.h"
+#include "protocol/data/batch.h"
+
+namespace epochstore::storage {
+
+struct StoreContext;
+
+// What a write is for, in ascending order of the share of the reserve that it may use.
+enum class SpaceUse : uint8_t {
+  kData,            // None.
+  kCatchUp,         // A quarter: a replica frees its old versions only after it has caught up.
+  kKeyDeletion,     // Half, which leaves enough for the compaction that frees the values.
+  kObjectDeletion,  // All that the file system has, whatever the store's capacity.
+};
+
+SpaceUse classify_record(const Record& record);
+// The lowest of its records.
+SpaceUse classify_batch(const BatchView& batch);
+
+// Admits the writes that free space to a full store. Another program can fill the file system, so
+// the store also keeps a preallocated file, which it removes when such a write needs the blocks.
+class SpaceReserve {
+ public:
+  static constexpr const char* kFileName = "RESERVE";
+
+  explicit SpaceReserve(StoreContext& context) : context_(context) {}
+
+  bool admit_write(uint64_t byte_count, SpaceUse use);
+  // Waits until the blocks that admit_write() counted on are free.
+  Task<> wait_for_release();
+  // Creates the file if it is missing and the store is not full. One call at a time.
+  Task<> restore_file();
+
+ private:
+  enum class FileState : uint8_t { kUnknown, kMissing, kPresent, kRemoving };
+
+  Task<> remove_file();
+
+  StoreContext& context_;
+  FileState file_state_ = FileState::kUnknown;
+  Notifier on_removal_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage

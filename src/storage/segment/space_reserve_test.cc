@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+
+#include "storage/aggregation/test_aggregation.h"
+#include "storage/write/checkpoint_estimator.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+
+class SpaceReserveTest : public ::testing::Test {
+ protected:
+  Status commit_record(TestStore& store, OwnedRecord record) {
+    std::vector<OwnedRecord> records{std::move(record)};
+    const EpochNumber epoch = store->get_replica_state(kReplica).installed_through + 1;
+    RETURN_IF_ERROR(store.commit_batches(
+        kReplica, epoch, {make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records)}));
+    store->set_retained_epochs(kContainer, epoch, {epoch});
+    simulation_.run_for(10s);
+    return {};
+  }
+
+  // Leaves `store` with a value of 4 MiB.
+  void fill_disk(TestStore& store, uint64_t free_bytes) {
+    ASSERT_TRUE(commit_record(store, make_put(0, std::string(4 * kMebibyte, 'v'))).is_ok());
+    store.get_disk().get_options().capacity_bytes = store.get_disk().get_used_bytes() + free_bytes;
+    simulation_.run_for(3s);
+    EXPECT_EQ(commit_record(store, make_put(1, "value")).code(), ErrorCode::kNoSpace);
+  }
+
+  const TestOptions options_{.reserve_file_bytes = 64 << 10};
+  simulation::Simulation simulation_{1};
+  TestStore store_{simulation_, "server", options_};
+};
+
+TEST_F(SpaceReserveTest, ObjectDeletionNeedsNoFreeBlock) {
+  for (int round = 1; round <= 2; ++round) {
+    store_.get_disk().get_options().capacity_bytes = 100 * kMebibyte;
+    simulation_.run_for(3s);
+    fill_disk(store_, 0);
+    store_.crash_node(simulation::CrashKind::kProcess);
+    store_.restart_node();
+    EXPECT_EQ(commit_record(store_, {RecordKind::kEraseObject, kObject}).to_string(), "ok");
+    EXPECT_EQ(commit_record(store_, make_put(1, std::string(kMebibyte, 'v'))).to_string(), "ok");
+    EXPECT_EQ(store_.get_metric("storage_reserve_releases_total"), round);
+  }
+}
+
+TEST_F(SpaceReserveTest, KeyDeletionUsesTheReserve) {
+  fill_disk(store_, kMebibyte / 2);
+  EXPECT_EQ(
+      commit_record(store_, {RecordKind::kDeleteKey, kObject, make_put(0, "").key}).to_string(),
+      "ok");
+  EXPECT_EQ(commit_record(store_, make_put(1, std::string(kMebibyte, 'v'))).to_string(), "ok");
+}
+
+TEST_F(SpaceReserveTest, FullReplicaCatchesUpOnADeletion) {
+  TestStore peer(simulation_, "peer", options_);
+  fill_disk(peer, 0);
+  fill_disk(store_, 0);
+  ASSERT_TRUE(commit_record(peer, {RecordKind::kEraseObject, kObject}).is_ok());
+  EXPECT_EQ(store_.import_replica(peer, kReplica, 1).to_string(), "ok");
+  store_->set_retained_epochs(kContainer, 2, {2});
+  simulation_.run_for(10s);
+  EXPECT_LT(store_.get_disk().get_used_bytes(), kMebibyte);
+}
+
+TEST_F(AggregationTest, CheckpointEstimateSurvivesARestart) {
+  for (int count = 0; count < 3; ++count) commit_epoch(generate_checkpoint(50, 100'000));
+  EXPECT_NEAR(store_->get_container_usage(kContainer).checkpoint_bytes, 5e6, 2e5);
+  restart_store();
+  EXPECT_NEAR(store_->get_container_usage(kContainer).checkpoint_bytes, 5e6, 2e5);
+}
+
+TEST(CheckpointEstimatorTest, IgnoresOneImportAndSmallEpochsAndForgetsOldSizes) {
+  CheckpointEstimator estimator;
+  EpochNumber epoch = 0;
+  Time now;
+  for (const uint64_t byte_count : {9000, 100, 1, 1, 100, 1, 1}) {
+    estimator.add_bytes(++epoch, byte_count, now += 1min);
+  }
+  EXPECT_EQ(estimator.get_checkpoint_bytes(), 100);
+  for (int hour = 1; hour <= 50; ++hour) {
+    estimator.add_bytes(++epoch, 10, now += 1h);
+    if (hour == 30) EXPECT_EQ(estimator.get_checkpoint_bytes(), 100);
+  }
+  EXPECT_EQ(estimator.get_checkpoint_bytes(), 10);
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing

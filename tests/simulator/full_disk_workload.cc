@@ -1,0 +1,96 @@
+#include "simulator/full_disk_workload.h"
+
+#include "simulator/final_checks.h"
+
+namespace epochstore::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using client::ContainerClient;
+
+constexpr int kCheckpointKeyCount = 16;
+constexpr size_t kValueBytes = size_t{32} << 10;
+constexpr uint64_t kFreeBytes = uint64_t{3} << 20;
+constexpr uint64_t kMaxManifestBytes = uint64_t{128} << 10;
+// Servers measure their free space, and free a released epoch, within this time.
+constexpr Duration kSettlingTime = 3s;
+
+Task<> set_free_bytes(TestEnvironment& environment, uint64_t byte_count) {
+  for (const ClusterNode* server : environment.cluster.list_servers()) {
+    SimulatedDisk& disk = server->get_node().get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes() + byte_count;
+  }
+  co_await environment.controller.sleep_for(kSettlingTime);
+}
+
+// A `key_count` of 0 deletes the object.
+Task<Status> commit_values(const ContainerClient& container, int key_count) {
+  const auto epoch = co_await container.get_next_epoch();
+  CO_RETURN_IF_ERROR(epoch);
+  const auto writer = co_await container.open_epoch(*epoch, {.run_id = "run", .independent = true});
+  CO_RETURN_IF_ERROR(writer);
+  if (key_count == 0) CO_RETURN_IF_ERROR(co_await (*writer)->delete_object("state"));
+  const std::string value(kValueBytes, 'v');
+  for (int index = 0; index < key_count; ++index) {
+    const auto object = co_await (*writer)->require_key_value("state");
+    CO_RETURN_IF_ERROR(object);
+    const std::string key = std::to_string(index);
+    CO_RETURN_IF_ERROR(co_await (*writer)->put(**object, key, value));
+  }
+  co_return get_status(co_await (*writer)->commit());
+}
+
+Task<> hold_snapshots(
+    SimulatedNode& node,
+    [[maybe_unused]] std::vector<std::shared_ptr<client::SnapshotReader>> snapshots) {
+  co_await node.sleep_for(24h);
+}
+
+// A reader pins each checkpoint until some are refused, and is then killed.
+Task<Status> leak_pins(TestEnvironment& environment, const ContainerClient& container) {
+  constexpr int kRefusalCount = 3;
+  ClientProcess& reader = *environment.readers.front();
+  const auto opened = co_await reader.open_container({container.get_id(), container.get_name()});
+  CO_RETURN_IF_ERROR(opened);
+  std::vector<std::shared_ptr<client::SnapshotReader>> snapshots;
+  for (int refusal_count = 0; refusal_count < kRefusalCount;) {
+    CO_RETURN_IF_ERROR(co_await commit_values(container, kCheckpointKeyCount));
+    const auto snapshot = co_await opened->acquire_snapshot({});
+    if (snapshot.status().code() == ErrorCode::kNoSpace) {
+      ++refusal_count;
+    } else {
+      CO_RETURN_IF_ERROR(snapshot);
+      snapshots.push_back(*snapshot);
+    }
+    co_await environment.controller.sleep_for(kSettlingTime);
+  }
+  reader.spawn(hold_snapshots(reader.get_node(), std::move(snapshots)));
+  reader.restart(CrashKind::kProcess);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> run_full_disk_workload(TestEnvironment& environment) {
+  const auto container = co_await environment.writers.front()->get_core().create_container(
+      "full", {.retain_count = 1});
+  CO_RETURN_IF_ERROR(container);
+  co_await set_free_bytes(environment, kFreeBytes);
+  CO_RETURN_IF_ERROR(co_await leak_pins(environment, *container));
+  const auto reopened =
+      co_await environment.readers.front()->open_container({container->get_id(), "full"});
+  CO_RETURN_IF_ERROR(reopened);
+  CO_RETURN_IF_ERROR(co_await reopened->acquire_snapshot({}));
+
+  // Spare files must have expired, or they would make room.
+  co_await environment.controller.sleep_for(
+      environment.scenario.cluster.settings.spare_segment_retention + 2 * kSettlingTime);
+  co_await set_free_bytes(environment, 0);
+  CO_RETURN_IF_ERROR(co_await commit_values(*container, 0));
+  co_await wait_for_freed_space(environment, kMaxManifestBytes);
+  co_await set_free_bytes(environment, kFreeBytes);
+  environment.count_event("full_disk_workloads");
+  co_return co_await commit_values(*container, kCheckpointKeyCount);
+}
+
+}  // namespace epochstore::simulation
