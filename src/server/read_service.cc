@@ -253,8 +253,8 @@ Task<Result<Buffer>> ReadService::read_item(const wire::ReadRequest& request, in
   }
   Result<RunList> runs = decode_region(item.region());
   CO_RETURN_IF_ERROR(runs);
-  Result<Buffer> data = co_await (*view)->read_chunk(
-      object, item.key(), *std::move(runs), request.fill_value(), /*may_omit_unwritten=*/true);
+  Result<Buffer> data =
+      co_await (*view)->read_chunk(object, item.key(), *std::move(runs), request.fill_value());
   if (!data.is_ok()) co_return convert_store_error(data.status());
   if (data->empty()) co_return Status(ErrorCode::kNotFound, "");
   co_return data;

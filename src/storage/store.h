@@ -91,10 +91,9 @@ class View {
   virtual ~View() = default;
 
   // Returns the data of `runs`, with the repeated `fill_value` where nothing is visible.
-  // With `may_omit_unwritten`, the result can be empty if all of it is the fill value.
+  // The result can be empty if all of it is the fill value.
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
-                                          std::string fill_value,
-                                          bool may_omit_unwritten = false) = 0;
+                                          std::string fill_value) = 0;
   // Returns one result per key; `keys` outlive the task. A value that is larger than `max_bytes`
   // is not read, and yields kLimitExceeded.
   virtual Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,

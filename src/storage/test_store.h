@@ -41,6 +41,15 @@ inline Batch make_put_batch(ReplicaId replica, EpochNumber epoch, uint32_t rank,
   return make_batch({replica.container, epoch, replica.group, {rank, 1, 0}}, records);
 }
 
+// Returns the `byte_count` bytes that a result of View::read_chunk() stands for.
+inline std::string expand_chunk(Buffer data, size_t byte_count, std::string_view fill_value) {
+  if (data.empty() && byte_count != 0) {
+    data = Buffer::allocate(byte_count);
+    fill_with_pattern(data, fill_value);
+  }
+  return std::string(data.view());
+}
+
 inline Digest compute_digest(const std::vector<Batch>& batches) {
   Digest digest;
   for (const Batch& batch : batches) digest.add_hash(batch.hash);

@@ -164,7 +164,8 @@ class Workload {
     const Result<Buffer> data =
         simulation_.run_task(view.read_chunk(object, key, runs, fill_value));
     RETURN_IF_ERROR(data);
-    EXPECT_TRUE(data->view() == expected) << "a chunk of object " << object.high << " differs";
+    EXPECT_TRUE(expand_chunk(*data, expected.size(), fill_value) == expected)
+        << "a chunk of object " << object.high << " differs";
     return {};
   }
 

@@ -45,7 +45,8 @@ void check_retained_views(simulation::Simulation& simulation, TestStore& store,
     const std::shared_ptr<View> reader = store->open_view(kReplica, view->first);
     const Result<Buffer> data = simulation.run_task(
         reader->read_chunk(kObject, encode_chunk_key(Shape{0}), {{0, kChunkBytes}}, "."));
-    EXPECT_TRUE(data->view() == view->second.data) << "epoch " << view->first;
+    EXPECT_TRUE(expand_chunk(*data, kChunkBytes, ".") == view->second.data)
+        << "epoch " << view->first;
   }
   EXPECT_EQ(store->get_retained_bytes(kContainer), expected_bytes);
 }

@@ -37,9 +37,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
-                                  std::string fill_value, bool may_omit_unwritten) override {
-    return source_.watch_for_damage(read_runs(object, std::move(key), std::move(runs),
-                                              std::move(fill_value), may_omit_unwritten));
+                                  std::string fill_value) override {
+    return source_.watch_for_damage(
+        read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
   }
   Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
                                                     std::span<const std::string_view> keys,
@@ -156,7 +156,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
-                                 std::string fill_value, bool may_omit_unwritten) {
+                                 std::string fill_value) {
     if (runs.empty()) co_return Buffer();
     const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
     KeyVersions versions = make_versions(object, key);
@@ -183,8 +183,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const Result<bool> is_written = co_await assemble_runs(object, versions, runs, fill_value,
                                                            output, AccessPattern::kSharedRead);
     CO_RETURN_IF_ERROR(is_written);
-    if (!*is_written && may_omit_unwritten) co_return Buffer();
-    if (!*is_written) fill_with_pattern(output, fill_value);
+    if (!*is_written) co_return Buffer();
     co_return output;
   }
 

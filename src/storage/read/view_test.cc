@@ -75,7 +75,8 @@ class ChunkFixture {
       for (const Run& run : regions[index]) {
         expected.append(contents_[epoch], run.offset, run.length);
       }
-      EXPECT_TRUE(results[index].is_ok() && results[index]->view() == expected)
+      EXPECT_TRUE(results[index].is_ok() &&
+                  expand_chunk(*results[index], expected.size(), ".") == expected)
           << "epoch " << epoch << ", read " << index;
     }
     return store.get_disk().get_read_bytes() - initial_bytes;

@@ -101,7 +101,8 @@ class Group {
   std::string read_array(EpochNumber view_epoch, Run run) {
     const auto view = stores[2]->open_view(kReplica, view_epoch);
     const Result<Buffer> data = simulation.run_task(view->read_chunk(kArray, "k", {run}, "f"));
-    return std::string(data.is_ok() ? data->view() : get_error_name(data.status().code()));
+    if (!data.is_ok()) return std::string(get_error_name(data.status().code()));
+    return expand_chunk(*data, run.length, "f");
   }
 
   // Returns the joined keys or the name of the error.
