@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/read/catalog_reader.h"
 #include "client/read/read_scheduler.h"
 #include "client/session/cleanup_tasks.h"
 #include "client/session/cluster_monitor.h"
@@ -29,6 +30,7 @@ struct Context {
   EpochTracker epochs;
   ServerPool read_links;
   ReadScheduler reads;
+  CatalogLister catalogs{*this};
   std::map<ContainerId, std::shared_ptr<ContainerState>> containers;
   CleanupTasks cleanup;
   TaskScope tasks;  // Background tasks that shutdown cancels.

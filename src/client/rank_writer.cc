@@ -164,11 +164,8 @@ Task<Status> RankWriter::delete_keys(WritableObject& object, std::span<const std
 
 void RankWriter::finish() {
   if (std::exchange(is_finished_, true) || session_->epoch->is_closed) return;
-  add_declarations();
-  context_.dispatcher.post([&context = context_, session = session_, digest = buffer_->flush(),
-                            writes = std::exchange(writes_, {})] {
-    context.epochs.finish_rank(*session, digest, writes);
-  });
+  declare_and_finish(context_,
+                     {session_, buffer_, list_declarations(), std::exchange(writes_, {})});
 }
 
 Task<Result<CommitResult>> RankWriter::observe_outcome() {

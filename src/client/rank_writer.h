@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/write/declarations.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
@@ -112,7 +113,7 @@ class RankWriter {
   Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
   Task<Result<Object>> redefine_lost_object(Object object);
   void declare_object(const Object& object);
-  void add_declarations();
+  std::vector<Declaration> list_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> update_attribute(std::string_view object_name, Record record);
   Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);

@@ -32,24 +32,14 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
     if (dependency->epoch <= min_epoch) break;
     if (auto declared = dependency->catalog.find_declared(name)) co_return *std::move(declared);
   }
-  if (min_epoch == 0) co_return ObjectState();
-  if (auto cached = session.catalog.find_committed(name, min_epoch)) co_return *std::move(cached);
+  CatalogCache& cache = session.container->catalog;
+  if (auto cached = cache.find_object(name, min_epoch)) co_return *std::move(cached);
 
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
-  const auto value = co_await context.reads.get_value(
-      context.dispatcher,
-      {session.container->id, min_epoch, /*is_lower_bound=*/true, kCatalogObject},
-      std::string(name));
-  CO_RETURN_IF_ERROR(value);
-  ObjectState state;
-  if (*value) {
-    auto spec = decode_catalog_entry(name, **value);
-    CO_RETURN_IF_ERROR(spec);
-    state = {true, *std::move(spec)};
-  }
-  session.catalog.cache_committed(name, min_epoch, state);
-  co_return state;
+  const CatalogVersion version{session.container->id, min_epoch, session.epoch};
+  co_return co_await session.catalog_reader.find_object(context, cache, version, name,
+                                                        rank.writer_count);
 }
 
 RankWriter::Object make_object(const RankSession& rank, std::string_view name,
@@ -213,16 +203,15 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
 
 // The check at seal and the visible entry depend only on the set of the ranks' last declarations.
 // A rank therefore declares when it finishes, and not at all if another rank has sent the same.
-void RankWriter::add_declarations() {
+std::vector<Declaration> RankWriter::list_declarations() {
+  EpochCatalog& shared_catalog = session_->epoch->catalog;
+  std::vector<Declaration> declarations;
   for (const auto& [name, entry] : catalog_) {
     const auto add_declaration = [&](RecordKind kind, const wire::CatalogValue& value) {
-      const std::string payload = value.SerializeAsString();
-      if (!session_->epoch->catalog.claim_record(make_record_identity(kind, {name, payload}))) {
-        return;
-      }
-      buffer_->add_record(
-          get_catalog_group(name, group_count_),
-          {.kind = kind, .object = kCatalogObject, .key = name, .payload = payload});
+      std::string payload = value.SerializeAsString();
+      if (!shared_catalog.claim_record(make_record_identity(kind, {name, payload}))) return;
+      if (kind == RecordKind::kPut) shared_catalog.record_final_spec(name, entry.object->array);
+      declarations.push_back({kind, name, std::move(payload)});
     };
     wire::CatalogValue value;
     *value.mutable_base() = encode_object_spec(entry.base);
@@ -233,6 +222,7 @@ void RankWriter::add_declarations() {
     if (entry.object->array == entry.base) value.clear_base();
     add_declaration(RecordKind::kPut, value);
   }
+  return declarations;
 }
 
 Task<Status> RankWriter::update_attribute(std::string_view object_name, Record record) {

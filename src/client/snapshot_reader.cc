@@ -94,14 +94,11 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_name("object name", name));
   if (epoch_ != 0) {
-    const auto value = co_await context_.reads.get_value(
-        context_.dispatcher, make_target(kCatalogObject), std::string(name));
-    CO_RETURN_IF_ERROR(value);
-    if (*value) {
-      auto spec = decode_catalog_entry(name, **value);
-      CO_RETURN_IF_ERROR(spec);
-      co_return ReadableObject{container_->get_data_id(name), *std::move(spec)};
-    }
+    Result<ObjectState> state = co_await catalog_reader_.find_object(
+        context_, container_->catalog, {container_->id, epoch_}, name);
+    CO_RETURN_IF_ERROR(state);
+    if (state->exists)
+      co_return ReadableObject{container_->get_data_id(name), std::move(state->array)};
   }
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);

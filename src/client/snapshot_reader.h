@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/read/catalog_reader.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 #include "epochstore/status.h"
@@ -72,6 +73,7 @@ class SnapshotReader {
   uint64_t pin_;
   EpochNumber epoch_ = 0;
   std::unique_ptr<LegacyView> legacy_view_;  // Null unless a release before 0.3.0 wrote the epoch.
+  mutable CatalogReader catalog_reader_;
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_release_confirmed_ = false;
 };

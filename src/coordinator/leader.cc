@@ -61,6 +61,11 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
     receive_relayed_batch(requester, request.relay_requests());
   } else if (request.has_heartbeat()) {
     answer_heartbeat(requester, request.heartbeat());
+  } else if (request.has_claim_declarations()) {
+    wire::Message response;
+    response.mutable_claim_declarations_response()->set_is_redundant(
+        !catalogs_.claim_declarations(request.claim_declarations()));
+    context_.connections.send_response(requester, response);
   } else if (context_.proposer.is_overloaded()) {
     context_.connections.close_overloaded_connection(requester.connection);
   } else if (request.has_register_server()) {
@@ -119,6 +124,11 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
           if (id.epoch != 0) leases_.record_progress(id);
           if (reply->has_take_over_response() || reply->join_epoch_response().is_active_process()) {
             active_runs_.record_activation(id.container);
+          }
+          if (reply->has_join_epoch_response()) {
+            wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
+            join.set_catalog_epoch(
+                catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
           }
           if (reply->has_pin_info()) pins_.record_pin(id.container, reply->pin_info().pin());
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
@@ -199,6 +209,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     pruner_.note_progress(container, group);
   });
   for (wire::SealReport& seal : *report.mutable_seals()) {
+    catalogs_.record_report(seal);
     commits_.handle_report(*server, std::move(seal));
   }
   if (report.is_heartbeat()) sessions_.request_directive(*server);
@@ -228,6 +239,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   sessions_.publish_changes(changes, has_map_changed);
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
+  catalogs_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
   acknowledge_relayed_batches();
   for (const EpochId& id : changes.decided_epochs) record_decision(id);

@@ -6,6 +6,7 @@
 #include "coordinator/commit/commit_driver.h"
 #include "coordinator/commit/digest_pruner.h"
 #include "coordinator/leader/active_run_monitor.h"
+#include "coordinator/leader/catalog_monitor.h"
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/pin_monitor.h"
 #include "coordinator/leader/stale_log_detector.h"
@@ -54,6 +55,7 @@ class Leader {
   DigestPruner pruner_;
   LeaseMonitor leases_;
   ActiveRunMonitor active_runs_{context_};
+  CatalogMonitor catalogs_{context_.state};
   PinMonitor pins_;
   MembershipDriver membership_;
   QueryService queries_;

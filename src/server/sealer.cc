@@ -19,35 +19,45 @@ bool replaces_any_base(const CatalogUpdate& update) {
   return value.ParseFromString(update.value) && value.replaces_any_base();
 }
 
-// Returns the message of the name's conflict, or an empty one. An error is a failed read.
-Task<Result<std::string>> check_name(storage::View& base, const CatalogUpdates::value_type& entry) {
+struct CatalogCheck {
+  std::string conflict;  // Empty if there is none.
+  bool has_change = false;
+};
+
+// An error is a failed read.
+Task<Result<CatalogCheck>> check_name(storage::View& base,
+                                      const CatalogUpdates::value_type& entry) {
   const auto& [name, updates] = entry;
   const Result<std::optional<Buffer>> value = co_await base.get_value(kCatalogObject, name);
-  if (value.status().code() == ErrorCode::kDataLost) {
-    if (std::ranges::all_of(updates, replaces_any_base))
-      co_return check_catalog_updates(name, {}, updates).message();
-    co_return fmt::format("the definition of object {} was lost after a rank had looked it up",
-                          quote_text(name));
-  }
-  CO_RETURN_IF_ERROR(value);
   std::optional<std::string> previous;
-  if (value->has_value()) previous.emplace((*value)->view());
-  co_return check_catalog_updates(name, previous, updates).message();
+  if (value.status().code() != ErrorCode::kDataLost) {
+    CO_RETURN_IF_ERROR(value);
+    if (value->has_value()) previous.emplace((*value)->view());
+  } else if (!std::ranges::all_of(updates, replaces_any_base)) {
+    co_return CatalogCheck{
+        fmt::format("the definition of object {} was lost after a rank had looked it up",
+                    quote_text(name)),
+        /*has_change=*/true};
+  }
+  co_return CatalogCheck{check_catalog_updates(name, previous, updates).message(),
+                         has_catalog_change(previous, updates)};
 }
 
 // Returns the first conflict in name order, so that all replicas report the same one.
-Task<Result<std::string>> find_catalog_conflict(std::shared_ptr<storage::View> base,
-                                                CatalogUpdates updates) {
+Task<Result<CatalogCheck>> check_catalog(std::shared_ptr<storage::View> base,
+                                         CatalogUpdates updates) {
+  bool has_change = false;
   for (auto entry = updates.begin(); entry != updates.end();) {
-    std::vector<Task<Result<std::string>>> checks;
+    std::vector<Task<Result<CatalogCheck>>> checks;
     for (; entry != updates.end() && checks.size() < kMaxConcurrentLookupCount; ++entry) {
       checks.push_back(check_name(*base, *entry));
     }
-    for (const Result<std::string>& conflict : co_await wait_for_all(std::move(checks))) {
-      if (!conflict.is_ok() || !conflict->empty()) co_return conflict;
+    for (const Result<CatalogCheck>& check : co_await wait_for_all(std::move(checks))) {
+      if (!check.is_ok() || !check->conflict.empty()) co_return check;
+      has_change |= check->has_change;
     }
   }
-  co_return std::string();
+  co_return CatalogCheck{.has_change = has_change};
 }
 
 }  // namespace
@@ -267,20 +277,20 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
 
   if (!state.verdict || state.verdict->digest != digest ||
       state.verdict->base_epoch != base_epoch) {
-    Result<std::string> conflict = std::string();
+    Result<CatalogCheck> check = CatalogCheck();
     if (CatalogUpdates updates = store.get_catalog_updates(replica, seal.epoch); !updates.empty()) {
-      conflict =
-          co_await find_catalog_conflict(store.open_view(replica, base_epoch), std::move(updates));
+      check = co_await check_catalog(store.open_view(replica, base_epoch), std::move(updates));
     }
-    if (!conflict.is_ok()) {
+    if (!check.is_ok()) {
       context_.increment_metric("failed_catalog_reads_total");
       seal.needs_retry = true;
       co_return report;
     }
-    state.verdict = {digest, base_epoch, *std::move(conflict)};
+    state.verdict = {digest, base_epoch, std::move(check->conflict), check->has_change};
   }
   report.set_is_complete(true);
   report.set_catalog_conflict(state.verdict->conflict);
+  report.set_has_catalog_change(state.verdict->has_change);
   co_return report;
 }
 

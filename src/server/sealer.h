@@ -33,6 +33,7 @@ class Sealer {
     Digest digest;
     EpochNumber base_epoch = 0;
     std::string conflict;
+    bool has_change = false;
   };
 
   struct GroupState {

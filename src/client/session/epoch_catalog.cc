@@ -4,21 +4,6 @@
 
 namespace epochstore::client {
 
-std::optional<ObjectState> EpochCatalog::find_committed(std::string_view name,
-                                                        EpochNumber min_epoch) const {
-  const std::scoped_lock lock(mutex_);
-  const auto lookup = lookups_.find(name);
-  if (lookup == lookups_.end() || lookup->second.min_epoch < min_epoch) return std::nullopt;
-  return lookup->second.state;
-}
-
-void EpochCatalog::cache_committed(std::string_view name, EpochNumber min_epoch,
-                                   ObjectState state) {
-  const std::scoped_lock lock(mutex_);
-  Lookup& lookup = lookups_[std::string(name)];
-  if (min_epoch >= lookup.min_epoch) lookup = {min_epoch, std::move(state)};
-}
-
 std::optional<ObjectState> EpochCatalog::find_declared(std::string_view name) const {
   const std::scoped_lock lock(mutex_);
   const auto declaration = declarations_.find(name);
@@ -58,6 +43,16 @@ void EpochCatalog::update_spec(std::string_view name, const std::optional<ArrayS
 void EpochCatalog::record_deletion(std::string_view name, bool was_user) {
   const std::scoped_lock lock(mutex_);
   declarations_[std::string(name)].user_count -= was_user ? 1 : 0;
+}
+
+void EpochCatalog::record_final_spec(std::string_view name, const std::optional<ArraySpec>& array) {
+  const std::scoped_lock lock(mutex_);
+  final_states_[std::string(name)] = {true, array};
+}
+
+ObjectStates EpochCatalog::take_final_states() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(final_states_, {});
 }
 
 bool EpochCatalog::claim_record(std::string identity) {

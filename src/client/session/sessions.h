@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/read/catalog_reader.h"
 #include "client/session/epoch_catalog.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
@@ -29,6 +30,7 @@ struct ContainerState {
   std::atomic<EpochNumber> observed_epoch = 0;
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
+  mutable CatalogCache catalog;
 
   bool is_upgraded() const { return last_legacy_epoch != 0; }
   ObjectId get_data_id(std::string_view object_name) const {
@@ -66,6 +68,7 @@ struct EpochSession {
   const std::shared_ptr<ContainerState> container;
   const EpochNumber epoch;
   EpochCatalog catalog;
+  CatalogReader catalog_reader;
   // The epoch is decided, or cannot commit because a rank of this client will never finish.
   std::atomic<bool> is_closed = false;
   std::atomic<bool> has_progress = false;  // Since the last heartbeat.

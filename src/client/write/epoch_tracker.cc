@@ -195,6 +195,10 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
   if (response.is_ok() && !join->is_abandoned) {
     const wire::JoinEpochResponse& body = response->message.join_epoch_response();
     join->container->observe_epoch(body.highest_committed_epoch());
+    if (body.has_catalog_epoch()) {
+      join->container->catalog.set_unchanged_range(body.catalog_epoch(),
+                                                   body.highest_committed_epoch());
+    }
     if (!join->container->base_epoch) join->container->base_epoch = body.highest_committed_epoch();
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
@@ -346,7 +350,16 @@ Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
 }
 
 void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> outcome) {
-  if (outcome.is_ok()) session.container->record_commit(session.epoch);
+  ContainerState& container = *session.container;
+  if (outcome.is_ok()) {
+    for (auto& [name, state] : session.catalog.take_final_states()) {
+      container.catalog.add_object(name, session.epoch, std::move(state));
+    }
+    container.record_commit(session.epoch);
+  } else {
+    // The cause may be a lost catalog entry, which no commit announces.
+    container.catalog.clear_entries();
+  }
   session.outcome = std::move(outcome);
   session.is_closed = true;
   open_epochs_.erase({session.container->id, session.epoch});

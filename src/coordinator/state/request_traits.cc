@@ -38,6 +38,8 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
       return describe_read(kReadOnly, request.wait_for_epoch().container());
     case Message::kListPins:
       return describe_read(kReadOnly, request.list_pins().container());
+    case Message::kClaimDeclarations:
+      return describe_read(kReadWrite, request.claim_declarations().container());
     case Message::kAcquirePin:
       return describe_write(kReadOnly, request.acquire_pin().container());
     case Message::kReleasePin:

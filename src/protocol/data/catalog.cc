@@ -242,4 +242,15 @@ Status check_catalog_updates(std::string_view name, const std::optional<std::str
   return {};
 }
 
+bool has_catalog_change(const std::optional<std::string>& previous,
+                        std::span<const CatalogUpdate> updates) {
+  if (!previous) return true;
+  const Result<CatalogChange> committed = decode_catalog_change({}, *previous);
+  return !committed.is_ok() || std::ranges::any_of(updates, [&](const CatalogUpdate& update) {
+    if (update.value == *previous) return false;
+    const Result<CatalogChange> change = decode_catalog_change({}, update.value);
+    return !change.is_ok() || change->spec != committed->spec;
+  });
+}
+
 }  // namespace epochstore

@@ -40,5 +40,8 @@ struct CatalogUpdate {
 // previous committed epoch. Fails with kConflict.
 Status check_catalog_updates(std::string_view name, const std::optional<std::string>& previous,
                              std::span<const CatalogUpdate> updates);
+// Whether any of `updates` deletes the object or declares something other than `previous`.
+bool has_catalog_change(const std::optional<std::string>& previous,
+                        std::span<const CatalogUpdate> updates);
 
 }  // namespace epochstore

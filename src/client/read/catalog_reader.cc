@@ -1,0 +1,96 @@
+#include "client/read/catalog_reader.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "client/read/key_lister.h"
+#include "protocol/data/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+// A listing costs a request to about every second server, so a caller that opens only a few objects
+// looks them up. All ranks of a large job would send those lookups to the same three servers.
+constexpr size_t kMaxLookupCount = 3;
+constexpr uint32_t kMaxLookupRankCount = 16;
+constexpr uint32_t kMaxListedObjectCount = 8192;
+constexpr size_t kMaxRecentRequestCount = 8;
+
+ReadTarget make_catalog_target(const CatalogVersion& version) {
+  return {version.container, version.epoch, /*is_lower_bound=*/version.open_epoch != 0,
+          kCatalogObject};
+}
+
+}  // namespace
+
+struct CatalogLister::Request {
+  CatalogVersion version;
+  CatalogListing listing;
+  bool is_awaited = true;
+  Notifier on_change;
+  std::unique_ptr<Timer> timer;
+  TaskScope task;
+
+  void end_wait() {
+    is_awaited = false;
+    on_change.notify_all();
+  }
+};
+
+Task<Result<CatalogListing>> CatalogLister::get_listing(CatalogVersion version) {
+  const auto found = std::ranges::find(recent_requests_, version, &Request::version);
+  const bool is_new = found == recent_requests_.end();
+  const std::shared_ptr<Request> request = is_new ? std::make_shared<Request>(version) : *found;
+  if (is_new) {
+    if (recent_requests_.size() == kMaxRecentRequestCount) recent_requests_.pop_front();
+    recent_requests_.push_back(request);
+    // Long enough for the listing to bypass a silent server.
+    request->timer = context_.runtime.start_timer(2 * context_.cluster.settings.suspect_timeout,
+                                                  [&pending = *request] { pending.end_wait(); });
+    request->task.spawn(run_request(*request));
+  }
+  if (request->is_awaited) co_await request->on_change.wait();
+  co_return request->listing;
+}
+
+Task<> CatalogLister::run_request(Request& request) {
+  context_.runtime.get_metrics().increment("client_catalog_listings_total");
+  auto page = co_await list_key_page(context_, make_catalog_target(request.version),
+                                     list_all_groups(context_),
+                                     {.limit = kMaxListedObjectCount, .include_values = true});
+  if (page.is_ok()) request.listing = std::make_shared<Page<KeyValuePair>>(*std::move(page));
+  // A waiter can destroy the request, and with it this task.
+  request.timer = context_.runtime.start_timer({}, [&request] { request.end_wait(); });
+}
+
+Task<Result<ObjectState>> CatalogReader::find_object(Context& context, CatalogCache& cache,
+                                                     CatalogVersion version, std::string_view name,
+                                                     uint32_t rank_count) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(version_, version) != version) {
+    lookup_count_ = 0;
+    listing_ = nullptr;
+  }
+  CatalogListing listing = listing_;
+  const bool should_list = ++lookup_count_ > kMaxLookupCount || rank_count > kMaxLookupRankCount;
+  lock.unlock();
+
+  if (!listing && should_list) {
+    auto result = co_await context.dispatcher.call(context.catalogs.get_listing(version));
+    CO_RETURN_IF_ERROR(result);
+    listing = *std::move(result);
+    if (listing) cache.add_listing(version.epoch, listing);
+    const std::scoped_lock listing_lock(mutex_);
+    if (version_ == version) listing_ = listing;
+  }
+  if (auto state = find_listed_object(listing, name)) co_return *std::move(state);
+
+  const auto value = co_await context.reads.get_value(
+      context.dispatcher, make_catalog_target(version), std::string(name));
+  CO_RETURN_IF_ERROR(value);
+  Result<ObjectState> state = decode_object_state(name, *value);
+  if (state.is_ok()) cache.add_object(name, version.epoch, *state);
+  co_return state;
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string_view>
+
+#include "client/session/catalog_cache.h"
+#include "common/identifiers.h"
+#include "common/task.h"
+
+namespace epochstore::client {
+
+struct Context;
+
+// The catalog of one container at one epoch; see wire::ReadView.
+struct CatalogVersion {
+  ContainerId container;
+  EpochNumber epoch = 0;
+  // 0 for a snapshot. Otherwise the open epoch that needs the catalog, for which `epoch` is a lower
+  // bound. Open epochs share no listing, since a stale one can be the cause of an abort.
+  EpochNumber open_epoch = 0;
+
+  bool operator==(const CatalogVersion&) const = default;
+};
+
+// Lists catalogs, once for all callers that ask for the same version. Used on the loop only.
+class CatalogLister {
+ public:
+  explicit CatalogLister(Context& context) : context_(context) {}
+
+  // Returns null if the listing fails or is slow. It needs every group, so the lookup of one name
+  // can still succeed.
+  Task<Result<CatalogListing>> get_listing(CatalogVersion version);
+
+ private:
+  struct Request;
+
+  Task<> run_request(Request& request);
+
+  Context& context_;
+  std::deque<std::shared_ptr<Request>> recent_requests_;
+};
+
+// Looks objects up on the servers, for one snapshot or one epoch. After a few lookups it lists the
+// catalog instead, so that opening hundreds of arrays takes a few round trips. Thread-safe.
+class CatalogReader {
+ public:
+  // `rank_count` ranks are expected to make the same lookup. What it reads is added to `cache`.
+  Task<Result<ObjectState>> find_object(Context& context, CatalogCache& cache,
+                                        CatalogVersion version, std::string_view name,
+                                        uint32_t rank_count = 1);
+
+ private:
+  std::mutex mutex_;
+  CatalogVersion version_;  // Of the next two fields.
+  size_t lookup_count_ = 0;
+  CatalogListing listing_;
+};
+
+}  // namespace epochstore::client

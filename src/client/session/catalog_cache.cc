@@ -1,0 +1,71 @@
+#include "client/session/catalog_cache.h"
+
+#include <algorithm>
+
+#include "client/array/object_metadata.h"
+#include "common/error.h"
+
+namespace epochstore::client {
+namespace {
+
+constexpr size_t kMaxEntryCount = 65'536;
+
+}  // namespace
+
+Result<ObjectState> decode_object_state(std::string_view name,
+                                        const std::optional<std::string>& value) {
+  if (!value) return ObjectState();
+  auto spec = decode_catalog_entry(name, *value);
+  RETURN_IF_ERROR(spec);
+  return ObjectState{true, *std::move(spec)};
+}
+
+std::optional<ObjectState> find_listed_object(const CatalogListing& listing,
+                                              std::string_view name) {
+  if (!listing || (listing->next_start_key && name >= *listing->next_start_key)) {
+    return std::nullopt;
+  }
+  const auto entry = std::ranges::lower_bound(listing->entries, name, {}, &KeyValuePair::key);
+  if (entry == listing->entries.end() || entry->key != name) return ObjectState();
+  Result<ObjectState> state = decode_object_state(name, entry->value);
+  return state.is_ok() ? std::optional(*std::move(state)) : std::nullopt;
+}
+
+std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
+                                                     EpochNumber min_epoch) const {
+  const std::scoped_lock lock(mutex_);
+  if (min_epoch <= last_unchanged_epoch_) min_epoch = std::min(min_epoch, first_unchanged_epoch_);
+  if (min_epoch == 0) return ObjectState();
+  const auto entry = entries_.find(name);
+  if (entry != entries_.end() && entry->second.epoch >= min_epoch) return entry->second.state;
+  return listing_epoch_ >= min_epoch ? find_listed_object(listing_, name) : std::nullopt;
+}
+
+void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectState state) {
+  const std::scoped_lock lock(mutex_);
+  if (entries_.size() == kMaxEntryCount) entries_.clear();
+  Entry& entry = entries_[std::string(name)];
+  if (epoch >= entry.epoch) entry = {epoch, std::move(state)};
+}
+
+void CatalogCache::add_listing(EpochNumber epoch, CatalogListing listing) {
+  const std::scoped_lock lock(mutex_);
+  if (epoch < listing_epoch_) return;
+  listing_epoch_ = epoch;
+  listing_ = std::move(listing);
+}
+
+void CatalogCache::set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (last_epoch <= last_unchanged_epoch_) return;
+  if (first_epoch > last_unchanged_epoch_) first_unchanged_epoch_ = first_epoch;
+  last_unchanged_epoch_ = last_epoch;
+}
+
+void CatalogCache::clear_entries() {
+  const std::scoped_lock lock(mutex_);
+  entries_.clear();
+  listing_ = nullptr;
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+
+namespace epochstore::client {
+
+struct ObjectState {
+  bool exists = false;
+  std::optional<ArraySpec> array;  // Empty for a key-value object.
+};
+using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
+
+// `value` is the catalog entry of `name`, or empty if there is none.
+Result<ObjectState> decode_object_state(std::string_view name,
+                                        const std::optional<std::string>& value);
+
+// The first page of a container's catalog, with encoded values.
+using CatalogListing = std::shared_ptr<const Page<KeyValuePair>>;
+
+// Returns nothing if `listing` is null, ends before `name`, or has a malformed entry for it.
+std::optional<ObjectState> find_listed_object(const CatalogListing& listing, std::string_view name);
+
+// What one client knows of a container's committed catalog. Each entry has an epoch, and is the
+// object's state at that epoch or a later one. Thread-safe.
+class CatalogCache {
+ public:
+  // Returns the object's state at `min_epoch` or a later epoch, if it is known.
+  std::optional<ObjectState> find_object(std::string_view name, EpochNumber min_epoch) const;
+
+  void add_object(std::string_view name, EpochNumber epoch, ObjectState state);
+  void add_listing(EpochNumber epoch, CatalogListing listing);
+  // The catalog is the same at all epochs from `first_epoch` to `last_epoch`.
+  void set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch);
+  void clear_entries();
+
+ private:
+  struct Entry {
+    EpochNumber epoch = 0;
+    ObjectState state;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Entry, std::less<>> entries_;
+  CatalogListing listing_;
+  EpochNumber listing_epoch_ = 0;
+  EpochNumber first_unchanged_epoch_ = 0;
+  EpochNumber last_unchanged_epoch_ = 0;
+};
+
+}  // namespace epochstore::client

@@ -1,0 +1,77 @@
+#include "client/write/declarations.h"
+
+#include "client/context.h"
+#include "client/write/rank_buffer.h"
+#include "common/coding.h"
+#include "common/hash.h"
+#include "protocol/data/placement.h"
+
+namespace epochstore::client {
+namespace {
+
+// Within either limit, redundant declarations cost less than a round trip to the leader.
+constexpr uint32_t kMaxUnclaimedWriterCount = 4;
+constexpr size_t kMaxUnclaimedRecordCount = 256;
+
+Hash128 compute_fingerprint(const std::vector<Declaration>& declarations) {
+  std::string bytes;
+  for (const auto& [kind, name, value] : declarations) {
+    bytes += static_cast<char>(kind);
+    append_length_prefixed(bytes, name);
+    append_length_prefixed(bytes, value);
+  }
+  return compute_hash128(bytes);
+}
+
+void add_declarations(const Context& context, const FinishingRank& rank) {
+  for (const auto& [kind, name, value] : rank.declarations) {
+    rank.buffer->add_record(
+        get_catalog_group(name, context.monitor.get_group_count()),
+        {.kind = kind, .object = kCatalogObject, .key = name, .payload = value});
+  }
+}
+
+Task<> claim_and_finish(Context& context, FinishingRank rank) {
+  EpochSession& epoch = *rank.session->epoch;
+  const Hash128 fingerprint = compute_fingerprint(rank.declarations);
+  wire::Message request;
+  wire::ClaimDeclarationsRequest& claim = *request.mutable_claim_declarations();
+  claim.set_container(epoch.container->id.value);
+  claim.set_epoch(epoch.epoch);
+  claim.set_session(rank.session->id);
+  claim.set_fingerprint_high(fingerprint.high);
+  claim.set_fingerprint_low(fingerprint.low);
+
+  ++epoch.server_wait_count;
+  const Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kClaimDeclarationsResponse);
+  --epoch.server_wait_count;
+  if (response.is_ok() && response->message.claim_declarations_response().is_redundant()) {
+    context.runtime.get_metrics().increment("client_omitted_declarations_total",
+                                            static_cast<double>(rank.declarations.size()));
+  } else {
+    add_declarations(context, rank);
+  }
+  context.epochs.finish_rank(*rank.session, rank.buffer->flush(), rank.writes);
+}
+
+}  // namespace
+
+void declare_and_finish(Context& context, FinishingRank rank) {
+  const uint32_t writer_count = rank.session->writer_count;
+  if (writer_count > kMaxUnclaimedWriterCount &&
+      writer_count * rank.declarations.size() > kMaxUnclaimedRecordCount) {
+    rank.buffer->flush();
+    context.dispatcher.post([&context, rank = std::move(rank)]() mutable {
+      context.write_buffer.forward_batches();
+      context.tasks.spawn(claim_and_finish(context, std::move(rank)));
+    });
+    return;
+  }
+  add_declarations(context, rank);
+  context.dispatcher.post(
+      [&context, session = rank.session, digest = rank.buffer->flush(),
+       writes = std::move(rank.writes)] { context.epochs.finish_rank(*session, digest, writes); });
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/write/rank_writes.h"
+#include "protocol/data/record.h"
+
+namespace epochstore::client {
+
+struct Context;
+struct RankSession;
+class RankBuffer;
+
+// A catalog record.
+struct Declaration {
+  RecordKind kind;
+  std::string name;
+  std::string value;  // An encoded CatalogValue.
+};
+
+// A rank that has written everything except its declarations.
+struct FinishingRank {
+  std::shared_ptr<RankSession> session;
+  std::shared_ptr<RankBuffer> buffer;
+  std::vector<Declaration> declarations;
+  RankWrites writes;
+};
+
+// Sends the rank's staged records and its declarations, and finishes it. In a large job it omits
+// the declarations if the leader knows another rank that sends the same ones; the epoch cannot
+// commit without that rank. Runs on the caller's side, and does not block.
+void declare_and_finish(Context& context, FinishingRank rank);
+
+}  // namespace epochstore::client
