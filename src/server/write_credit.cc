@@ -1,84 +1,186 @@
 #include "server/write_credit.h"
 
 namespace epochstore::server {
+namespace {
 
-Completion<bool> WriteCredit::acquire_credit(uint64_t connection_id, size_t byte_count) {
-  Completion<bool> completion;
-  if (queue_.empty() && has_capacity(byte_count)) {
-    add_grant(connection_id, byte_count);
-    completion.make_callback()(true);
-  } else {
-    context_.increment_metric("write_credit_waits_total");
-    accounts_[connection_id].waiters[next_ticket_] = {byte_count, completion.make_callback()};
-    queue_[next_ticket_++] = connection_id;
+// Competing senders share the window in this many grants, so that a late one idles no link.
+constexpr size_t kGrantsPerWindow = 6;
+// Smaller frames cost more CPU per byte.
+constexpr size_t kMinGrantBytes = size_t{32} << 10;
+// A grant that takes this many times its expected latency is held up by its sender or by a
+// retransmission timeout, and not by this link.
+constexpr size_t kOverdueLatencyFactor = 3;
+// Above the size of pings and credit requests.
+constexpr uint64_t kMinProgressBytes = 1024;
+
+}  // namespace
+
+Completion<std::optional<size_t>> WriteCredit::acquire_credit(const InboundConnection& connection,
+                                                              size_t min_bytes, size_t max_bytes) {
+  Completion<std::optional<size_t>> completion;
+  if (queue_.empty()) {
+    if (const std::optional<size_t> byte_count = choose_grant_bytes(min_bytes, max_bytes)) {
+      add_grant(connection, *byte_count);
+      completion.make_callback()(byte_count);
+      return completion;
+    }
+    backlog_start_time_ = context_.runtime.get_time();
   }
+  context_.increment_metric("write_credit_waits_total");
+  waiters_[{connection.id, next_ticket_}] = {&connection, min_bytes, max_bytes,
+                                             completion.make_callback()};
+  queue_[next_ticket_++] = connection.id;
+  if (window_ != nullptr && !overdue_timer_) start_overdue_timer();
   return completion;
 }
 
 bool WriteCredit::consume_credit(uint64_t connection_id, size_t byte_count) {
-  const auto account = accounts_.find(connection_id);
-  if (account == accounts_.end()) return false;
-  std::list<Grant>& grants = account->second.grants;
-  while (byte_count != 0 && !grants.empty()) {
-    const size_t consumed_bytes = std::min(byte_count, grants.front().byte_count);
-    byte_count -= consumed_bytes;
-    granted_bytes_ -= consumed_bytes;
-    grants.front().byte_count -= consumed_bytes;
-    if (grants.front().byte_count == 0) grants.pop_front();
+  if (window_ != nullptr) {
+    const Time now = context_.runtime.get_time();
+    const auto grant = find_oldest_grant(connection_id);
+    window_->record_delivery(
+        now, byte_count,
+        grant == grants_.end() ? Duration::zero() : now - grant->second.grant_time);
   }
-  return byte_count == 0;
+  return subtract_credit(connection_id, byte_count) == 0;
+}
+
+void WriteCredit::return_credit(uint64_t connection_id, size_t byte_count) {
+  subtract_credit(connection_id, byte_count);
 }
 
 void WriteCredit::remove_connection(uint64_t connection_id) {
-  auto account = accounts_.extract(connection_id);
-  if (account.empty()) return;
-  for (const Grant& grant : account.mapped().grants) granted_bytes_ -= grant.byte_count;
-  for (const auto& [ticket, waiter] : account.mapped().waiters) queue_.erase(ticket);
-  for (auto& [ticket, waiter] : account.mapped().waiters) waiter.on_result(false);
+  subtract_credit(connection_id, granted_bytes_);
+  std::vector<Callback<std::optional<size_t>>> callbacks;
+  for (auto waiter = waiters_.lower_bound({connection_id, 0});
+       waiter != waiters_.end() && waiter->first.first == connection_id;
+       waiter = waiters_.erase(waiter)) {
+    queue_.erase(waiter->first.second);
+    if (queue_.empty()) backlog_time_ += context_.runtime.get_time() - backlog_start_time_;
+    callbacks.push_back(std::move(waiter->second.on_result));
+  }
+  for (auto& on_result : callbacks) on_result(std::nullopt);
   admit_waiters();
 }
 
 void WriteCredit::admit_waiters() {
   while (!queue_.empty()) {
     const auto [ticket, connection_id] = *queue_.begin();
-    auto& waiters = accounts_.at(connection_id).waiters;
-    if (!has_capacity(waiters.at(ticket).byte_count)) return;
-    Waiter waiter = std::move(waiters.extract(ticket).mapped());
-    queue_.erase(ticket);
-    add_grant(connection_id, waiter.byte_count);
-    waiter.on_result(true);
+    const auto entry = waiters_.find({connection_id, ticket});
+    const auto byte_count = choose_grant_bytes(entry->second.min_bytes, entry->second.max_bytes);
+    if (!byte_count) return;
+    Waiter waiter = std::move(waiters_.extract(entry).mapped());
+    queue_.erase(queue_.begin());
+    if (queue_.empty()) backlog_time_ += context_.runtime.get_time() - backlog_start_time_;
+    add_grant(*waiter.connection, *byte_count);
+    waiter.on_result(byte_count);
   }
 }
 
 void WriteCredit::expire_grants() {
-  // Credit that keeps the buffer empty while others wait is reclaimed sooner.
-  const bool is_starving = !queue_.empty() && get_buffered_bytes_() == 0;
-  const Time cutoff =
-      context_.runtime.get_time() -
-      (is_starving ? context_.settings.heartbeat_interval : context_.settings.suspect_timeout);
-  for (auto& [connection_id, account] : accounts_) {
-    while (!account.grants.empty() && account.grants.front().time <= cutoff) {
+  const Time now = context_.runtime.get_time();
+  // Credit whose memory keeps the buffer empty while others wait is reclaimed sooner.
+  const bool is_starving = !queue_.empty() && get_buffered_bytes_() == 0 &&
+                           granted_bytes_ > context_.limits.write_bytes / 2;
+  const Duration timeout =
+      is_starving ? context_.settings.heartbeat_interval : context_.settings.suspect_timeout;
+  for (auto next = grants_.begin(); next != grants_.end();) {
+    const auto entry = next++;
+    Grant& grant = entry->second;
+    const uint64_t received_bytes = grant.connection->channel->get_received_bytes();
+    if (received_bytes >= grant.received_bytes + kMinProgressBytes) {
+      grant.received_bytes = received_bytes;
+      grant.progress_time = now;
+    } else if (now - grant.progress_time >= timeout) {
       context_.increment_metric("write_credit_expirations_total");
-      granted_bytes_ -= account.grants.front().byte_count;
-      account.grants.pop_front();
+      reduce_grant(entry, grant.byte_count);
     }
   }
-  std::erase_if(accounts_, [](const auto& entry) {
-    return entry.second.grants.empty() && entry.second.waiters.empty();
-  });
   admit_waiters();
 }
 
-bool WriteCredit::has_capacity(size_t byte_count) const {
-  // The second case admits a request above the budget, one at a time.
-  return get_buffered_bytes_() + granted_bytes_ + byte_count <= context_.limits.write_bytes ||
-         (granted_bytes_ == 0 && !is_congested());
+Duration WriteCredit::get_backlog_time() const {
+  return queue_.empty() ? backlog_time_
+                        : backlog_time_ + (context_.runtime.get_time() - backlog_start_time_);
 }
 
-void WriteCredit::add_grant(uint64_t connection_id, size_t byte_count) {
+std::optional<size_t> WriteCredit::choose_grant_bytes(size_t min_bytes, size_t max_bytes) const {
+  size_t byte_count = max_bytes;
+  if (window_ != nullptr) {
+    const size_t window_bytes = window_->get_bytes();
+    if (transit_bytes_ >= window_bytes) return std::nullopt;
+    const size_t share_count =
+        std::clamp<size_t>(grants_.size() + queue_.size(), 1, kGrantsPerWindow);
+    byte_count =
+        std::clamp(std::max(window_bytes / share_count, kMinGrantBytes), min_bytes, max_bytes);
+  }
+  // The second case admits a request above the budget, one at a time.
+  const bool has_memory =
+      get_buffered_bytes_() + granted_bytes_ + byte_count <= context_.limits.write_bytes ||
+      (granted_bytes_ == 0 && !is_congested());
+  return has_memory ? std::optional(byte_count) : std::nullopt;
+}
+
+void WriteCredit::add_grant(const InboundConnection& connection, size_t byte_count) {
   if (byte_count == 0) return;
-  accounts_[connection_id].grants.push_back({byte_count, context_.runtime.get_time()});
+  const Time now = context_.runtime.get_time();
+  Grant& grant = grants_[{connection.id, next_ticket_++}];
+  grant = {.connection = &connection,
+           .byte_count = byte_count,
+           .grant_time = now,
+           .progress_time = now,
+           .received_bytes = connection.channel->get_received_bytes()};
   granted_bytes_ += byte_count;
+  if (window_ == nullptr) return;
+  // Batches larger than the window are transferred two at a time, so that their pauses overlap.
+  const size_t half_window_bytes = (window_->get_bytes() + 1) / 2;
+  grant.window_bytes = std::min(byte_count, half_window_bytes);
+  transit_bytes_ += grant.window_bytes;
+  grant.due_time = now + Duration(kOverdueLatencyFactor * window_->get_expected_latency() *
+                                  byte_count / grant.window_bytes);
+}
+
+WriteCredit::Grants::iterator WriteCredit::find_oldest_grant(uint64_t connection_id) {
+  const auto grant = grants_.lower_bound({connection_id, 0});
+  return grant != grants_.end() && grant->first.first == connection_id ? grant : grants_.end();
+}
+
+size_t WriteCredit::subtract_credit(uint64_t connection_id, size_t byte_count) {
+  while (byte_count != 0) {
+    const auto grant = find_oldest_grant(connection_id);
+    if (grant == grants_.end()) break;
+    const size_t covered_bytes = std::min(byte_count, grant->second.byte_count);
+    byte_count -= covered_bytes;
+    reduce_grant(grant, covered_bytes);
+  }
+  return byte_count;
+}
+
+void WriteCredit::reduce_grant(Grants::iterator entry, size_t byte_count) {
+  Grant& grant = entry->second;
+  granted_bytes_ -= byte_count;
+  grant.byte_count -= byte_count;
+  const size_t window_bytes = std::min(grant.window_bytes, grant.byte_count);
+  transit_bytes_ -= std::exchange(grant.window_bytes, window_bytes) - window_bytes;
+  if (grant.byte_count == 0) grants_.erase(entry);
+}
+
+void WriteCredit::start_overdue_timer() {
+  overdue_timer_ = context_.runtime.start_timer(DeliveryWindow::kTargetDelay, [this] {
+    overdue_timer_.reset();
+    release_overdue_grants();
+    admit_waiters();
+    if (!queue_.empty()) start_overdue_timer();
+  });
+}
+
+void WriteCredit::release_overdue_grants() {
+  const Time now = context_.runtime.get_time();
+  for (auto& [key, grant] : grants_) {
+    if (grant.window_bytes == 0 || now < grant.due_time) continue;
+    context_.increment_metric("write_credit_overdue_grants_total");
+    transit_bytes_ -= std::exchange(grant.window_bytes, 0);
+  }
 }
 
 }  // namespace epochstore::server

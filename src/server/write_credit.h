@@ -1,24 +1,30 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
+#include <optional>
 
-#include "server/context.h"
+#include "protocol/rpc/delivery_window.h"
+#include "server/inbound_connection.h"
 
 namespace epochstore::server {
 
-// Grants write credit in FIFO order, so that unused credit plus the buffered bytes stay
-// within Limits::write_bytes.
+// Grants write credit in FIFO order. Unused credit stays within the delivery window of the server's
+// link, and together with the buffered bytes within Limits::write_bytes.
 class WriteCredit {
  public:
-  WriteCredit(ServerContext& context, std::function<size_t()> get_buffered_bytes)
-      : context_(context), get_buffered_bytes_(std::move(get_buffered_bytes)) {}
+  // Without a `window`, only memory limits the credit.
+  WriteCredit(ServerContext& context, std::function<size_t()> get_buffered_bytes,
+              DeliveryWindow* window = nullptr)
+      : context_(context), get_buffered_bytes_(std::move(get_buffered_bytes)), window_(window) {}
 
-  // The result is false if the connection closed first. A `byte_count` of 0 only waits its turn.
-  Completion<bool> acquire_credit(uint64_t connection_id, size_t byte_count);
-  // Returns whether the connection's credit covered `byte_count`.
+  // Grants `min_bytes` to `max_bytes`. The result is empty if the connection closed first. A
+  // request for 0 bytes only waits its turn.
+  Completion<std::optional<size_t>> acquire_credit(const InboundConnection& connection,
+                                                   size_t min_bytes, size_t max_bytes);
+  // Records the arrival of a write. Returns whether the connection's credit covered it.
   bool consume_credit(uint64_t connection_id, size_t byte_count);
+  void return_credit(uint64_t connection_id, size_t byte_count);
   // Whether a write without credit must wait its turn before it is acknowledged.
   bool is_congested() const { return get_buffered_bytes_() > context_.limits.write_bytes / 2; }
   void remove_connection(uint64_t connection_id);
@@ -27,29 +33,51 @@ class WriteCredit {
   // Called every heartbeat_interval.
   void expire_grants();
 
+  // The total time during which a request has been waiting.
+  Duration get_backlog_time() const;
+
  private:
   struct Grant {
+    const InboundConnection* connection = nullptr;
     size_t byte_count = 0;
-    Time time;
+    size_t window_bytes = 0;  // Its share of `transit_bytes_`; 0 once it is overdue.
+    Time grant_time;
+    Time due_time;
+    Time progress_time;
+    uint64_t received_bytes = 0;  // By the connection, at `progress_time`.
   };
   struct Waiter {
-    size_t byte_count = 0;
-    Callback<bool> on_result;
+    const InboundConnection* connection = nullptr;
+    size_t min_bytes = 0;
+    size_t max_bytes = 0;
+    Callback<std::optional<size_t>> on_result;
   };
-  struct Account {
-    std::list<Grant> grants;             // Oldest first.
-    std::map<uint64_t, Waiter> waiters;  // By ticket.
-  };
+  using Key = std::pair<uint64_t, uint64_t>;  // Connection id and ticket.
+  using Grants = std::map<Key, Grant>;
 
-  bool has_capacity(size_t byte_count) const;
-  void add_grant(uint64_t connection_id, size_t byte_count);
+  // Returns the size of the grant, or nothing if the request has to wait.
+  std::optional<size_t> choose_grant_bytes(size_t min_bytes, size_t max_bytes) const;
+  void add_grant(const InboundConnection& connection, size_t byte_count);
+  // Returns grants_.end() if the connection has no credit.
+  Grants::iterator find_oldest_grant(uint64_t connection_id);
+  // Returns the bytes that the connection's credit did not cover.
+  size_t subtract_credit(uint64_t connection_id, size_t byte_count);
+  void reduce_grant(Grants::iterator entry, size_t byte_count);
+  void start_overdue_timer();
+  void release_overdue_grants();
 
   ServerContext& context_;
   std::function<size_t()> get_buffered_bytes_;
-  std::map<uint64_t, Account> accounts_;  // By connection id; idle ones are removed.
-  std::map<uint64_t, uint64_t> queue_;    // From ticket to connection id.
+  DeliveryWindow* const window_;
+  Grants grants_;
+  std::map<Key, Waiter> waiters_;
+  std::map<uint64_t, uint64_t> queue_;  // From ticket to connection id.
   uint64_t next_ticket_ = 0;
   size_t granted_bytes_ = 0;
+  size_t transit_bytes_ = 0;  // The granted bytes that count against the window.
+  std::unique_ptr<Timer> overdue_timer_;
+  Duration backlog_time_{};  // Until the queue was last empty.
+  Time backlog_start_time_;
 };
 
 }  // namespace epochstore::server

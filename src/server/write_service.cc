@@ -22,10 +22,13 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection,
 
   // A delayed acknowledgement is the only backpressure on writes without credit.
   if (connection.is_closed() || (!had_credit && store_credit_.is_congested() &&
-                                 !co_await store_credit_.acquire_credit(connection.id, 0))) {
+                                 !co_await store_credit_.acquire_credit(connection, 0, 0))) {
     co_return make_closed_error();
   }
   response.set_map_version(context_.cluster.get_map().version());
+  writer_connections_.insert(connection.id);
+  response.set_max_uncredited_bytes(static_cast<uint32_t>(
+      std::min(kUncreditedWriteBytes, window_.get_bytes() / writer_connections_.size())));
   co_return reply;
 }
 
@@ -35,38 +38,49 @@ Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
     co_return make_error(ErrorCode::kLimitExceeded, "credit byte_count is {}; the limit is {}",
                          request.byte_count(), kMaxFramePayloadBytes);
   }
+  if (request.min_byte_count() > request.byte_count()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "credit min_byte_count {} exceeds byte_count {}", request.min_byte_count(),
+                         request.byte_count());
+  }
+  writer_connections_.insert(connection.id);
   for (WriteCredit* const credit : {&store_credit_, &relay_credit_}) {
-    credit->consume_credit(connection.id, request.returned_byte_count());
+    credit->return_credit(connection.id, request.returned_byte_count());
     credit->admit_waiters();
   }
-  if (!co_await acquire_credit(connection, request)) co_return make_closed_error();
+  std::optional<size_t> byte_count = 0;
+  if (request.byte_count() != 0) byte_count = co_await acquire_credit(connection, request);
+  if (!byte_count) co_return make_closed_error();
   Reply reply;
-  reply.message.mutable_empty();
+  reply.message.mutable_write_credit_response()->set_byte_count(*byte_count);
   co_return reply;
 }
 
 // Writers that were cut off while they waited would each hold the budget until their grant expires,
 // so a silent one queues again once it is heard.
-Task<bool> WriteService::acquire_credit(const InboundConnection& connection,
-                                        const wire::WriteCreditRequest& request) {
-  const size_t byte_count = request.byte_count();
+Task<std::optional<size_t>> WriteService::acquire_credit(const InboundConnection& connection,
+                                                         const wire::WriteCreditRequest& request) {
+  const size_t max_bytes = request.byte_count();
+  const size_t min_bytes = request.min_byte_count() != 0 ? request.min_byte_count() : max_bytes;
   const auto is_heard_or_closed = [&] {
     return connection.is_closed() ||
            connection.channel->get_caller_silence() < context_.settings.suspect_timeout;
   };
   while (!connection.is_closed()) {
-    if ((request.may_relay() &&
-         !co_await relay_credit_.acquire_credit(connection.id, byte_count)) ||
-        !co_await store_credit_.acquire_credit(connection.id, byte_count)) {
+    if (request.may_relay() &&
+        !co_await relay_credit_.acquire_credit(connection, max_bytes, max_bytes)) {
       break;
     }
-    if (is_heard_or_closed()) co_return true;
+    const auto byte_count = co_await store_credit_.acquire_credit(connection, min_bytes, max_bytes);
+    if (!byte_count) break;
+    if (request.may_relay()) relay_credit_.return_credit(connection.id, max_bytes - *byte_count);
+    if (is_heard_or_closed()) co_return byte_count;
     context_.increment_metric("write_credit_deferrals_total");
-    store_credit_.consume_credit(connection.id, byte_count);
-    relay_credit_.consume_credit(connection.id, byte_count);
+    store_credit_.return_credit(connection.id, *byte_count);
+    relay_credit_.return_credit(connection.id, *byte_count);
     while (!is_heard_or_closed()) co_await context_.state_changed.wait();
   }
-  co_return false;
+  co_return std::nullopt;
 }
 
 void WriteService::expire_credit() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <set>
 #include <vector>
 
 #include "server/inbound_connection.h"
@@ -15,7 +15,8 @@ class WriteService {
   WriteService(ServerContext& context, PeerClient& peers)
       : context_(context),
         relay_(context, peers),
-        store_credit_(context, [&context] { return context.store.get_buffered_bytes(); }),
+        store_credit_(
+            context, [&context] { return context.store.get_buffered_bytes(); }, &window_),
         relay_credit_(context, [this] { return relaying_bytes_; }) {}
 
   Task<Result<Reply>> handle_write(InboundConnection& connection, const wire::WriteRequest& request,
@@ -29,9 +30,9 @@ class WriteService {
   void remove_connection(uint64_t connection_id);
 
  private:
-  // The result is false if the connection closed first.
-  Task<bool> acquire_credit(const InboundConnection& connection,
-                            const wire::WriteCreditRequest& request);
+  // Returns the granted bytes, or nothing if the connection closed first.
+  Task<std::optional<size_t>> acquire_credit(const InboundConnection& connection,
+                                             const wire::WriteCreditRequest& request);
   Result<std::vector<Batch>> append_batches(const Principal& principal,
                                             const wire::WriteRequest& request,
                                             const Buffer& payload, wire::WriteResponse& response);
@@ -40,6 +41,8 @@ class WriteService {
   ServerContext& context_;
   WriteRelay relay_;
   size_t relaying_bytes_ = 0;
+  DeliveryWindow window_;
+  std::set<uint64_t> writer_connections_;  // They share the bytes that need no credit.
   // With one budget for both, two servers that relay to each other could deadlock.
   WriteCredit store_credit_;
   WriteCredit relay_credit_;

@@ -11,6 +11,7 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kServerWindowBytes = 4 * kWriteFrameBytes;
+constexpr size_t kRequestGrowthFactor = 4;
 constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
@@ -156,9 +157,9 @@ void BatchSender::send_queued(ServerId server) {
   ServerQueue& queue = queues_[server.value];
   if (queue.batches.empty() || links_.get_link(server).is_down()) return;
   while (!queue.is_awaiting_credit && queue.sent_bytes < kServerWindowBytes) {
-    const size_t byte_count = measure_queue(server, kWriteCreditBytes);
+    const size_t byte_count = measure_queue(server, queue.max_request_bytes);
     if (byte_count == 0) return;
-    if (queue.uncredited_bytes + byte_count <= kUncreditedWriteBytes) {
+    if (queue.uncredited_bytes + byte_count <= queue.max_uncredited_bytes) {
       send_frame(server, byte_count, /*is_credited=*/false);
     } else {
       request_credit(server, byte_count);
@@ -184,36 +185,42 @@ void BatchSender::request_credit(ServerId server, size_t byte_count) {
   ServerQueue& queue = queues_[server.value];
   queue.is_awaiting_credit = true;
   wire::Message request;
-  request.mutable_write_credit()->set_byte_count(byte_count);
-  request.mutable_write_credit()->set_may_relay(settings_.should_relay_writes ||
-                                                queue.has_quorum_relay);
+  wire::WriteCreditRequest& body = *request.mutable_write_credit();
+  body.set_byte_count(byte_count);
+  body.set_min_byte_count(queue.batches.front()->batch.bytes.size());
+  body.set_returned_byte_count(std::exchange(queue.unused_credit_bytes, 0));
+  body.set_may_relay(settings_.should_relay_writes || queue.has_quorum_relay);
   links_.get_link(server).call(
-      std::move(request), {}, wire::Message::kEmpty,
-      [this, server, byte_count](const Response& response) {
+      std::move(request), {}, wire::Message::kWriteCreditResponse,
+      [this, server](const Response& response) {
         queues_[server.value].is_awaiting_credit = false;
-        if (!response.is_ok()) {
+        if (response.is_ok()) {
+          use_credit(server, response->message.write_credit_response().byte_count());
+        } else {
           fail_queued(server, response.status());
-          return;
         }
-        size_t sent_bytes = 0;
-        while (sent_bytes < byte_count) {
-          const size_t frame_bytes =
-              send_frame(server, std::min(kWriteFrameBytes, byte_count - sent_bytes), true);
-          if (frame_bytes == 0) break;
-          sent_bytes += frame_bytes;
-        }
-        if (sent_bytes < byte_count) return_credit(server, byte_count - sent_bytes);
-        send_queued(server);
       });
 }
 
-// The batches were skipped or aborted while their request waited. Until it expired, the credit
-// would block the other writers of a server that is already behind.
-void BatchSender::return_credit(ServerId server, size_t byte_count) {
+void BatchSender::use_credit(ServerId server, size_t byte_count) {
+  ServerQueue& queue = queues_[server.value];
+  queue.max_request_bytes =
+      std::clamp(kRequestGrowthFactor * byte_count, kWriteCreditBytes / 8, kWriteCreditBytes);
+  while (byte_count != 0) {
+    const size_t frame_bytes = measure_queue(server, std::min(kWriteFrameBytes, byte_count));
+    if (frame_bytes == 0 || frame_bytes > byte_count) break;
+    byte_count -= send_frame(server, frame_bytes, /*is_credited=*/true);
+  }
+  queue.unused_credit_bytes = byte_count;
+  send_queued(server);
+  if (queue.unused_credit_bytes == 0) return;
+  // The batches were skipped or aborted while their request waited. Until it expired, the credit
+  // would block the other writers of a server that is already behind.
   runtime_.get_metrics().increment("client_credit_returns_total");
   wire::Message request;
-  request.mutable_write_credit()->set_returned_byte_count(byte_count);
-  links_.get_link(server).call(std::move(request), {}, wire::Message::kEmpty,
+  request.mutable_write_credit()->set_returned_byte_count(
+      std::exchange(queue.unused_credit_bytes, 0));
+  links_.get_link(server).call(std::move(request), {}, wire::Message::kWriteCreditResponse,
                                [](const Response&) {});
 }
 

@@ -30,6 +30,10 @@ class BatchSender {
     std::vector<PendingPointer> retries;  // Join `batches` at the next tick.
     size_t sent_bytes = 0;                // Unacknowledged.
     size_t uncredited_bytes = 0;
+    size_t max_uncredited_bytes = 0;  // As the server last permitted.
+    // Follows the size of the grants, so that measuring the queue costs no more than sending it.
+    size_t max_request_bytes = kWriteCreditBytes;
+    size_t unused_credit_bytes = 0;  // Returned with the next request.
     bool is_awaiting_credit = false;
     bool has_quorum_relay = false;  // Some of `batches` may be relayed despite the settings.
     bool is_blocking = false;       // Silent, and the writer has had nothing else to wait for.
@@ -45,7 +49,7 @@ class BatchSender {
   // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
   size_t measure_queue(ServerId server, size_t max_bytes);
   void request_credit(ServerId server, size_t byte_count);
-  void return_credit(ServerId server, size_t byte_count);
+  void use_credit(ServerId server, size_t byte_count);
   // Returns the size of the frame: at least one batch, or 0 if none is queued.
   size_t send_frame(ServerId server, size_t max_bytes, bool is_credited);
   void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
