@@ -27,6 +27,8 @@ constexpr auto kFields = std::to_array<SettingField>({
     {"heartbeat_interval_ms", &Settings::heartbeat_interval, 1},
     {"suspect_timeout_ms", &Settings::suspect_timeout, 1},
     {"lag_timeout_ms", &Settings::lag_timeout, 1},
+    {"slow_server_timeout_ms", &Settings::slow_server_timeout, 1},
+    {"third_copy_timeout_ms", &Settings::third_copy_timeout, 1},
     {"election_timeout_ms", &Settings::election_timeout, 10},
     {"rebuild_delay_ms", &Settings::rebuild_delay, 0},
     {"scrub_interval_ms", &Settings::scrub_interval, 1},

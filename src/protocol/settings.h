@@ -23,8 +23,14 @@ struct Settings {
   Milliseconds heartbeat_interval{100};
   // A peer that is silent for this long is bypassed until it is heard again.
   Milliseconds suspect_timeout{600};
-  // A replica that answers but lags the other two is skipped by writers and commits after this.
+  // A replica that answers pings but makes no progress is skipped by writers and commits after
+  // this.
   Milliseconds lag_timeout{5000};
+  // Writers skip a server that has accepted writes much more slowly than the others for this long.
+  Milliseconds slow_server_timeout{2000};
+  // A commit waits for the repair of a third copy, or for a slow server, for this long or for 5% of
+  // the epoch's duration.
+  Milliseconds third_copy_timeout{1000};
   Milliseconds election_timeout{300};
   // A server that stays down for this long is replaced in its groups.
   Milliseconds rebuild_delay{300'000};
