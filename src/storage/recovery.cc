@@ -211,16 +211,17 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
   }
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const ReplicaId id{ContainerId(stored.container()), GroupId(stored.group())};
-    Replica& replica = table.change_replica(id);
-    replica.state = {stored.installed_through(), stored.installed_through(), stored.is_damaged()};
-    replica.tombstone_horizon = stored.tombstone_horizon();
+    const Replica& replica = table.create_replica(id);
+    table.set_state(id,
+                    {stored.installed_through(), stored.installed_through(), stored.is_damaged()});
+    table.raise_tombstone_horizon(id, stored.tombstone_horizon());
     for (const uint64_t segment_id : stored.segments()) {
       if (!segments.contains(segment_id)) {
         return make_error(ErrorCode::kCorruption, "the manifest does not describe segment {}",
                           segment_id);
       }
-      Segment& segment = *replica.segments.emplace_back(segments.at(segment_id));
-      segment.was_installed = true;
+      table.add_segments(id, {segments.at(segment_id)});
+      const Segment& segment = *replica.segments.back();
       if (segment.get_size() >= segment.info.directory_offset() + segment.info.directory_size()) {
         continue;
       }

@@ -78,19 +78,17 @@ class SegmentStore final : public Store {
   bool install_epoch(ReplicaId id, EpochNumber epoch, const Digest& expected) override {
     std::optional<SegmentList> segments = pending_.find_matching_segments(id, epoch, expected);
     if (!segments || epoch <= get_replica_state(id).installed_through) return false;
-    Replica& replica = table_.change_replica(id);
     // Active readers move to the new epoch, and a hedge must not find this replica's index cold.
     const bool has_readers = context_.runtime.get_time() < context_.last_read_time + kReaderTimeout;
-    for (auto& segment : *segments) {
+    for (const auto& segment : *segments) {
       if (has_readers && !segment->was_installed) reader_.prefetch_index(segment);
       if (!segment->was_installed) {
         checkpoints_[id.container].add_bytes(epoch, segment->get_size(),
                                              context_.runtime.get_time());
       }
-      segment->was_installed = true;
-      replica.segments.push_back(std::move(segment));
     }
-    replica.state.installed_through = epoch;
+    table_.add_segments(id, *std::move(segments));
+    table_.set_installed_through(id, epoch);
     pending_.discard_epochs(id, 0, epoch);
     aggregator_.schedule_container(id.container);
     return true;

@@ -103,7 +103,7 @@ class ReplicaImport final : public Import {
         pending_(pending),
         id_(id),
         range_(range),
-        generation_(table.change_replica(id).generation),
+        generation_(table.create_replica(id).generation),
         on_install_(std::move(on_install)),
         // One group would fill a fraction of a spare file that the next epoch needs whole.
         sink_(context, id.container, {.may_recycle = false}) {}
@@ -126,19 +126,10 @@ class ReplicaImport final : public Import {
                            range_.after_epoch, range_.through_epoch);
     }
 
-    Replica& replica = table_.change_replica(id_);
-    if (is_full) {
-      replica.segments.clear();
-      replica.state.is_damaged = false;
-      replica.tombstone_horizon = 0;
-      table_.renew_generation(replica);
-    }
-    for (auto& segment : sink_.get_segments()[id_.group]) {
-      segment->was_installed = true;
-      replica.segments.push_back(std::move(segment));
-    }
-    replica.state.installed_through = range_.through_epoch;
-    replica.tombstone_horizon = std::max(replica.tombstone_horizon, range_.tombstone_horizon);
+    if (is_full) table_.clear_replica(id_);
+    table_.add_segments(id_, std::move(sink_.get_segments()[id_.group]));
+    table_.set_installed_through(id_, range_.through_epoch);
+    table_.raise_tombstone_horizon(id_, range_.tombstone_horizon);
     pending_.discard_epochs(id_, 0, range_.through_epoch);
     on_install_();
     table_.report_change(id_.container);

@@ -48,8 +48,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "manifest_sync": [
         Edit(
             "src/storage/manifest/manifest_file.cc",
-            "CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name)); next_file_index_ =",
-            "next_file_index_ =",
+            "status = co_await context_.disk.sync_file(name);",
+            "",
         )
     ],
     "digest_comparison_at_commit": [

@@ -45,6 +45,7 @@ void Aggregator::schedule_container(ContainerId container) {
   state.needs_analysis = true;
   state.next_step_time = Time::min();
   state.is_next_step_optional = false;
+  scheduled_containers_.insert(container);
   if (!std::exchange(is_running_, true)) tasks_.spawn(run_steps());
 }
 
@@ -57,8 +58,9 @@ void Aggregator::release_container(ContainerId container) {
 }
 
 bool Aggregator::is_idle() const {
-  return std::ranges::all_of(containers_, [](const auto& container) {
-    return !container.second.next_step_time || container.second.is_next_step_optional;
+  return std::ranges::all_of(scheduled_containers_, [this](ContainerId container) {
+    const ContainerState& state = containers_.at(container);
+    return !state.next_step_time || state.is_next_step_optional;
   });
 }
 
@@ -114,20 +116,20 @@ std::vector<SegmentUsage> Aggregator::list_usages(ContainerId container,
 }
 
 Task<> Aggregator::run_steps() {
-  for (bool has_work = true, has_progress = false; has_work;) {
+  for (bool has_progress = false; !scheduled_containers_.empty();) {
     co_await context_.runtime.sleep_for(has_progress ? Duration::zero() : kPollInterval);
     has_progress = false;
-    for (auto& [container, state] : containers_) {
+    for (auto next = scheduled_containers_.begin(); next != scheduled_containers_.end();) {
+      const ContainerId container = *next;
+      ContainerState& state = containers_.at(container);
       if (state.next_step_time && *state.next_step_time <= context_.runtime.get_time()) {
         has_progress |= co_await run_step(container, state);
       }
+      const bool is_deleted = state.was_released && list_replicas(container).empty();
+      const bool has_work = !is_deleted && state.next_step_time.has_value();
+      next = has_work ? std::next(next) : scheduled_containers_.erase(next);
+      if (is_deleted) containers_.erase(container);
     }
-    std::erase_if(containers_, [this](const auto& container) {
-      return container.second.was_released && list_replicas(container.first).empty();
-    });
-    has_work = std::ranges::any_of(containers_, [](const auto& container) {
-      return container.second.next_step_time.has_value();
-    });
   }
   is_running_ = false;
 }
@@ -208,19 +210,13 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
 
 bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements) {
   if (table_.get_replica(removal.id).generation != removal.generation) return false;
-  Replica& replica = table_.change_replica(removal.id);
-  std::erase_if(replica.segments, [&](const auto& segment) {
-    return removal.segment_ids.contains(segment->info.id());
-  });
+  table_.remove_segments(removal.id, removal.segment_ids);
   for (const auto& [segment_id, epoch] : removal.tombstone_epochs) {
     if (!removal.segment_ids.contains(segment_id)) continue;
-    replica.tombstone_horizon = std::max(replica.tombstone_horizon, epoch);
+    table_.raise_tombstone_horizon(removal.id, epoch);
     context_.count_event("storage_tombstone_drops_total");
   }
-  for (auto& segment : replacements) {
-    segment->was_installed = true;
-    replica.segments.push_back(std::move(segment));
-  }
+  table_.add_segments(removal.id, std::move(replacements));
   return true;
 }
 

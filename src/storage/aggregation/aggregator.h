@@ -56,6 +56,7 @@ class Aggregator {
   SegmentReader& reader_;
   DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
   std::map<ContainerId, ContainerState> containers_;
+  std::set<ContainerId> scheduled_containers_;  // Includes all that have a `next_step_time`.
   bool is_running_ = false;
   WorkSlicer slicer_{context_.runtime};
   TaskScope tasks_;

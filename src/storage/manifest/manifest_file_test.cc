@@ -20,16 +20,20 @@ TEST(ManifestFileTest, PreallocationKeepsManifestThatExtendedItsFileOnFullDisk) 
   simulation::SimulatedDisk& disk = node.get_disk();
   StoreContext context{node, disk};
   ManifestFile file(context);
+  const auto write_snapshot = [&](int entry_count) {
+    disk::Manifest snapshot = make_manifest(entry_count);
+    return simulation.run_task(file.write_snapshot(snapshot, {}));
+  };
   ASSERT_TRUE(simulation.run_task(file.load_manifest({})).is_ok());
-  ASSERT_TRUE(simulation.run_task(file.write_manifest(make_manifest(1))).is_ok());
+  ASSERT_TRUE(write_snapshot(1).is_ok());
 
   // The manifest of 30,000 bytes fits, but the preallocation of twice that size fails.
   disk.get_options().capacity_bytes = 48 << 10;
-  ASSERT_TRUE(simulation.run_task(file.write_manifest(make_manifest(10'000))).is_ok());
+  ASSERT_TRUE(write_snapshot(10'000).is_ok());
   EXPECT_EQ(context.used_bytes, disk.get_used_bytes());
   // The next one is smaller, but exceeds the last successful preallocation.
   disk.get_options() = {.write_failure_probability = 1};
-  ASSERT_FALSE(simulation.run_task(file.write_manifest(make_manifest(2'000))).is_ok());
+  ASSERT_FALSE(write_snapshot(2'000).is_ok());
 
   const auto files = simulation.run_task(disk.list_files());
   ManifestFile reopened_file(context);

@@ -1,8 +1,10 @@
 #include "storage/manifest/replica_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/error.h"
+#include "common/lookup.h"
 #include "storage/format/hole_map.h"
 
 namespace epochstore::storage {
@@ -16,6 +18,27 @@ constexpr auto kMetadataDelay = std::chrono::seconds(1);
 constexpr size_t kMaxUndeletedFileCount = size_t{1} << 17;
 constexpr auto kPunchRetryDelay = std::chrono::minutes(60);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
+
+void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::Replica& stored) {
+  stored.set_container(id.container.value);
+  stored.set_group(id.group.value);
+  stored.set_installed_through(replica.state.installed_through);
+  stored.set_tombstone_horizon(replica.tombstone_horizon);
+  stored.set_is_damaged(replica.state.is_damaged);
+}
+
+void add_segment_entry(disk::SegmentInfo info, bool has_pending_batches, disk::Manifest& manifest) {
+  disk::Manifest::Segment& stored = *manifest.add_segments();
+  *stored.mutable_info() = std::move(info);
+  stored.set_has_pending_batches(has_pending_batches);
+}
+
+void add_metadata_entry(const std::string& key, const std::string& value,
+                        disk::Manifest& manifest) {
+  disk::Manifest::Metadata& stored = *manifest.add_metadata();
+  stored.set_key(key);
+  stored.set_value(value);
+}
 
 }  // namespace
 
@@ -34,6 +57,7 @@ void ReplicaTable::set_metadata(const std::string& key, std::string value) {
     if (stored_value == value) return;
     stored_value = std::move(value);
   }
+  changes_.metadata_keys.insert(key);
   if (metadata_timer_) return;
   metadata_timer_ = context_.runtime.start_timer(kMetadataDelay, [this] {
     is_dirty_ = true;
@@ -48,16 +72,77 @@ const Replica& ReplicaTable::get_replica(ReplicaId id) const {
 }
 
 Replica& ReplicaTable::change_replica(ReplicaId id) {
+  if (on_replica_change_) on_replica_change_(id);
   Replica& replica = replicas_[id];
-  if (replica.generation == 0) renew_generation(replica);
+  if (replica.generation == 0) replica.generation = next_generation_++;
+  changes_.replicas.try_emplace(id);
   is_dirty_ = true;
   start_persisting();
   return replica;
 }
 
+const Replica& ReplicaTable::create_replica(ReplicaId id) {
+  return replicas_.contains(id) ? get_replica(id) : change_replica(id);
+}
+
+void ReplicaTable::set_state(ReplicaId id, const ReplicaState& state) {
+  change_replica(id).state = state;
+}
+
+void ReplicaTable::set_installed_through(ReplicaId id, EpochNumber epoch) {
+  ReplicaState& state = change_replica(id).state;
+  EPOCHSTORE_CHECK(epoch >= state.installed_through);
+  state.installed_through = epoch;
+}
+
+void ReplicaTable::raise_tombstone_horizon(ReplicaId id, EpochNumber epoch) {
+  Replica& replica = change_replica(id);
+  replica.tombstone_horizon = std::max(replica.tombstone_horizon, epoch);
+}
+
+void ReplicaTable::describe_segment(const std::shared_ptr<Segment>& segment) {
+  EPOCHSTORE_CHECK(segment->is_durable);
+  const uint64_t segment_id = segment->info.id();
+  if (changes_.segments.try_emplace(segment_id, segment->info).second &&
+      segment->pending_group_count != 0) {
+    pending_segments_.try_emplace(segment_id, segment);
+  }
+}
+
+void ReplicaTable::add_segments(ReplicaId id, SegmentList segments) {
+  Replica& replica = change_replica(id);
+  disk::Manifest::Replica& change = changes_.replicas.at(id);
+  for (std::shared_ptr<Segment>& segment : segments) {
+    EPOCHSTORE_CHECK(segment->info.container() == id.container.value);
+    describe_segment(segment);
+    change.add_segments(segment->info.id());
+    segment->was_installed = true;
+    replica.segments.push_back(std::move(segment));
+  }
+}
+
+void ReplicaTable::remove_segments(ReplicaId id, const std::set<uint64_t>& segment_ids) {
+  Replica& replica = change_replica(id);
+  disk::Manifest::Replica& change = changes_.replicas.at(id);
+  std::erase_if(replica.segments, [&](const std::shared_ptr<Segment>& segment) {
+    const bool is_removed = segment_ids.contains(segment->info.id());
+    if (is_removed) change.add_removed_segments(segment->info.id());
+    return is_removed;
+  });
+}
+
+void ReplicaTable::clear_replica(ReplicaId id) {
+  Replica& replica = change_replica(id);
+  replica = {.state = replica.state, .generation = next_generation_++};
+  replica.state.is_damaged = false;
+  disk::Manifest::Replica& change = changes_.replicas.at(id);
+  change.Clear();
+  change.set_is_cleared(true);
+}
+
 void ReplicaTable::drop_replica(ReplicaId id) {
   if (!replicas_.contains(id)) return;
-  change_replica(id);
+  clear_replica(id);
   replicas_.erase(id);
 }
 
@@ -84,7 +169,8 @@ void ReplicaTable::clear_damage(ReplicaId id, uint64_t generation) {
 }
 
 void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment) {
-  pending_segments_.push_back(segment);
+  describe_segment(segment);
+  pending_segments_.try_emplace(segment->info.id(), segment);
   is_dirty_ = true;
   start_persisting();
 }
@@ -92,14 +178,17 @@ void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment)
 void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
   std::shared_ptr<Segment> predecessor;
   std::shared_ptr<Segment> successor;
-  for (auto& [id, replica] : replicas_) {
-    const auto position =
-        std::ranges::find(replica.segments, &segment, &std::shared_ptr<Segment>::get);
-    if (position == replica.segments.end()) continue;
+  const ContainerId container(segment.info.container());
+  for (auto entry = replicas_.lower_bound({container, GroupId(0)});
+       entry != replicas_.end() && entry->first.container == container; ++entry) {
+    SegmentList& segments = entry->second.segments;
+    const auto position = std::ranges::find(segments, &segment, &std::shared_ptr<Segment>::get);
+    if (position == segments.end()) continue;
     if (!successor) successor = (*position)->make_successor(std::exchange(hole_map, {}));
+    change_replica(entry->first);
     predecessor = std::exchange(*position, successor);
-    change_replica(id);
   }
+  if (successor) changes_.segments[successor->info.id()] = successor->info;
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {
@@ -138,7 +227,11 @@ Task<> ReplicaTable::run_persistence() {
     std::vector<ReleasedFile> files = std::exchange(released_files_, {});
     std::vector<Callback<Status>> waiters = std::exchange(waiters_, {});
     Status status;
-    if (std::exchange(is_dirty_, false)) status = co_await write_manifest(files);
+    if (std::exchange(is_dirty_, false)) {
+      status = co_await write_manifest(files);
+    } else {
+      unrecorded_file_count_ += files.size();
+    }
     if (!status.is_ok()) {
       context_.count_event("storage_failed_manifest_writes_total");
       context_.runtime.log(LogLevel::kWarning, "{}", status.to_string());
@@ -156,49 +249,71 @@ Task<> ReplicaTable::run_persistence() {
   is_persisting_ = false;
 }
 
-disk::Manifest ReplicaTable::make_manifest() const {
-  disk::Manifest manifest;
-  manifest.set_next_segment_id(context_.next_segment_id);
-  for (const auto& [key, value] : metadata_) {
-    disk::Manifest::Metadata& stored = *manifest.add_metadata();
-    stored.set_key(key);
-    stored.set_value(value);
+disk::Manifest ReplicaTable::take_edit() {
+  Changes changes = std::exchange(changes_, {});
+  disk::Manifest edit;
+  edit.set_next_segment_id(context_.next_segment_id);
+  std::erase_if(pending_segments_, [&](const auto& entry) {
+    const std::shared_ptr<Segment> segment = entry.second.lock();
+    const bool is_decided = !segment || segment->pending_group_count == 0;
+    if (is_decided) edit.add_decided_segments(entry.first);
+    return is_decided;
+  });
+  for (auto& [id, info] : changes.segments) {
+    add_segment_entry(std::move(info), pending_segments_.contains(id), edit);
   }
+  for (auto& [id, change] : changes.replicas) {
+    change.set_is_dropped(!replicas_.contains(id));
+    encode_replica_state(id, get_replica(id), change);
+    *edit.add_replicas() = std::move(change);
+  }
+  for (const std::string& key : changes.metadata_keys) {
+    const std::string* const value = find_or_null(metadata_, key);
+    add_metadata_entry(key, value != nullptr ? *value : std::string(), edit);
+  }
+  metadata_timer_.reset();
+  return edit;
+}
+
+disk::Manifest ReplicaTable::make_snapshot() const {
+  disk::Manifest snapshot;
+  snapshot.set_next_segment_id(context_.next_segment_id);
+  for (const auto& [key, value] : metadata_) add_metadata_entry(key, value, snapshot);
   std::map<uint64_t, const Segment*> segments;
-  for (const std::weak_ptr<Segment>& pending : pending_segments_) {
-    if (const auto segment = pending.lock()) segments.emplace(segment->info.id(), segment.get());
-  }
+  for (const auto& [id, segment] : pending_segments_) segments.emplace(id, segment.lock().get());
   for (const auto& [id, replica] : replicas_) {
-    disk::Manifest::Replica& stored = *manifest.add_replicas();
-    stored.set_container(id.container.value);
-    stored.set_group(id.group.value);
-    stored.set_installed_through(replica.state.installed_through);
-    stored.set_tombstone_horizon(replica.tombstone_horizon);
-    stored.set_is_damaged(replica.state.is_damaged);
+    disk::Manifest::Replica& stored = *snapshot.add_replicas();
+    encode_replica_state(id, replica, stored);
     for (const auto& segment : replica.segments) {
       stored.add_segments(segment->info.id());
       segments.try_emplace(segment->info.id(), segment.get());
     }
   }
   for (const auto& [id, segment] : segments) {
-    disk::Manifest::Segment& stored = *manifest.add_segments();
-    *stored.mutable_info() = segment->info;
-    stored.set_has_pending_batches(segment->pending_group_count != 0);
+    EPOCHSTORE_CHECK(segment != nullptr);  // take_edit() has removed the released ones.
+    add_segment_entry(segment->info, segment->pending_group_count != 0, snapshot);
   }
-  return manifest;
+  for (const ReleasedFile& file : deletable_files_) snapshot.add_released_segments(file.segment_id);
+  return snapshot;
 }
 
 Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& released_files) {
-  std::erase_if(pending_segments_, [](const std::weak_ptr<Segment>& pending) {
-    const std::shared_ptr<Segment> segment = pending.lock();
-    return !segment || segment->pending_group_count == 0;
-  });
   const uint64_t generation_limit = next_generation_;
-  disk::Manifest manifest = make_manifest();
-  metadata_timer_.reset();
+  disk::Manifest manifest = take_edit();
   for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
-  for (const ReleasedFile& file : deletable_files_) manifest.add_released_segments(file.segment_id);
-  CO_RETURN_IF_ERROR(co_await manifest_file_.write_manifest(manifest));
+  // A release alone causes no write, so the newest of the files that await deletion are unrecorded.
+  for (const ReleasedFile& file : deletable_files_ | std::views::reverse |
+                                      std::views::take(std::exchange(unrecorded_file_count_, 0))) {
+    manifest.add_released_segments(file.segment_id);
+  }
+  if (manifest_file_.can_append_edit(manifest)) {
+    CO_RETURN_IF_ERROR(co_await manifest_file_.append_edit(manifest));
+  } else {
+    // Also after a failure, so that `durable_through` covers the replicas of the failed edit.
+    const disk::Manifest edit = std::exchange(manifest, make_snapshot());
+    manifest.mutable_released_segments()->MergeFrom(edit.released_segments());
+    CO_RETURN_IF_ERROR(co_await manifest_file_.write_snapshot(manifest, edit));
+  }
 
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const auto position =

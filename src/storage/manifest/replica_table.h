@@ -20,7 +20,9 @@ struct Replica {
 // released segment only after a manifest without it is durable.
 class ReplicaTable {
  public:
-  explicit ReplicaTable(StoreContext& context) : context_(context) {}
+  // `on_replica_change` runs before each change to a replica.
+  explicit ReplicaTable(StoreContext& context, Callback<ReplicaId> on_replica_change = nullptr)
+      : context_(context), on_replica_change_(std::move(on_replica_change)) {}
 
   // Also restores the metadata.
   Task<Result<disk::Manifest>> load_manifest(const std::vector<FileInfo>& files);
@@ -31,9 +33,17 @@ class ReplicaTable {
   const std::map<ReplicaId, Replica>& get_replicas() const { return replicas_; }
   // Returns an empty replica if there is none.
   const Replica& get_replica(ReplicaId id) const;
-  // Creates the replica if needed, and schedules a manifest write.
-  Replica& change_replica(ReplicaId id);
-  void renew_generation(Replica& replica) { replica.generation = next_generation_++; }
+
+  // These create the replica if needed. All changes of one loop step become durable together.
+  const Replica& create_replica(ReplicaId id);
+  void set_state(ReplicaId id, const ReplicaState& state);
+  void set_installed_through(ReplicaId id, EpochNumber epoch);
+  void raise_tombstone_horizon(ReplicaId id, EpochNumber epoch);
+  void add_segments(ReplicaId id, SegmentList segments);
+  void remove_segments(ReplicaId id, const std::set<uint64_t>& segment_ids);
+  // Removes the segments, the tombstone horizon and the damage flag, and starts a new generation.
+  void clear_replica(ReplicaId id);
+
   void drop_replica(ReplicaId id);
   // Flags the replica if `status` is kCorruption and `generation` is still current.
   void check_for_damage(ReplicaId id, uint64_t generation, const Status& status);
@@ -58,10 +68,15 @@ class ReplicaTable {
   Task<Status> persist_changes();
 
  private:
+  // Creates the replica if needed, and adds it to the next manifest edit.
+  Replica& change_replica(ReplicaId id);
+  // Adds the description of `segment` to the next manifest edit.
+  void describe_segment(const std::shared_ptr<Segment>& segment);
   void start_persisting();
   Task<> run_persistence();
   Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
-  disk::Manifest make_manifest() const;
+  disk::Manifest take_edit();
+  disk::Manifest make_snapshot() const;
   void start_deleting(const std::vector<ReleasedFile>& files);
   Task<> run_deletions();
   Task<> delete_file(const ReleasedFile& file);
@@ -69,16 +84,25 @@ class ReplicaTable {
   Task<> punch_holes(const ReleasedFile& file);
 
   StoreContext& context_;
+  Callback<ReplicaId> on_replica_change_;
   ManifestFile manifest_file_{context_};
   std::map<ReplicaId, Replica> replicas_;
   Metadata metadata_;
   std::unique_ptr<Timer> metadata_timer_;  // Runs while no manifest write covers `metadata_`.
-  std::vector<std::weak_ptr<Segment>> pending_segments_;
+  // By id, those that the manifest lists as having pending batches.
+  std::map<uint64_t, std::weak_ptr<Segment>> pending_segments_;
+  // Since the last manifest write.
+  struct Changes {
+    std::map<ReplicaId, disk::Manifest::Replica> replicas;  // Only the changes to the segments.
+    std::map<uint64_t, disk::SegmentInfo> segments;
+    std::set<std::string> metadata_keys;
+  } changes_;
   uint64_t next_generation_ = 1;
   bool is_dirty_ = false;
   bool is_persisting_ = true;                 // Until start().
   std::vector<ReleasedFile> released_files_;  // Wait for the next manifest.
   std::deque<ReleasedFile> deletable_files_;
+  size_t unrecorded_file_count_ = 0;  // Added to `deletable_files_` since the last manifest write.
   std::deque<FileInfo> undeleted_files_;  // Each with its part of `used_bytes`.
   std::vector<Callback<Status>> waiters_;
   std::set<ContainerId> changed_containers_;
