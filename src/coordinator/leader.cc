@@ -277,6 +277,11 @@ void Leader::handle_tick() {
   commits_.handle_tick(!membership_.is_pausing_commits());
   pins_.handle_tick();
   pruner_.propose_drops();
+  timer_recorder_.handle_tick([this](TimerSet& timers) {
+    leases_.collect_timers(timers);
+    commits_.collect_timers(timers);
+    monitor_.collect_timers(timers);
+  });
   tick_timer_ =
       context_.runtime.start_timer(context_.clock.get_tick_interval(), [this] { handle_tick(); });
 }

@@ -10,6 +10,7 @@
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/pin_monitor.h"
 #include "coordinator/leader/stale_log_detector.h"
+#include "coordinator/leader/timer_recorder.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
 
@@ -54,6 +55,7 @@ class Leader {
   CommitDriver commits_;
   DigestPruner pruner_;
   LeaseMonitor leases_;
+  TimerRecorder timer_recorder_{context_};
   ActiveRunMonitor active_runs_{context_};
   CatalogMonitor catalogs_{context_.state};
   PinMonitor pins_;

@@ -109,6 +109,7 @@ void ClusterMonitor::request_refresh() {
 
 void ClusterMonitor::set_lease_timeout(std::optional<Duration> writer_timeout) {
   lease_timeout_ = writer_timeout;
+  if (writer_timeout) min_lease_timeout_ = std::min(min_lease_timeout_, *writer_timeout);
   schedule_heartbeat();
 }
 
@@ -116,6 +117,8 @@ void ClusterMonitor::schedule_heartbeat() {
   if (is_heartbeat_outstanding_) return;
   const Duration interval = settings_.heartbeat_interval;
   Duration period = is_refresh_requested_ ? interval : kIdleHeartbeatIntervals * interval;
+  // The leader applies writer_timeout between the epochs of a run too.
+  period = std::min(period, std::max(interval, min_lease_timeout_ / kHeartbeatsPerLease));
   if (lease_timeout_) {
     period = std::min(
         {period, kWriterHeartbeatIntervals * interval, *lease_timeout_ / kHeartbeatsPerLease});

@@ -65,6 +65,8 @@ class ClusterMonitor {
   std::set<ServerId> suspected_servers_;
 
   std::optional<Duration> lease_timeout_;
+  Duration min_lease_timeout_ = Duration::max();  // Of all epochs that this client has joined.
+
   Time last_heartbeat_time_;
   bool is_refresh_requested_ = false;
   bool is_heartbeat_outstanding_ = false;

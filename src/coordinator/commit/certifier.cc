@@ -34,6 +34,12 @@ const Container& Certifier::get_container() const {
   return context_.state.get_containers().at(id_.container);
 }
 
+Duration Certifier::get_total_duration() const {
+  return context_.get_time() - start_time_ +
+         context_.inherited_timers.get_elapsed(
+             {stored::Timers::CERTIFICATION, id_.container, id_.epoch});
+}
+
 void Certifier::reset_reports() {
   tally_.emplace(context_.get_membership());
   incarnations_.assign(context_.get_membership().get_server_count(), 0);
@@ -217,7 +223,8 @@ std::optional<std::string> Certifier::find_abort_reason() {
     return loss;
   }
   const uint64_t timeout_ms = get_container().get_settings().epoch_timeout_ms();
-  if (now - start_time_ < std::chrono::milliseconds(timeout_ms)) return std::nullopt;
+  if (get_total_duration() < context_.extend_timeout(std::chrono::milliseconds(timeout_ms), now))
+    return std::nullopt;
   context_.increment_metric("certification_timeout_aborts_total");
   return fmt::format("epoch_timeout of {} ms passed while it {}", timeout_ms, describe_wait());
 }

@@ -31,6 +31,8 @@ class Certifier {
 
   EpochNumber get_epoch() const { return id_.epoch; }
   Duration get_start_time() const { return start_time_; }
+  // Includes the time that earlier leaders spent on this certification.
+  Duration get_total_duration() const;
 
  private:
   struct Repair {

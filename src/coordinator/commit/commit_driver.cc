@@ -90,6 +90,14 @@ void CommitDriver::handle_tick(bool may_commit) {
     evaluate_container(container, true);
 }
 
+void CommitDriver::collect_timers(TimerSet& timers) const {
+  for (const auto& [container, certification] : certifications_) {
+    const Certifier& certifier = *certification.certifier;
+    timers.set_elapsed({stored::Timers::CERTIFICATION, container, certifier.get_epoch()},
+                       certifier.get_total_duration());
+  }
+}
+
 void CommitDriver::schedule_evaluation(uint64_t container) {
   pending_containers_.insert(container);
   if (timer_) return;

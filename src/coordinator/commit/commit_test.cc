@@ -276,9 +276,20 @@ TEST_F(WriterTimeoutTest, ProgressInALowerEpochIsNoStall) {
   EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
 }
 
-TEST_F(WriterTimeoutTest, ProgressDoesNotExtendTheEpochTimeout) {
+TEST_F(WriterTimeoutTest, ProgressExtendsTheEpochTimeout) {
   expect_success(make_join(1, 1, 2));
-  EXPECT_THAT(send_heartbeats(61, true).detail(), HasSubstr("epoch_timeout"));
+  EXPECT_EQ(send_heartbeats(100, true).state(), EpochInfo::OPEN);
+  EXPECT_EQ(send_heartbeats(58, false).state(), EpochInfo::OPEN);
+  EXPECT_THAT(send_heartbeats(3, false).detail(), HasSubstr("epoch_timeout"));
+}
+
+TEST_F(WriterTimeoutTest, ProgressDoesNotExtendTheEpochTimeoutWhileALaterEpochWaits) {
+  expect_success(make_join(1, 1, 2));
+  expect_success(make_join(2));
+  expect_success(make_finish(2));
+  EXPECT_EQ(send_heartbeats(58, true).state(), EpochInfo::OPEN);
+  EXPECT_THAT(send_heartbeats(3, true).detail(), HasSubstr("while epoch 2 waits"));
+  EXPECT_EQ(get_epoch(2, true).state(), EpochInfo::COMMITTED);
 }
 
 TEST_F(WriterTimeoutTest, StallOfTheCoordinatorsIsNotSilence) {

@@ -4,6 +4,7 @@
 
 #include "coordinator/leader/connection_table.h"
 #include "coordinator/leader/proposer.h"
+#include "coordinator/leader/timer_set.h"
 #include "coordinator/state/state_machine.h"
 #include "protocol/settings.h"
 
@@ -43,12 +44,21 @@ struct LeaderContext {
   Proposer proposer;
   ActiveClock clock;
   const uint64_t election_uptime_ms = state.get_uptime_ms();
+  const TimerSet inherited_timers{state.get_timers()};  // As the previous leader logged them.
 
   const Membership& get_membership() const { return state.get_membership(); }
   Duration get_time() const { return clock.get_time(); }
   // See stored::LogEntry. Unlike get_time(), it continues across leader changes.
   uint64_t get_uptime_ms() const {
     return election_uptime_ms + get_time() / std::chrono::milliseconds(1);
+  }
+  // An inherited timer may be about to expire while live peers are still looking for this leader,
+  // so timeouts are longer at first. The extension is fixed, however often the leader changes.
+  Duration extend_timeout(Duration timeout, Duration time_since_election) const {
+    constexpr int kSuspectTimeoutsPerReconnection = 6;
+    const Duration extension =
+        std::min<Duration>(timeout, kSuspectTimeoutsPerReconnection * settings.suspect_timeout);
+    return time_since_election < extension ? timeout + extension : timeout;
   }
   void increment_metric(std::string_view name, double amount = 1) const {
     runtime.get_metrics().increment(name, amount);

@@ -8,8 +8,12 @@ namespace epochstore::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
+using stored::Timers;
 
 constexpr size_t kMinCleanupEntryCount = 1024;
+constexpr int kMaxAbsentRankCount = 1 << 16;  // In one abort.
+// A live process sends five heartbeats per lease, so a shorter silence is not logged.
+constexpr int kLoggedSilencesPerLease = 4;
 
 stored::AbortEpoch make_abort(std::string reason) {
   stored::AbortEpoch abort;
@@ -20,14 +24,34 @@ stored::AbortEpoch make_abort(std::string reason) {
 
 }  // namespace
 
+LeaseMonitor::LeaseMonitor(LeaderContext& context) : context_(context) {
+  for (const Timers::Timer& timer : context.state.get_timers().timers()) {
+    if (timer.kind() != Timers::CLIENT_SILENCE) continue;
+    contacts_[{timer.scope(), timer.id()}].time = -milliseconds(timer.elapsed_ms());
+  }
+}
+
 void LeaseMonitor::record_contact(const Principal& principal, uint64_t client_id) {
   const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
   contacts_[{credential, client_id}] = {get_time(), context_.runtime.get_unix_milliseconds()};
 }
 
 LeaseMonitor::Watch& LeaseMonitor::get_watch(EpochId id) {
-  const Duration now = get_time();
-  return watches_.try_emplace(id, Watch{now, now}).first->second;
+  if (Watch* watch = find_or_null(watches_, id)) return *watch;
+  const auto get_start_time = [&](Timers::Kind kind) {
+    return get_time() - context_.inherited_timers.get_elapsed({kind, id.container, id.epoch});
+  };
+  return watches_[id] = {get_start_time(Timers::EPOCH_AGE), get_start_time(Timers::EPOCH_IDLE),
+                         get_start_time(Timers::EPOCH_STALL)};
+}
+
+Duration LeaseMonitor::get_contact_time(const ClientKey& client) const {
+  const Contact* contact = find_or_null(contacts_, client);
+  return contact ? contact->time : Duration::zero();
+}
+
+bool LeaseMonitor::has_expired(Duration start_time, Duration timeout) const {
+  return get_time() - start_time >= context_.extend_timeout(timeout, get_time());
 }
 
 void LeaseMonitor::record_progress(EpochId id) {
@@ -63,11 +87,31 @@ void LeaseMonitor::handle_tick(bool is_isolated) {
   if (contacts_.size() > cleanup_entry_count_) erase_unused_entries();
 }
 
+void LeaseMonitor::collect_timers(TimerSet& timers) const {
+  const Duration now = get_time();
+  for (const auto& [id, watch] : watches_) {
+    const OpenEpoch* epoch = context_.state.find_open_epoch(id);
+    if (!epoch || epoch->is_sealed()) continue;
+    timers.set_elapsed({Timers::EPOCH_AGE, id.container, id.epoch}, now - watch.start_time);
+    timers.set_elapsed({Timers::EPOCH_IDLE, id.container, id.epoch}, now - watch.progress_time);
+    timers.set_elapsed({Timers::EPOCH_STALL, id.container, id.epoch}, now - watch.stall_start_time);
+    for (const Lease& lease : list_leases(id)) {
+      const Duration contact_time = get_contact_time(lease.client);
+      const bool was_heard_in_this_term = contact_time > Duration::zero();
+      if (was_heard_in_this_term && now - contact_time < lease.timeout / kLoggedSilencesPerLease)
+        continue;
+      timers.set_elapsed({Timers::CLIENT_SILENCE, lease.client.first, lease.client.second},
+                         now - contact_time);
+    }
+  }
+}
+
 void LeaseMonitor::check_epochs(const Container& container) {
-  bool is_any_rank_waiting = false;  // In this epoch or a later one.
+  std::optional<EpochNumber> waiting_epoch;  // A later one whose ranks have all finished.
+  bool is_any_rank_waiting = false;          // In this epoch or a later one.
   const auto& epochs = container.get_open_epochs();
   // A rank that has not reached an epoch may be writing, or awaiting the decision of, a lower one.
-  Duration progress_time{};
+  Duration progress_time = Duration::min();
   for (const auto& [number, epoch] : epochs) {
     Watch& watch = get_watch({container.get_id(), number});
     progress_time = epoch.is_sealed() ? get_time() : std::max(progress_time, watch.progress_time);
@@ -76,13 +120,17 @@ void LeaseMonitor::check_epochs(const Container& container) {
   for (auto entry = epochs.rbegin(); entry != epochs.rend(); ++entry) {
     const auto& [number, epoch] = *entry;
     is_any_rank_waiting |= epoch.get_finished_count() > 0;
-    if (epoch.is_sealed()) continue;
+    if (epoch.is_sealed()) {
+      waiting_epoch = number;
+      continue;
+    }
     const EpochId id{container.get_id(), number};
     Watch& watch = get_watch(id);
-    if (!is_any_rank_waiting) watch.progress_time = get_time();
+    watch.stall_start_time =
+        is_any_rank_waiting ? std::max(watch.stall_start_time, watch.progress_time) : get_time();
     if (watch.is_abort_proposed) continue;
-    std::optional<stored::AbortEpoch> abort = find_silent_writers(epoch, watch);
-    if (!abort) abort = find_timeout(container.get_settings(), watch);
+    std::optional<stored::AbortEpoch> abort = find_silent_writers(id, watch);
+    if (!abort) abort = find_timeout(container.get_settings(), watch, waiting_epoch);
     if (!abort) continue;
     abort->set_container(id.container);
     abort->set_epoch(id.epoch);
@@ -95,50 +143,79 @@ void LeaseMonitor::check_epochs(const Container& container) {
   }
 }
 
-std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(const OpenEpoch& epoch,
+std::vector<LeaseMonitor::Lease> LeaseMonitor::list_leases(EpochId id) const {
+  const OpenEpoch& epoch = *context_.state.find_open_epoch(id);
+  std::vector<Lease> leases;
+  // Between epochs, a process sends at most one heartbeat per heartbeat_interval.
+  milliseconds max_timeout = context_.settings.suspect_timeout;
+  for (const auto& [client_id, process] : epoch.get_processes()) {
+    const milliseconds timeout(process.record.writer_timeout_ms());
+    max_timeout = std::max(max_timeout, timeout);
+    if (process.unfinished_count > 0)
+      leases.push_back({{process.record.credential(), client_id}, timeout});
+  }
+  const auto* run =
+      context_.state.get_run_directory().find_run(id.container, epoch.describe_epoch());
+  if (!run) return leases;
+  for (const auto& [number, rank] : run->ranks) {
+    if (rank.epoch() >= id.epoch || epoch.has_joined(number)) continue;
+    const milliseconds timeout = std::max(max_timeout, milliseconds(rank.writer_timeout_ms()));
+    leases.push_back({{rank.credential(), rank.client_id()}, timeout, &rank});
+  }
+  return leases;
+}
+
+std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(EpochId id,
                                                                     Watch& watch) const {
   const Duration now = get_time();
   if (now < watch.lease_check_time) return std::nullopt;
   watch.lease_check_time = Duration::max();
-  uint64_t expired_timeout_ms = 0;
-  std::vector<uint64_t> expired_clients;
-  std::vector<uint64_t> expiring_clients;
-  for (const auto& [client_id, process] : epoch.get_processes()) {
-    if (process.unfinished_count == 0) continue;
-    const Contact* contact =
-        find_or_null(contacts_, ClientKey{process.record.credential(), client_id});
-    const Duration contact_time = std::max(watch.start_time, contact ? contact->time : Duration());
-    const milliseconds timeout(process.record.writer_timeout_ms());
-    watch.lease_check_time = std::min<Duration>(watch.lease_check_time, contact_time + timeout);
-    if (now - contact_time >= timeout) {
-      expired_timeout_ms = timeout.count();
-      expired_clients.push_back(client_id);
-    } else if (now - contact_time >= timeout / 2) {
-      expiring_clients.push_back(client_id);
-    }
+  const auto get_start_time = [&](const Lease& lease) {
+    return std::max(watch.start_time, get_contact_time(lease.client));
+  };
+  const std::vector<Lease> leases = list_leases(id);
+  const Lease* expired = nullptr;
+  for (const Lease& lease : leases) {
+    const Duration start_time = get_start_time(lease);
+    const Duration end_time = start_time + lease.timeout;
+    watch.lease_check_time = std::min(watch.lease_check_time, end_time);
+    if (now >= end_time && has_expired(start_time, lease.timeout)) expired = &lease;
   }
-  if (expired_clients.empty()) return std::nullopt;
+  if (!expired) return std::nullopt;
   context_.increment_metric("writer_timeouts_total");
   stored::AbortEpoch abort = make_abort(
-      fmt::format("writer_timeout of {} ms passed without a heartbeat", expired_timeout_ms));
+      fmt::format("writer_timeout of {} ms passed without a heartbeat", expired->timeout.count()));
   // The processes of a lost job fall silent a heartbeat apart, and one abort names them all.
-  abort.mutable_silent_clients()->Add(expired_clients.begin(), expired_clients.end());
-  abort.mutable_silent_clients()->Add(expiring_clients.begin(), expiring_clients.end());
+  for (const Lease& lease : leases) {
+    if (now - get_start_time(lease) < lease.timeout / 2) continue;
+    if (!lease.absent_rank) {
+      abort.add_silent_clients(lease.client.second);
+    } else if (abort.absent_ranks_size() < kMaxAbsentRankCount) {
+      wire::EpochInfo::Rank& rank = *abort.add_absent_ranks();
+      rank.set_rank(lease.absent_rank->rank());
+      rank.set_host(lease.absent_rank->host());
+      rank.set_pid(lease.absent_rank->pid());
+    }
+  }
   return abort;
 }
 
 std::optional<stored::AbortEpoch> LeaseMonitor::find_timeout(
-    const wire::ContainerSettings& settings, const Watch& watch) const {
-  const Duration now = get_time();
-  if (now - watch.progress_time >= milliseconds(settings.stall_timeout_ms())) {
+    const wire::ContainerSettings& settings, const Watch& watch,
+    std::optional<EpochNumber> waiting_epoch) const {
+  if (has_expired(watch.stall_start_time, milliseconds(settings.stall_timeout_ms()))) {
     context_.increment_metric("stall_timeouts_total");
     return make_abort(fmt::format("stall_timeout of {} ms passed without write progress",
                                   settings.stall_timeout_ms()));
   }
-  if (now - watch.start_time < milliseconds(settings.epoch_timeout_ms())) return std::nullopt;
+  const milliseconds timeout(settings.epoch_timeout_ms());
+  if (!has_expired(waiting_epoch ? watch.start_time : watch.progress_time, timeout))
+    return std::nullopt;
   context_.increment_metric("epoch_timeouts_total");
-  return make_abort(fmt::format("epoch_timeout of {} ms passed with unfinished ranks",
-                                settings.epoch_timeout_ms()));
+  return make_abort(fmt::format(
+      "epoch_timeout of {} ms passed {}", timeout.count(),
+      waiting_epoch ? fmt::format("with unfinished ranks while epoch {} waits", *waiting_epoch)
+                    : "without write progress"));
 }
 
 // Runs when the entry count has doubled, so its cost per entry is constant.
@@ -156,6 +233,12 @@ void LeaseMonitor::erase_unused_entries() {
         contacts_.insert(previous_contacts.extract({process.record.credential(), client_id}));
         ++visited_count;
       }
+    }
+  }
+  for (const RunDirectory::Run& run : context_.state.get_run_directory().get_runs()) {
+    for (const auto& [number, rank] : run.ranks) {
+      contacts_.insert(previous_contacts.extract({rank.credential(), rank.client_id()}));
+      ++visited_count;
     }
   }
   cleanup_entry_count_ = 4 * visited_count + kMinCleanupEntryCount;

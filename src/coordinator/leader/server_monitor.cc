@@ -76,6 +76,7 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
   server.reported_incarnation = session.incarnation;
   if (report.disk_error().empty()) {
     server.disk_failure_time.reset();
+    server.was_working = true;
   } else if (!server.disk_failure_time) {
     server.disk_failure_time = report_time_;
     context_.runtime.log(LogLevel::kWarning, "the disk of server {} has failed: {:?}", id,
@@ -168,7 +169,26 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
 
 Duration ServerMonitor::get_sole_down_duration(uint32_t server) const {
   if (is_majority_down_) return {};
-  return std::min(get_down_duration(server), context_.get_time() - outage_end_time_);
+  const Duration inherited =
+      is_suspected(server) ? get_inherited_down_duration(server) : Duration::zero();
+  return inherited + std::min(get_down_duration(server), context_.get_time() - outage_end_time_);
+}
+
+Duration ServerMonitor::get_inherited_down_duration(uint32_t server) const {
+  if (servers_[server].was_working || outage_end_time_ != Duration::zero()) return {};
+  return context_.inherited_timers.get_elapsed({stored::Timers::SERVER_DOWN, 0, server});
+}
+
+void ServerMonitor::collect_timers(TimerSet& timers) const {
+  for (uint32_t id = 0; id < servers_.size(); ++id) {
+    if (context_.get_membership().get_groups_of(id).empty()) continue;
+    // The time in which a server may still be starting counts too, or short terms would add none.
+    const Duration silence = context_.get_time() - outage_end_time_;
+    timers.set_elapsed({stored::Timers::SERVER_DOWN, 0, id},
+                       servers_[id].was_working || is_majority_down_
+                           ? get_sole_down_duration(id)
+                           : get_inherited_down_duration(id) + silence);
+  }
 }
 
 bool ServerMonitor::has_reported_incarnation(uint32_t server) const {

@@ -24,6 +24,7 @@ class ServerMonitor {
   void handle_map_change();
   void handle_container_deletion(uint64_t container);
   void handle_tick();
+  void collect_timers(TimerSet& timers) const;
 
   void start_session(uint32_t server);
   void end_session(uint32_t server);
@@ -110,12 +111,16 @@ class ServerMonitor {
     AdaptiveTimeout suspect_timeout;
     std::optional<Session> session;
     bool was_seen = false;
+    bool was_working = false;  // It has sent this leader a report without a disk error.
+
     uint64_t reported_incarnation = 0;
     Duration contact_time{};
     Duration progress_time{};
     std::optional<Duration> disk_failure_time;
   };
 
+  // Zero if this leader has seen the server work, or an outage of most servers.
+  Duration get_inherited_down_duration(uint32_t server) const;
   void record_container(Session& session, const wire::ContainerReport& report,
                         absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const;
   const Replica* find_replica(uint64_t container, uint32_t group, const wire::Member& member) const;

@@ -243,8 +243,7 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
   wire::EpochInfo info = epoch->describe_epoch();
   std::string detail = command.reason().substr(0, kMaxReasonBytes);
   if (command.blames_unfinished_ranks()) {
-    epoch->list_unfinished_ranks({command.silent_clients().begin(), command.silent_clients().end()},
-                                 info);
+    epoch->list_blamed_ranks(command, info);
     if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
     const auto& first = info.ranks(0);
     detail += first.host().empty() && first.pid() == 0

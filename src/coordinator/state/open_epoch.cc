@@ -155,6 +155,17 @@ void OpenEpoch::list_rank(uint32_t rank, wire::EpochInfo& info) const {
   }
 }
 
+void OpenEpoch::list_blamed_ranks(const stored::AbortEpoch& abort, wire::EpochInfo& info) const {
+  if (!abort.silent_clients().empty() || abort.absent_ranks().empty()) {
+    list_unfinished_ranks({abort.silent_clients().begin(), abort.silent_clients().end()}, info);
+  }
+  for (const wire::EpochInfo::Rank& rank : abort.absent_ranks()) {
+    if (has_joined(rank.rank())) continue;
+    info.set_rank_count(info.rank_count() + 1);
+    if (info.ranks_size() < kMaxListedRankCount) *info.add_ranks() = rank;
+  }
+}
+
 void OpenEpoch::list_unfinished_ranks(const std::set<uint64_t>& clients,
                                       wire::EpochInfo& info) const {
   if (!clients.empty()) {

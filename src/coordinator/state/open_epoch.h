@@ -42,7 +42,10 @@ class OpenEpoch {
   // Appends the unfinished ranks of `clients` to `info`; if that is empty, all unfinished ranks,
   // joined or not.
   void list_unfinished_ranks(const std::set<uint64_t>& clients, wire::EpochInfo& info) const;
+  // Appends the ranks that `abort` blames, except those that have joined or finished since.
+  void list_blamed_ranks(const stored::AbortEpoch& abort, wire::EpochInfo& info) const;
 
+  bool has_joined(uint32_t rank) const { return ranks_.contains(rank); }
   bool is_sealed() const { return finished_count_ == writer_count_; }
   bool is_finished(uint32_t rank) const;
   uint32_t get_writer_count() const { return writer_count_; }

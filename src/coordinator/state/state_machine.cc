@@ -85,6 +85,8 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   state.lineage_ = Lineage(saved.lineage());
   state.min_credential_ = saved.min_credential();
   state.membership_ = Membership(saved);
+  state.run_directory_ = RunDirectory(saved);
+  state.timers_ = saved.timers();
   for (const auto& container : saved.containers()) {
     state.containers_.try_emplace(container.info().id(), container);
     state.container_ids_.emplace(container.info().name(), container.info().id());
@@ -106,6 +108,8 @@ std::string StateMachine::save_snapshot() const {
   *saved.mutable_lineage() = lineage_.save_state();
   saved.set_min_credential(min_credential_);
   membership_.save_state(saved);
+  run_directory_.save_state(saved);
+  *saved.mutable_timers() = timers_;
   for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
   saved.set_next_container(next_container_);
   for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
@@ -158,6 +162,9 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     case stored::Command::kRegisterServer:
       RETURN_IF_ERROR(lineage_.check_registration(command.register_server().request()));
       return membership_.register_server(command.register_server());
+    case stored::Command::kRecordTimers:
+      timers_ = command.record_timers();
+      return {};
     case stored::Command::kChangeMembers:
       return membership_.change_members(
           command.change_members(),
@@ -273,9 +280,14 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
     case Message::kEndRun:
       container.end_run(request.end_run());
       return make_reply(Status());
-    case Message::kJoinEpoch:
-      return make_reply(container.join_epoch(request.join_epoch(), context),
-                        &Message::mutable_join_epoch_response);
+    case Message::kJoinEpoch: {
+      auto response = container.join_epoch(request.join_epoch(), context);
+      if (response.is_ok()) {
+        run_directory_.record_join(request.join_epoch(), context.principal.credential_id,
+                                   response->writer_timeout_ms());
+      }
+      return make_reply(std::move(response), &Message::mutable_join_epoch_response);
+    }
     case Message::kFinishEpoch:
       return make_reply(container.finish_epoch(request.finish_epoch(), context));
     case Message::kAbortEpoch:
@@ -337,6 +349,7 @@ Status StateMachine::delete_container(const Container& container, ApplyContext& 
   context.changes.containers.insert(id);
   std::erase_if(credentials_, [id](const auto& entry) { return entry.second.container() == id; });
   container_ids_.erase(container.get_name());
+  run_directory_.erase_container(id);
   containers_.erase(id);
   return {};
 }

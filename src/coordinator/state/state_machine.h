@@ -9,6 +9,7 @@
 #include "coordinator/state/container.h"
 #include "coordinator/state/lineage.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/run_directory.h"
 
 namespace epochstore::coordinator {
 
@@ -48,6 +49,8 @@ class StateMachine {
   bool is_complete(uint32_t group, const stored::Witness& witness) const;
 
   const Membership& get_membership() const { return membership_; }
+  const RunDirectory& get_run_directory() const { return run_directory_; }
+  const stored::Timers& get_timers() const { return timers_; }
   const std::map<uint64_t, Container>& get_containers() const { return containers_; }
   Result<const Container*> get_container(uint64_t id) const;
   Result<const Container*> get_container_by_name(const std::string& name) const;
@@ -78,6 +81,8 @@ class StateMachine {
   Lineage lineage_;
   std::pair<uint64_t, uint64_t> counters_before_entry_;  // The map version and next_credential_.
   Membership membership_;
+  RunDirectory run_directory_;
+  stored::Timers timers_;
   std::map<uint64_t, Container> containers_;
   std::map<std::string, uint64_t> container_ids_;
   uint64_t next_container_ = 1;

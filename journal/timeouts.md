@@ -1,0 +1,31 @@
+# Timeouts across leaders and between epochs
+
+**Problem.** Each leader restarted all timeouts, so leader changes every 3 s kept a dead writer's epoch open past an
+`epoch_timeout` of 10 s for as long as they lasted. Certification and `rebuild_delay` had the same fault. A rank that died
+between two epochs cost `stall_timeout`, 120 s, and `epoch_timeout` aborted a slow checkpoint that blocked nobody.
+
+## Across leaders
+
+| Option | Why not |
+|---|---|
+| wall-clock start times in the log | skew between coordinators aborts early |
+| the log's uptime clock, as for pins | gives an epoch's age, but heartbeats and progress are not logged, so not their ages |
+| log every heartbeat | 20,000 commands per second |
+| log the elapsed durations (chosen) | |
+
+A fixed interval between records would lose every term shorter than it, so the interval starts at `heartbeat_interval`
+and grows with the term. A reset is logged within ten intervals, which bounds how stale an inherited duration can be.
+An idle cluster logs nothing, and a process is listed only while it is silent.
+
+A new leader must not abort a live writer that is still looking for it. A grace period without aborts would again be
+renewed without end, so each timeout is instead longer by a fixed amount early in a term.
+
+## Between epochs
+
+The state machine remembers the process of each rank of recent runs. The leader's memory would have been simpler, but is
+lost with any election in the 15 minutes between two checkpoints. Two false aborts had to be prevented:
+
+- An idle client sent a heartbeat every 10 s, which can exceed `writer_timeout`. A client that has joined an epoch now keeps
+  five heartbeats per `writer_timeout`: one per 6 s by default.
+- A job that is launched again with the same `run_id` would be blamed for its earlier processes. When any rank joins from
+  a new process, the run's earlier processes are forgotten.

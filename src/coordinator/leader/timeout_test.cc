@@ -1,0 +1,148 @@
+// Timeouts of ranks that have not joined, and timeouts across leader changes.
+#include "coordinator/test_cluster.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using wire::EpochInfo;
+
+class TimeoutTest : public ClusterTest {
+ protected:
+  TimeoutTest() {
+    start_cluster(4, 4);
+    expect_success(
+        parse_text("update_container <container: 1 settings <writer_timeout_ms: 8000 "
+                   "stall_timeout_ms: 30000 epoch_timeout_ms: 50000>>"));
+  }
+
+  // Rank 0 then finishes epoch 2, which rank 1 has not joined.
+  void commit_first_epoch_and_open_second(uint64_t second_client_id = 200) {
+    for (const uint32_t rank : {0, 1}) {
+      expect_success(make_join(1, rank, 2));
+      expect_success(make_finish(1, rank));
+    }
+    ASSERT_EQ(get_epoch(1, true).state(), EpochInfo::COMMITTED);
+    simulation_.run_for(60s);
+    wire::Message join = make_join(2, 0, 2);
+    join.mutable_join_epoch()->mutable_process()->set_client_id(second_client_id);
+    expect_success(join);
+    expect_success(make_finish(2, 0));
+  }
+
+  void send_heartbeat_of_rank_one() { expect_success(parse_text("heartbeat <client_id: 201>")); }
+
+  // Each new leader has another wall clock and monotonic clock.
+  void restart_leader() {
+    const uint32_t leader = find_leader();
+    nodes_[leader]->crash(simulation::CrashKind::kProcess);
+    coordinators_[leader].reset();
+    nodes_[leader]->shift_wall_clock(leader % 2 == 0 ? 24h : -24h);
+    nodes_[leader]->advance_monotonic_clock(24h);
+    start_coordinator(leader);
+    get_map();
+  }
+
+  // Returns the total duration of the terms that pass until `is_done`, or else `limit`.
+  Duration change_leaders_until(absl::FunctionRef<bool()> is_done, Duration limit = 120s) {
+    constexpr Duration kTermDuration = 2s;
+    Duration elapsed{};
+    for (; elapsed < limit && !is_done(); elapsed += kTermDuration) {
+      simulation_.run_for(kTermDuration);
+      restart_leader();
+    }
+    return elapsed;
+  }
+
+  void expect_abort_despite_leader_changes(std::string_view reason, Duration timeout) {
+    const Duration elapsed = change_leaders_until([this] {
+      send_heartbeat_of_rank_one();
+      return get_epoch(1).state() == EpochInfo::ABORTED;
+    });
+    EXPECT_THAT(get_epoch(1).detail(), HasSubstr(reason));
+    EXPECT_GE(elapsed, timeout);
+    EXPECT_LE(elapsed, 3 * timeout / 2 + 6s);
+  }
+};
+
+TEST_F(TimeoutTest, RankThatDiesBetweenEpochsCostsWriterTimeout) {
+  commit_first_epoch_and_open_second();
+  simulation_.run_for(7s);
+  EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
+  simulation_.run_for(2s);
+  EXPECT_THAT(get_epoch(2).detail(), HasSubstr("writer_timeout of 8000 ms"));
+  EXPECT_THAT(get_epoch(2).detail(), HasSubstr("rank 1 (pid 301"));
+}
+
+TEST_F(TimeoutTest, ProcessesOfARunSurviveAPowerCycle) {
+  commit_first_epoch_and_open_second();
+  for (int count = 0; count < 20; ++count) get_epoch(2);  // Causes a log snapshot.
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) stop_coordinator(index);
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) start_coordinator(index);
+  EXPECT_THAT(get_epoch(2, true).detail(), HasSubstr("writer_timeout"));
+}
+
+TEST_F(TimeoutTest, LiveRankMayJoinAfterWriterTimeout) {
+  commit_first_epoch_and_open_second();
+  for (int second = 0; second < 25; ++second) {
+    send_heartbeat_of_rank_one();
+    simulation_.run_for(1s);
+  }
+  expect_success(make_join(2, 1, 2));
+}
+
+TEST_F(TimeoutTest, RelaunchedRunIsNotBlamedForItsEarlierProcesses) {
+  commit_first_epoch_and_open_second(/*second_client_id=*/900);
+  simulation_.run_for(25s);
+  EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
+}
+
+TEST_F(TimeoutTest, LeaderChangesDoNotRenewWriterTimeout) {
+  expect_success(make_join(1));
+  expect_abort_despite_leader_changes("writer_timeout", 8s);
+}
+
+TEST_F(TimeoutTest, LeaderChangesDoNotRenewStallTimeout) {
+  for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
+  expect_success(make_finish(1, 0));
+  expect_abort_despite_leader_changes("stall_timeout", 30s);
+}
+
+TEST_F(TimeoutTest, LeaderChangesDoNotRenewEpochTimeout) {
+  expect_success(make_join(1, 1, 2));
+  expect_abort_despite_leader_changes("epoch_timeout", 50s);
+}
+
+TEST_F(TimeoutTest, LeaderChangesDoNotRenewTheTimeoutOfACertification) {
+  for (const auto& server : servers_) server->reports_seals = false;
+  expect_success(make_finish(1, 0, write_epoch(1)));
+  expect_abort_despite_leader_changes("epoch_timeout", 50s);
+}
+
+TEST_F(TimeoutTest, LeaderChangesDoNotRenewRebuildDelay) {
+  const uint64_t map_version = get_map().version();
+  servers_[0]->get_node().crash(simulation::CrashKind::kProcess);
+  const Duration elapsed = change_leaders_until([&] { return get_map().version() > map_version; });
+  EXPECT_GE(elapsed, cluster_.settings.rebuild_delay);
+  EXPECT_LE(elapsed, 3 * cluster_.settings.rebuild_delay / 2);
+}
+
+TEST_F(TimeoutTest, WriterGetsTimeToFindANewLeader) {
+  expect_success(make_join(1, 1, 2));
+  simulation_.run_for(7900ms);
+  restart_leader();
+  simulation_.run_for(3s);
+  send_heartbeat_of_rank_one();
+  simulation_.run_for(7s);
+  EXPECT_EQ(get_epoch(1).state(), EpochInfo::OPEN);
+}
+
+TEST_F(TimeoutTest, IdleClusterLogsNoTimers) {
+  const double record_count = sum_metric("timer_records_total");
+  simulation_.run_for(60s);
+  EXPECT_EQ(sum_metric("timer_records_total"), record_count);
+}
+
+}  // namespace
+}  // namespace epochstore::coordinator
