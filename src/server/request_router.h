@@ -30,6 +30,7 @@ class RequestRouter {
   void handle_drain() { writes_.handle_drain(); }
   // Called every heartbeat_interval.
   void handle_tick();
+  const WriteService& get_write_service() const { return writes_; }
   size_t get_connection_count() const { return connections_.size(); }
 
  private:

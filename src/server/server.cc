@@ -126,6 +126,8 @@ class ServerCore {
     report.set_transferred_bytes(reconciler_.get_catch_up().get_transferred_bytes());
     report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
     report.set_progress_counter(context_.progress_counter);
+    *report.mutable_inbound_load() =
+        router_.get_write_service().describe_load(report.transferred_bytes());
     report.set_disk_error(disk_.get_failure());
   }
 

@@ -91,6 +91,17 @@ void WriteService::expire_credit() {
 void WriteService::remove_connection(uint64_t connection_id) {
   store_credit_.remove_connection(connection_id);
   relay_credit_.remove_connection(connection_id);
+  writer_connections_.erase(connection_id);
+}
+
+wire::InboundLoad WriteService::describe_load(uint64_t peer_bytes) const {
+  constexpr std::chrono::microseconds kMicrosecond(1);
+  wire::InboundLoad load;
+  load.set_time_us(context_.runtime.get_time().time_since_epoch() / kMicrosecond);
+  load.set_byte_count(context_.client_write_bytes + peer_bytes);
+  load.set_batch_count(batch_count_);
+  load.set_backlog_time_us(store_credit_.get_backlog_time() / kMicrosecond);
+  return load;
 }
 
 Result<std::vector<Batch>> WriteService::append_batches(const Principal& principal,
@@ -104,6 +115,7 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
   }
   RETURN_IF_ERROR(WriteRelay::validate_relays(request, batches->size()));
   context_.client_write_bytes += payload.size();
+  batch_count_ += batches->size();
   context_.increment_metric("client_write_bytes_total", payload.size());
 
   for (uint32_t index = 0; index < batches->size(); ++index) {

@@ -28,6 +28,8 @@ class WriteService {
   // Called every heartbeat_interval.
   void expire_credit();
   void remove_connection(uint64_t connection_id);
+  // `peer_bytes` is what catch-up has received over the same link.
+  wire::InboundLoad describe_load(uint64_t peer_bytes) const;
 
  private:
   // Returns the granted bytes, or nothing if the connection closed first.
@@ -41,6 +43,7 @@ class WriteService {
   ServerContext& context_;
   WriteRelay relay_;
   size_t relaying_bytes_ = 0;
+  uint64_t batch_count_ = 0;
   DeliveryWindow window_;
   std::set<uint64_t> writer_connections_;  // They share the bytes that need no credit.
   // With one budget for both, two servers that relay to each other could deadlock.
