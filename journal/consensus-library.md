@@ -17,6 +17,8 @@ Raft itself does not.
 
 ## Recovery rule
 
+This was the first rule; [coordinator-recovery.md](coordinator-recovery.md) describes its successor.
+
 A throwaway prototype compared rules for a restarted voter before the product was written.
 
 | Rule | Seeds | Failures |

@@ -1,4 +1,4 @@
-// The bookkeeping of the recovery rule. docs/architecture.md states the rule, and why it is safe.
+// The bookkeeping of the recovery rule. docs/coordinator-recovery.md explains the rule.
 #pragma once
 
 #include <algorithm>
