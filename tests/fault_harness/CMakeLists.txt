@@ -14,3 +14,6 @@ add_test(NAME history_checker
 add_test(NAME fault_harness
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
                  --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1)
+add_test(NAME fault_harness_five_coordinators
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
+                 --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1 --coordinators 5 --episodes 1)

@@ -145,6 +145,20 @@ class Deployment:
         self.run_until_answered("node", "add", "--address", address)
         self.start_node("server", self.load_config()["servers"][index])
 
+    def replace_coordinator(self, coordinator: Process) -> None:
+        """Needs namespaces, like add_server. Prefers a host that has no coordinator."""
+        used_hosts = {process.host for process in self.list_processes("coordinator")}
+        host = min(set(range(self.node_host_count)) - used_hosts, default=coordinator.host)
+        name = coordinator.get_name()
+        arguments = ["--address", f"{self.network.addresses[host]}:{9000 + coordinator.index}"]
+        arguments += ["--config", str(self.config_path)]
+        if (result := self.run_cli("coordinator", "replace", name, *arguments)).returncode != 0:
+            raise HarnessError(f"coordinator replace: {result.stderr}")
+        self.processes.remove(coordinator)
+        assert coordinator.data_directory
+        shutil.rmtree(coordinator.data_directory)
+        self.start_node("coordinator", self.load_config()["coordinators"][coordinator.index])
+
     def remove_server(self, server: Process) -> None:
         self.run_until_answered("node", "remove", server.index)
         self.processes.remove(server)

@@ -276,6 +276,27 @@ class FaultInjector:
                 step(node)
         self.deployment.wait_for_progress()
 
+    def cycle_power_without_coordinator(self) -> None:
+        """Four of five coordinators must commit by themselves; two of three need a replacement."""
+        deployment = self.deployment
+        deployment.wait_until_healthy()
+        missing = deployment.find_leader() or deployment.list_processes("coordinator")[0]
+        self.record_fault(Fault("lose_power", "cluster"), f"{missing.get_name()} does not return")
+        nodes = deployment.list_processes(*NODE_ROLES)
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        for node in nodes:
+            node.kill()
+            if node is not missing:
+                node.start()
+        if deployment.options.coordinators >= 5:
+            deployment.wait_for_progress()
+        if deployment.network.uses_namespaces:
+            deployment.replace_coordinator(missing)
+        else:
+            missing.start()
+        deployment.wait_for_progress()
+
     def cut_links(self, fault: Fault) -> Callable[[], None]:
         hosts = range(self.deployment.driver_host)
         node_host_count = self.deployment.node_host_count

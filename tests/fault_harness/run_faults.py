@@ -77,6 +77,7 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
     readers = [deployment.start_client("reader", index) for index in range(options.readers)]
     deployment.wait_for_progress()
     injector.run_episodes(options.episodes)
+    injector.cycle_power_without_coordinator()
     deployment.wait_until_healthy()
     deployment.wait_for_progress()
     print(json.dumps({"node_counters": sum_counters(deployment)}))

@@ -1,0 +1,39 @@
+// Live processes and misconfigured servers must not cause a failure. All durations are simulated.
+#include "tests/client_faults/client_fixture.h"
+
+namespace epochstore::client {
+namespace {
+
+TEST_F(ClientFaultsTest, IdleRankKeepsItsLeaseBetweenEpochs) {
+  start_cluster(3);
+  CoreOptions other_options{kWriteBufferBytes, 5min};
+  other_options.process.set_client_id(77);
+  ClientCore other_core(simulation_.add_node("other-client"), cluster_, other_options);
+  const ContainerClient other_container = *run(other_core.open_container("test"));
+  for (const EpochNumber epoch : {1, 2}) {
+    EpochOptions options{.run_id = "run", .writer_count = 2, .writer_timeout = 2s};
+    const auto first_writer = *run(container_->open_epoch(epoch, options));
+    simulation_.run_for(30s);
+    options.rank = 1;
+    const auto second_writer = run(other_container.open_epoch(epoch, options));
+    ASSERT_EQ(second_writer.status().to_string(), "ok");
+    TaskScope tasks;
+    tasks.spawn(first_writer->commit(), [](const Result<CommitResult>&) {});
+    EXPECT_TRUE(run((*second_writer)->commit()).is_ok());
+    simulation_.run_for(1s);
+  }
+}
+
+TEST_F(ClientFaultsTest, WriterWaitsForAQuorumBesideAServerWithAWrongKey) {
+  start_cluster(3);
+  server_nodes_[0]->set_wrong_key(true);
+  server_nodes_[1]->set_wrong_key(true);
+  const auto timer = client_node_.start_timer(5s, [&] { server_nodes_[1]->set_wrong_key(false); });
+  server_nodes_[2]->pause();
+  const auto resume_timer = client_node_.start_timer(5s, [&] { server_nodes_[2]->resume(); });
+  EXPECT_EQ(commit_array(1).status().to_string(), "ok");
+  EXPECT_EQ(verify_array().to_string(), "ok");
+}
+
+}  // namespace
+}  // namespace epochstore::client
