@@ -147,6 +147,9 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   for (const uint32_t server : monitor_.get_suspected_servers()) {
     response.add_suspected_servers(server);
   }
+  for (const uint32_t server : monitor_.get_slow_server_detector().get_slow_servers()) {
+    response.add_slow_servers(server);
+  }
   context_.connections.send_response(requester, message);
 }
 

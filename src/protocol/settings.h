@@ -27,7 +27,7 @@ struct Settings {
   // this.
   Milliseconds lag_timeout{5000};
   // Writers skip a server that has accepted writes much more slowly than the others for this long.
-  Milliseconds slow_server_timeout{2000};
+  Milliseconds slow_server_timeout{4000};
   // A commit waits for the repair of a third copy, or for a slow server, for this long or for 5% of
   // the epoch's duration.
   Milliseconds third_copy_timeout{1000};

@@ -140,6 +140,12 @@ Task<> ClusterMonitor::send_heartbeat() {
     const wire::HeartbeatResponse& heartbeat = response->message.heartbeat_response();
     suspected_servers_.clear();
     for (const uint32_t server : heartbeat.suspected_servers()) suspected_servers_.emplace(server);
+    const std::set<ServerId> previous_slow_servers = std::exchange(slow_servers_, {});
+    for (const uint32_t server : heartbeat.slow_servers()) {
+      slow_servers_.emplace(server);
+      if (previous_slow_servers.contains(ServerId(server))) continue;
+      runtime_.get_metrics().increment("client_lagging_servers_total");
+    }
     observe_map_version(heartbeat.map_version());
   } else if (response.status().code() == ErrorCode::kTimeout) {
     handlers_.on_unreachable(response.status());

@@ -38,6 +38,7 @@ class ClusterMonitor {
   // The reference is valid until the map changes.
   const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
+  bool is_slow(ServerId server) const { return slow_servers_.contains(server); }
 
   // Fetches the map if `version` is newer than the loaded one.
   void observe_map_version(uint64_t version);
@@ -63,6 +64,7 @@ class ClusterMonitor {
   bool is_fetching_map_ = false;
   uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
   std::set<ServerId> suspected_servers_;
+  std::set<ServerId> slow_servers_;
 
   std::optional<Duration> lease_timeout_;
   Duration min_lease_timeout_ = Duration::max();  // Of all epochs that this client has joined.

@@ -136,7 +136,7 @@ bool BatchSender::has_relay_failed(PendingBatch& pending, Time now) {
   const auto relay = std::ranges::find(pending.targets, pending.relay, &BatchTarget::server);
   if (relay == pending.targets.end() || is_impaired(*relay)) return true;
   const Time progress_time =
-      std::max(pending.relay_time, queues_[relay->server.value].last_response_time);
+      std::max(pending.relay_time, queues_[relay->server.value].progress_time);
   return now - progress_time >= settings_.lag_timeout;
 }
 
@@ -254,6 +254,7 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
   }
 
   const size_t uncredited_bytes = is_credited ? 0 : byte_count;
+  if (queue.sent_bytes == 0) queue.progress_time = runtime_.get_time();
   queue.sent_bytes += byte_count;
   queue.uncredited_bytes += uncredited_bytes;
   ++frame_count_;
@@ -282,7 +283,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
   }
   const wire::WriteResponse& write = response->message.write_response();
   monitor_.observe_map_version(write.map_version());
-  queues_[server.value].last_response_time = runtime_.get_time();
+  queues_[server.value].progress_time = runtime_.get_time();
   record_relay_acknowledgements(batches, write);
   bool has_fallback = false;
   std::vector<const wire::Error*> refusals(batches.size());
@@ -340,7 +341,8 @@ bool BatchSender::is_unreachable(const BatchTarget& target) {
 }
 
 bool BatchSender::is_lagging(const BatchTarget& target) const {
-  return queues_[target.server.value].lagging_until > runtime_.get_time();
+  return monitor_.is_slow(target.server) ||
+         queues_[target.server.value].lagging_until > runtime_.get_time();
 }
 
 bool BatchSender::is_link_blocked(ServerId server) {
@@ -348,8 +350,16 @@ bool BatchSender::is_link_blocked(ServerId server) {
   return queues_[server.value].is_blocking ? link.is_bypassed() : link.has_failed();
 }
 
-bool BatchSender::can_skip(const BatchTarget& target) {
-  return has_declined(target) || is_link_blocked(target.server) || is_lagging(target);
+// Of two lagging members, all writers wait for the same one. Otherwise neither would hold the whole
+// group, and the commit would need a repair.
+bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& target) {
+  if (has_declined(target) || is_link_blocked(target.server)) return true;
+  const auto is_preferred_copy = [&](const BatchTarget& other) {
+    return other.delivery == Delivery::kAcknowledged &&
+           (other.server < target.server || !is_lagging(other));
+  };
+  return is_lagging(target) && static_cast<size_t>(std::ranges::count_if(
+                                   pending.targets, is_preferred_copy)) >= kQuorumCount;
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -377,8 +387,8 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
     complete_batch(pending, {});
   } else if (has_quorum) {
     if (!pending.quorum_time) pending.quorum_time = runtime_.get_time();
-    if (std::ranges::all_of(pending.targets, [this](const BatchTarget& target) {
-          return target.delivery == Delivery::kAcknowledged || can_skip(target);
+    if (std::ranges::all_of(pending.targets, [&](const BatchTarget& target) {
+          return target.delivery == Delivery::kAcknowledged || can_skip(pending, target);
         })) {
       runtime_.get_metrics().increment("client_skipped_replicas_total");
       complete_batch(pending, {});
@@ -464,9 +474,14 @@ void BatchSender::handle_tick() {
 void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   if (pending.quorum_time && now - *pending.quorum_time >= settings_.lag_timeout) {
     for (const BatchTarget& target : pending.targets) {
-      if (target.delivery == Delivery::kAcknowledged || can_skip(target)) continue;
+      // A wait for credit is no lag: other writers may be ahead in the server's queue.
+      ServerQueue& queue = queues_[target.server.value];
+      if (target.delivery == Delivery::kAcknowledged || is_lagging(target) ||
+          queue.sent_bytes == 0 || now - queue.progress_time < settings_.lag_timeout) {
+        continue;
+      }
       runtime_.get_metrics().increment("client_lagging_servers_total");
-      queues_[target.server.value].lagging_until = now + kLagPenaltyFactor * settings_.lag_timeout;
+      queue.lagging_until = now + kLagPenaltyFactor * settings_.lag_timeout;
     }
   }
   evaluate_batch(pending);

@@ -38,7 +38,7 @@ class BatchSender {
     bool has_quorum_relay = false;  // Some of `batches` may be relayed despite the settings.
     bool is_blocking = false;       // Silent, and the writer has had nothing else to wait for.
     Time lagging_until;
-    Time last_response_time;
+    Time progress_time;  // Of the last acknowledgement, or of the first frame after it.
 
     bool has_work() const { return !batches.empty() || sent_bytes != 0 || is_awaiting_credit; }
   };
@@ -63,13 +63,14 @@ class BatchSender {
   bool end_relay(const PendingPointer& pending);
 
   bool is_unreachable(const BatchTarget& target);
+  // The leader found the server slow, or this client's frames to it make no progress.
   bool is_lagging(const BatchTarget& target) const;
   bool is_impaired(const BatchTarget& target) {
     return is_unreachable(target) || is_lagging(target);
   }
   // The connection has failed, or is silent while the writer has nothing else to wait for.
   bool is_link_blocked(ServerId server);
-  bool can_skip(const BatchTarget& target);
+  bool can_skip(const PendingBatch& pending, const BatchTarget& target);
   bool has_current_map(const PendingBatch& pending) const;
   void evaluate_batch(PendingBatch& pending);
   void complete_batch(PendingBatch& pending, const Status& status);

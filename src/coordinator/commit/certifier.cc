@@ -14,6 +14,15 @@ namespace {
 // A replica that keeps making progress delays a commit by at most this many lag_timeouts.
 constexpr int kMaxLagTimeoutCount = 3;
 constexpr size_t kMaxListedServerCount = 8;
+// A third copy may lengthen a checkpoint by this fraction.
+constexpr int kThirdCopyTimeDivisor = 20;
+
+Duration compute_third_copy_timeout(const LeaderContext& context, EpochId id) {
+  const uint64_t open_ms = context.state.find_open_epoch(id)->describe_epoch().open_unix_ms();
+  const std::chrono::milliseconds age(std::max(context.runtime.get_unix_milliseconds(), open_ms) -
+                                      open_ms);
+  return std::max(context.settings.third_copy_timeout, age / kThirdCopyTimeDivisor);
+}
 
 }  // namespace
 
@@ -25,6 +34,7 @@ Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, Epoch
       expected_(context.state.find_open_epoch(id)->get_digest()),
       open_map_version_(context.state.find_open_epoch(id)->get_open_map_version()),
       start_time_(context.get_time()),
+      third_copy_timeout_(compute_third_copy_timeout(context, id)),
       // Differs from the attempts of any earlier certifier, of this leader or another.
       next_attempt_((context.applied_index << 24) + 1) {
   reset_reports();
@@ -160,13 +170,26 @@ bool Certifier::is_third_copy_awaited() {
   const Duration lag_timeout = context_.settings.lag_timeout;
   if (!quorum_time_) quorum_time_ = now;
   if (now - *quorum_time_ >= kMaxLagTimeoutCount * lag_timeout) return false;
+  bool is_awaited = false;
   for (uint32_t server = 0; server < incarnations_.size(); ++server) {
     if (tally_->is_awaited(server) && !monitor_.is_suspected(server) &&
         now - std::max(*quorum_time_, monitor_.get_progress_time(server)) < lag_timeout) {
-      return true;
+      is_awaited |= can_deliver_in_time(server);
     }
   }
-  return false;
+  return is_awaited;
+}
+
+// A healthy server that only has to flush gets no deadline here, so that it keeps its copy.
+bool Certifier::can_deliver_in_time(uint32_t server) {
+  const SlowServerDetector& rates = monitor_.get_slow_server_detector();
+  const uint64_t missing_count = tally_->get_missing_batch_count(server);
+  if (missing_count == 0 && !rates.is_slow(server)) return true;
+  const Duration now = context_.get_time();
+  const bool is_feasible =
+      rates.estimate_transfer_time(server, missing_count) <= third_copy_timeout_;
+  return is_feasible &&
+         now < third_copy_deadlines_.try_emplace(server, now + third_copy_timeout_).first->second;
 }
 
 // Empty while a repair or a returning server can still supply the missing batches. A server is not

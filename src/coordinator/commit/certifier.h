@@ -49,6 +49,7 @@ class Certifier {
   bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
   bool is_usable_source(const SealTally::Replica& replica) const;
   bool is_third_copy_awaited();
+  bool can_deliver_in_time(uint32_t server);
   std::optional<std::string> describe_batch_loss() const;
   std::optional<std::string> find_abort_reason();
   stored::Command make_commit() const;
@@ -60,12 +61,14 @@ class Certifier {
   const Digest expected_;
   const uint64_t open_map_version_;
   const Duration start_time_;
+  const Duration third_copy_timeout_;
   std::optional<SealTally> tally_;
   std::vector<uint64_t> incarnations_;  // By server; 0 without a report.
   std::set<uint32_t> changed_servers_;
   std::map<uint32_t, std::map<uint32_t, Repair>> repairs_;  // By server, then group.
   uint64_t next_attempt_;
   std::optional<Duration> quorum_time_;
+  std::map<uint32_t, Duration> third_copy_deadlines_;  // By server.
   std::optional<Duration> loss_time_;
 };
 

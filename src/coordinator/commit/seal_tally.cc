@@ -19,7 +19,8 @@ int SealTally::Group::count_copies() const {
 SealTally::SealTally(const Membership& membership)
     : membership_(membership),
       groups_(membership.get_group_count()),
-      awaited_counts_(membership.get_server_count()) {
+      awaited_counts_(membership.get_server_count()),
+      missing_batch_counts_(membership.get_server_count()) {
   for (uint32_t group = 0; group < groups_.size(); ++group) {
     for (const wire::Member& member : membership.get_group(group).members()) {
       groups_[group].replicas.push_back({member.server(), member.assignment()});
@@ -83,7 +84,13 @@ void SealTally::update_totals(uint32_t id, int sign) {
       if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
       continue;
     }
-    if (copy_count < kReplicaCount && !replica.is_excused) awaited_counts_[replica.server] += sign;
+    if (copy_count < kReplicaCount && !replica.is_excused) {
+      awaited_counts_[replica.server] += sign;
+      if (replica.has_report) {
+        missing_batch_counts_[replica.server] +=
+            sign * (group.candidate.batch_count - replica.digest.batch_count);
+      }
+    }
     if (!replica.has_report || replica.digest == group.candidate) continue;
     update_set(differing_groups_);
     full_count += replica.has_no_space;

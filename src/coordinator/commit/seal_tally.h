@@ -57,6 +57,8 @@ class SealTally {
   std::optional<Digest> sum_agreed_digests(const std::set<uint32_t>& abandoned_servers) const;
   // Whether the server could add a copy to a written group with fewer than kReplicaCount.
   bool is_awaited(uint32_t server) const { return awaited_counts_[server] != 0; }
+  // The batches that the server has to fetch for those copies; 0 until it has reported.
+  uint64_t get_missing_batch_count(uint32_t server) const { return missing_batch_counts_[server]; }
   // Groups in which a reported digest is not the candidate.
   const std::set<uint32_t>& get_differing_groups() const { return differing_groups_; }
   // Groups in which a copy reports a catalog conflict.
@@ -75,7 +77,8 @@ class SealTally {
   std::vector<Group> groups_;
   Digest sum_;
   size_t short_group_count_ = 0;
-  std::vector<int> awaited_counts_;  // By server.
+  std::vector<int> awaited_counts_;             // By server.
+  std::vector<uint64_t> missing_batch_counts_;  // By server.
   std::set<uint32_t> differing_groups_;
   std::set<uint32_t> conflicting_groups_;
   std::set<uint32_t> full_groups_;

@@ -58,13 +58,17 @@ void ServerMonitor::handle_tick() {
 
 void ServerMonitor::start_session(uint32_t id) {
   Server& server = servers_[id];
+  slow_server_detector_.end_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
   if (!std::exchange(server.was_seen, true)) first_contact_time_ = context_.get_time();
   if (!server.disk_failure_time) std::erase(suspected_servers_, id);
 }
 
-void ServerMonitor::end_session(uint32_t server) { servers_[server].session.reset(); }
+void ServerMonitor::end_session(uint32_t server) {
+  servers_[server].session.reset();
+  slow_server_detector_.end_session(server);
+}
 
 void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
                                   absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) {
@@ -90,6 +94,14 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
     window_transferred_bytes_ += report.transferred_bytes() - session.transferred_bytes;
   }
   space_.record_report(id, report);
+  const bool was_slow = slow_server_detector_.is_slow(id);
+  slow_server_detector_.record_load(id, report.inbound_load());
+  if (!was_slow && slow_server_detector_.is_slow(id)) {
+    context_.increment_metric("slow_servers_total");
+    context_.runtime.log(
+        LogLevel::kWarning,
+        "server {} accepts writes much more slowly than the others; writers skip it", id);
+  }
   session.has_report = true;
   session.map_version = report.map_version();
   session.used_bytes = report.used_bytes();
@@ -285,6 +297,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     auto& server = *status.add_servers();
     *server.mutable_entry() = membership.get_server(id);
     server.set_is_up(is_up(id));
+    server.set_is_slow(slow_server_detector_.is_slow(id));
     server.set_pid(membership.get_process(id).pid());
     server.set_group_count(static_cast<uint32_t>(membership.get_groups_of(id).size()));
     if (const std::optional<Session>& session = servers_[id].session) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/slow_server_detector.h"
 #include "coordinator/leader/space_monitor.h"
 #include "protocol/rpc/adaptive_timeout.h"
 
@@ -82,6 +83,7 @@ class ServerMonitor {
                                                                        uint64_t container) const;
   stored::Witness make_witness(uint32_t group, const wire::Member& member) const;
 
+  const SlowServerDetector& get_slow_server_detector() const { return slow_server_detector_; }
   const SpaceMonitor& get_space() const { return space_; }
   wire::ClusterStatus describe_cluster() const;
 
@@ -127,6 +129,7 @@ class ServerMonitor {
 
   LeaderContext& context_;
   SpaceMonitor space_{context_, *this};
+  SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
   std::vector<Server> servers_;
   std::vector<uint32_t> suspected_servers_;
   Duration first_contact_time_{};  // The latest first contact of any server.
