@@ -8,6 +8,7 @@
 #include "coordinator/state/container.h"
 #include "coordinator/test_messages.h"
 #include "protocol/map_delta.h"
+#include "protocol/packed_map.h"
 #include "protocol/rpc/leader_channel.h"
 #include "simulated_runtime/simulation.h"
 
@@ -75,7 +76,7 @@ class TestServer {
   void apply_directive(const Envelope& envelope) {
     const wire::Directive& directive = envelope.message.directive();
     silent_count_ = 0;
-    if (directive.has_map()) map = directive.map();
+    if (directive.has_map()) map = unpack_map(directive.map());
     if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
     if (!directive.containers().empty()) container = directive.containers(0);
     if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty())

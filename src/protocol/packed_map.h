@@ -1,5 +1,5 @@
-// The form of the cluster map that clients fetch and keep. With 400 servers, a member takes 9 bits
-// in a new cluster, against 7 bytes on the wire and 60 in memory as a message.
+// The form of the cluster map that is sent, and that clients keep. With 400 servers, a member takes
+// 9 bits in a new cluster, against 7 bytes on the wire and 60 in memory as a message.
 #pragma once
 
 #include "protocol/schema/common.pb.h"

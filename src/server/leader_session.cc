@@ -1,9 +1,21 @@
 #include "server/leader_session.h"
 
 #include "protocol/map_delta.h"
+#include "protocol/packed_map.h"
 #include "protocol/problem.h"
 
 namespace epochstore::server {
+namespace {
+
+// Returns false if the map is malformed.
+bool unpack_directive_map(wire::Directive& directive) {
+  if (!directive.map().has_packed_groups()) return true;
+  if (!is_valid_packed_map(directive.map())) return false;
+  *directive.mutable_map() = unpack_map(std::move(*directive.mutable_map()));
+  return true;
+}
+
+}  // namespace
 
 namespace {
 
@@ -23,7 +35,7 @@ LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& option
       pid_(options.identity.pid()),
       location_(find_location(options)),
       channel_(context.runtime, options.cluster,
-               {.on_message = [this](const Envelope& envelope) { handle_message(envelope); },
+               {.on_message = [this](Envelope envelope) { handle_message(envelope); },
                 .on_disconnect = [this] { handle_disconnect(); }},
                LeaderChannel::Route::kPreferLeader) {
   register_server();
@@ -67,10 +79,10 @@ void LeaderSession::register_server() {
   *request.mutable_revision() = context_.recorder.get_revision();
   request.set_has_state(context_.recorder.has_state());
   channel_.call(std::move(message), std::nullopt,
-                [this](const Response& response) { handle_registration(response); });
+                [this](Response response) { handle_registration(response); });
 }
 
-void LeaderSession::handle_registration(const Response& response) {
+void LeaderSession::handle_registration(Response& response) {
   const Status status = response.status();
   if (status.code() == ErrorCode::kConflict) {
     phase_ = Phase::kReplaced;
@@ -83,8 +95,9 @@ void LeaderSession::handle_registration(const Response& response) {
     return;
   }
 
-  const wire::Directive& directive = response->message.directive();
-  if (directive.log_index() < context_.cluster.get_log_index()) {
+  wire::Directive& directive = *response->message.mutable_directive();
+  if (!unpack_directive_map(directive) ||
+      directive.log_index() < context_.cluster.get_log_index()) {
     fail_registration(make_error(ErrorCode::kUnavailable,
                                  "the leader's log index is {}, below {}; restart this server if "
                                  "the coordinators were restored from a backup",
@@ -120,10 +133,11 @@ void LeaderSession::fail_registration(const Status& error) {
   phase_ = Phase::kDisconnected;
 }
 
-void LeaderSession::handle_message(const Envelope& envelope) {
+void LeaderSession::handle_message(Envelope& envelope) {
   if (phase_ != Phase::kRegistered || !envelope.message.has_directive()) return;
-  const wire::Directive& directive = envelope.message.directive();
-  if (directive.log_index() < context_.cluster.get_log_index() ||
+  wire::Directive& directive = *envelope.message.mutable_directive();
+  if (!unpack_directive_map(directive) ||
+      directive.log_index() < context_.cluster.get_log_index() ||
       directive.incarnation() > incarnation_ ||
       (directive.has_map_delta() &&
        !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map()))) {

@@ -33,9 +33,9 @@ class LeaderSession {
   enum class Phase : uint8_t { kDisconnected, kRegistering, kRegistered, kReplaced };
 
   void register_server();
-  void handle_registration(const Response& response);
+  void handle_registration(Response& response);
   void fail_registration(const Status& error);
-  void handle_message(const Envelope& envelope);
+  void handle_message(Envelope& envelope);
   void handle_disconnect();
   void abandon_stale_session();
   void send_report(bool is_heartbeat);

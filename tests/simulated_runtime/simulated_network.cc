@@ -85,7 +85,15 @@ class SimulatedNetwork::ConnectionHandle final : public Connection {
   }
   size_t get_queued_bytes() const override { return endpoint_->queued_bytes; }
   uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
-  void mark_as_bulk() override { endpoint_->is_bulk = true; }
+  void set_bulk(bool is_bulk) override {
+    const bool was_bulk = std::exchange(endpoint_->is_bulk, is_bulk);
+    const auto& processor = endpoint_->host->processor;
+    if (!was_bulk || is_bulk || !processor || !endpoint_->is_delivery_scheduled) return;
+    // EventLoop classifies waiting input anew in each iteration.
+    processor->enqueue_event(
+        SimulatedProcessor::kInput,
+        [&network = network_, endpoint = endpoint_] { network.read_arrived_frames(endpoint); });
+  }
   const Principal& get_principal() const override { return endpoint_->peer_principal; }
 
  private:

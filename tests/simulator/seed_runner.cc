@@ -236,7 +236,7 @@ class SeedRun {
     co_return Status();
   }
 
-  // A leader that reaches only its peers must hand over, and abort no epoch.
+  // A leader that reaches only its peers must serve through them, and abort no epoch.
   Task<Status> write_with_leader_cut_off() {
     const ClusterNode* leader = co_await environment_.administrator.find_leader();
     if (!leader) co_return Status();

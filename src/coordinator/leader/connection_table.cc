@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxQueuedResponseBytes = 2 * kMaxFrameHeaderBytes;
 constexpr size_t kMaxRequestBytes = size_t{16} << 20;
+// In suspect_timeouts: the longest that a client waits before it leaves a silent gateway.
+constexpr int kMaxRelayInterruptionFactor = 8;
 
 std::string encode_response(const Result<wire::Message>& response) {
   Status error = response.status();
@@ -58,6 +60,8 @@ Channel* ConnectionTable::find_channel(ConnectionId id) const {
 
 void ConnectionTable::handle_close(ConnectionId id) {
   if (const auto link = relay_links_.extract(id)) {
+    if (!link.mapped().connections.empty())
+      relay_recovery_time_ = runtime_.get_time() + settings_.suspect_timeout;
     for (const auto& [gateway_id, connection] : link.mapped().connections)
       erase_relayed_connection(connection);
   }
@@ -103,6 +107,18 @@ void ConnectionTable::erase_relayed_connection(ConnectionId id) {
 
 void ConnectionTable::close_relay_links() {
   for (const auto& [id, link] : relay_links_) close_connection(id);
+}
+
+bool ConnectionTable::is_relay_interrupted() const {
+  return runtime_.get_time() < relay_recovery_time_ ||
+         std::ranges::any_of(
+             relay_links_,
+             [this](const auto& entry) {
+               const RelayLink& link = entry.second;
+               const Duration silence = link.channel.get_caller_silence();
+               return !link.connections.empty() && silence > 2 * settings_.heartbeat_interval &&
+                      silence < kMaxRelayInterruptionFactor * settings_.suspect_timeout;
+             });
 }
 
 Channel* ConnectionTable::find_transport(ConnectionId id) const {

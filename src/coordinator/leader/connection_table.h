@@ -41,6 +41,9 @@ class ConnectionTable {
   // Ends all relayed connections. Their gateways send the unanswered requests to the next leader.
   void close_relay_links();
 
+  // A gateway with clients has just failed or fallen silent, and they need time to find another.
+  bool is_relay_interrupted() const;
+
   bool is_open(ConnectionId id) const { return find_transport(id) != nullptr; }
   // For a relayed connection, those of its link.
   size_t get_queued_bytes(ConnectionId id) const;
@@ -87,9 +90,11 @@ class ConnectionTable {
   Runtime& runtime_;
   const Settings& settings_;
   Handlers handlers_;
-  PingPacer ping_pacer_;
+  // Every rank of an open epoch pings all the time, which must leave most of the core free.
+  PingPacer ping_pacer_{2 * PingPacer::kPingSpacing};
   std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;
+  Time relay_recovery_time_ = Time::min();  // Follows the close of a link with clients.
   std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
   std::map<ConnectionId, RelayLink> relay_links_;
   std::unordered_map<ConnectionId, RelayedConnection> relayed_connections_;  // Never iterated.

@@ -169,7 +169,7 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
                         encode_map_delta(session.map_version));
     } else {
       add_encoded_field(directive, wire::Directive::kMapFieldNumber,
-                        encode_map(/*is_packed=*/false));
+                        encode_map(/*is_packed=*/true));
     }
   }
   for (const uint64_t id : session.changed_containers) {

@@ -16,7 +16,7 @@ constexpr size_t kMaxTotalRequestBytes = size_t{256} << 20;
 constexpr size_t kSessionReserveBytes = size_t{16} << 10;
 // Each refused client connects to another coordinator, so this bounds the rate of handshakes.
 constexpr Duration kRefusalSpacing = std::chrono::microseconds(200);
-// In suspect_timeouts. By then every waiting client has left a silent coordinator.
+// In suspect_timeouts. By then waiting clients have left a silent coordinator.
 constexpr int kMaxStallFactor = 4;
 
 }  // namespace
@@ -51,7 +51,11 @@ void Gateway::relay_message(const Requester& requester, const wire::Message& mes
     relay_server_message(requester, session, message);
     return;
   }
-  if (is_new) channel->mark_as_bulk();
+  if (is_new) {
+    channel->set_bulk(true);
+    session.min_refusal_time =
+        runtime_.get_time() + std::chrono::milliseconds(message.leader_wait_ms());
+  }
   // This drops one-way messages and repeated frames.
   if (requester.request_id <= session.sent_request_id ||
       session.requests.contains(requester.request_id))
@@ -75,7 +79,7 @@ void Gateway::relay_message(const Requester& requester, const wire::Message& mes
   } else if (link_.is_established()) {
     enqueue_session(requester.connection, session);
   }
-  refuse_sessions_without_leader();
+  refuse_session_without_leader(requester.connection, session);
 }
 
 void Gateway::relay_server_message(const Requester& requester, Session& session,
@@ -170,17 +174,17 @@ void Gateway::handle_link_loss() {
 
 // Clients wait through an ordinary election. After a longer silence, this coordinator may be cut
 // off from a leader that the others reach.
-void Gateway::refuse_sessions_without_leader() {
-  if (link_.get_silence() < settings_.suspect_timeout + settings_.election_timeout) return;
-  for (; refusal_budget_ > 0 && !sessions_.empty(); --refusal_budget_) {
-    const auto& [connection, session] = *sessions_.begin();
-    if (session.is_server) connections_.close_connection(connection);
-    for (const auto& [request_id, request] : session.requests) {
-      connections_.send_response({connection, request_id}, Status(ErrorCode::kNotLeader, ""));
-    }
-    runtime_.get_metrics().increment("leaderless_sessions_total");
-    handle_close(connection);
+void Gateway::refuse_session_without_leader(ConnectionId connection, const Session& session) {
+  if (!link_.is_leader_lost() || refusal_budget_ == 0 ||
+      runtime_.get_time() < session.min_refusal_time)
+    return;
+  --refusal_budget_;
+  if (session.is_server) connections_.close_connection(connection);
+  for (const auto& [request_id, request] : session.requests) {
+    connections_.send_response({connection, request_id}, Status(ErrorCode::kNotLeader, ""));
   }
+  runtime_.get_metrics().increment("leaderless_sessions_total");
+  handle_close(connection);
 }
 
 // What clients sent before or during a long stall of this process they have since repeated
@@ -196,7 +200,10 @@ void Gateway::handle_tick() {
   tick_time_ = runtime_.get_time();
   link_.handle_tick();
   refusal_budget_ = settings_.heartbeat_interval / kRefusalSpacing;
-  refuse_sessions_without_leader();
+  for (auto next = sessions_.begin(); link_.is_leader_lost() && next != sessions_.end();) {
+    const auto& [connection, session] = *next++;
+    refuse_session_without_leader(connection, session);
+  }
   runtime_.get_metrics().set_gauge("client_sessions", static_cast<double>(sessions_.size()));
   tick_timer_ = runtime_.start_timer(settings_.heartbeat_interval, [this] { handle_tick(); });
 }

@@ -32,6 +32,7 @@ class Gateway {
     // A server's session is with one leader, and ends with the link.
     bool is_server = false;
     bool is_queued = false;
+    Time min_refusal_time = Time::min();
     std::map<uint64_t, Request> requests;  // Unanswered, by request id.
     size_t request_bytes = 0;
     uint64_t sent_request_id = 0;  // All requests up to this one were sent on the current link.
@@ -45,7 +46,8 @@ class Gateway {
   void deliver_message(ConnectionId connection, uint64_t request_id,
                        const ResponsePacer::EncodedMessage& message);
   void handle_link_loss();
-  void refuse_sessions_without_leader();
+  // May erase the session.
+  void refuse_session_without_leader(ConnectionId connection, const Session& session);
   void close_sessions_after_stall();
   void handle_tick();
 

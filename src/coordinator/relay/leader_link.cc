@@ -10,12 +10,21 @@ constexpr size_t kMaxUnacknowledgedCount = 2;
 constexpr size_t kMaxQueuedBytes = 2 * kMaxFrameHeaderBytes;
 // Leaves room in the frame for one more urgent message and for the queued requests.
 constexpr size_t kMaxUrgentBatchBytes = kMaxFrameHeaderBytes / 4;
-// After this many suspect_timeouts, the connection may be half-open, and is replaced.
-constexpr int kMaxSilenceFactor = 4;
+constexpr int kMaxTimeoutFactor = 4;
+// After this many silence timeouts, the connection may be half-open, and is replaced.
+constexpr int kMaxSilenceFactor = 3;
 // Raft names a new leader a moment before that leader serves requests.
 constexpr int kConnectAttemptsPerElectionTimeout = 20;
 
 }  // namespace
+
+LeaderLink::LeaderLink(Runtime& runtime, const Settings& settings, Connector connect,
+                       Handlers handlers)
+    : runtime_(runtime),
+      settings_(settings),
+      connect_(std::move(connect)),
+      handlers_(std::move(handlers)),
+      silence_timeout_(settings.suspect_timeout + settings.election_timeout, kMaxTimeoutFactor) {}
 
 void LeaderLink::set_leader(uint32_t coordinator) {
   if (std::exchange(leader_, coordinator) != coordinator) drop_link({});
@@ -24,7 +33,10 @@ void LeaderLink::set_leader(uint32_t coordinator) {
 void LeaderLink::handle_tick() {
   silence_ = is_established_ ? channel_->get_silence() : silence_ + settings_.heartbeat_interval;
   if (!channel_) return;
-  if (channel_->get_silence() >= kMaxSilenceFactor * settings_.suspect_timeout) {
+  // The limit grows, since a new connection can wait behind those of many clients.
+  const int factor = kMaxSilenceFactor << std::min(silent_connection_count_, 2);
+  if (channel_->get_silence() >= factor * silence_timeout_.get_timeout()) {
+    ++silent_connection_count_;
     drop_link({});
   } else if (unacknowledged_count_ == 0) {
     send_batch(/*is_heartbeat=*/true);
@@ -98,8 +110,10 @@ void LeaderLink::handle_acknowledgement(const Response& response) {
     return;
   }
   --unacknowledged_count_;
-  is_established_ = true;
+  if (std::exchange(is_established_, true))
+    silence_timeout_.record_silence(silence_, runtime_.get_time().time_since_epoch());
   silence_ = {};
+  silent_connection_count_ = 0;
   request_batch();
 }
 

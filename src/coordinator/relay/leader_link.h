@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/relay/response_pacer.h"
+#include "protocol/rpc/adaptive_timeout.h"
 #include "protocol/rpc/channel.h"
 
 namespace epochstore::coordinator {
@@ -23,11 +24,7 @@ class LeaderLink {
     Callback<> on_loss;
   };
 
-  LeaderLink(Runtime& runtime, const Settings& settings, Connector connect, Handlers handlers)
-      : runtime_(runtime),
-        settings_(settings),
-        connect_(std::move(connect)),
-        handlers_(std::move(handlers)) {}
+  LeaderLink(Runtime& runtime, const Settings& settings, Connector connect, Handlers handlers);
 
   void set_leader(uint32_t coordinator);
   // Called every heartbeat_interval.
@@ -37,8 +34,8 @@ class LeaderLink {
   bool is_established() const { return is_established_; }
   // So much is unsent that the caller must add no further message.
   bool is_congested() const;
-  // Since a leader was last heard. Time during which this process did not run is not counted.
-  Duration get_silence() const { return silence_; }
+  // No leader was heard for longer than an election or a recent stall of the leader lasts.
+  bool is_leader_lost() const { return silence_ >= silence_timeout_.get_timeout(); }
 
   // The link is established. The entry is sent at the end of the loop iteration.
   void add_entry(wire::RelayRequests::Entry entry);
@@ -57,7 +54,10 @@ class LeaderLink {
   Connector connect_;
   Handlers handlers_;
   std::optional<uint32_t> leader_;
-  Duration silence_ = std::chrono::days(365);  // No leader was ever heard.
+  // Counted in ticks, so a stall of this process is left out. At first, no leader was ever heard.
+  Duration silence_ = std::chrono::days(365);
+  AdaptiveTimeout silence_timeout_;
+  int silent_connection_count_ = 0;  // In a row.
 
   // These belong to one connection.
   std::unique_ptr<Channel> channel_;

@@ -46,26 +46,32 @@ void ResponsePacer::send_responses() {
     queue.pop_front();
     queued_bytes_ -= response.counted_bytes;
     connections_.send_encoded(response.connection, response.request_id, *response.message);
-    Channel* const channel = is_large ? connections_.find_channel(response.connection) : nullptr;
-    if (channel) await_confirmation(*channel, response.message->size());
+    if (is_large) await_confirmation(response.connection, response.message->size());
   }
   schedule_sending();
 }
 
 // The client answers the ping after it has received the response that precedes it.
-void ResponsePacer::await_confirmation(Channel& channel, size_t byte_count) {
+void ResponsePacer::await_confirmation(ConnectionId connection, size_t byte_count) {
+  Channel* const channel = connections_.find_channel(connection);
+  if (!channel) return;
+  // Behind the input of all other clients, the confirmation would time out.
+  channel->set_bulk(false);
   const uint64_t id = next_id_++;
   unconfirmed_bytes_ += byte_count;
   unconfirmed_responses_[id] = {
-      byte_count, runtime_.start_timer(kConfirmationTimeout, [this, id] { release_window(id); })};
+      connection, byte_count,
+      runtime_.start_timer(kConfirmationTimeout, [this, id] { release_window(id); })};
   wire::Message ping;
   ping.mutable_ping();
-  channel.call(std::move(ping), {}, [this, id](const Response&) { release_window(id); });
+  channel->call(std::move(ping), {}, [this, id](const Response&) { release_window(id); });
 }
 
 void ResponsePacer::release_window(uint64_t id) {
   const auto response = unconfirmed_responses_.extract(id);
   if (!response) return;
+  if (Channel* channel = connections_.find_channel(response.mapped().connection))
+    channel->set_bulk(true);
   unconfirmed_bytes_ -= response.mapped().byte_count;
   schedule_sending();
 }

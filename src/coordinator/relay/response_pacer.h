@@ -30,6 +30,7 @@ class ResponsePacer {
     size_t counted_bytes = 0;  // Its part of `queued_bytes_`.
   };
   struct UnconfirmedResponse {
+    ConnectionId connection = 0;
     size_t byte_count = 0;
     std::unique_ptr<Timer> timeout;
   };
@@ -37,7 +38,7 @@ class ResponsePacer {
   bool can_send_large_response() const;
   void schedule_sending();
   void send_responses();
-  void await_confirmation(Channel& channel, size_t byte_count);
+  void await_confirmation(ConnectionId connection, size_t byte_count);
   void release_window(uint64_t id);
 
   Runtime& runtime_;

@@ -206,8 +206,8 @@ void Channel::send_encoded(uint64_t request_id, std::string_view message) {
   state_->connection->send_frame(std::move(header), {});
 }
 
-void Channel::mark_as_bulk() {
-  if (state_->connection) state_->connection->mark_as_bulk();
+void Channel::set_bulk(bool is_bulk) {
+  if (state_->connection) state_->connection->set_bulk(is_bulk);
 }
 
 void Channel::close(const Status& reason) { state_->close(reason); }

@@ -49,7 +49,7 @@ class Channel {
   // Sends a serialized message that has no request id: as a response, or one-way if `request_id` is
   // 0.
   void send_encoded(uint64_t request_id, std::string_view message);
-  void mark_as_bulk();  // See Connection.
+  void set_bulk(bool is_bulk);  // See Connection.
   // Closes the connection; `on_close` and the outstanding calls get `reason`.
   void close(const Status& reason);
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/error.h"
+#include "protocol/rpc/adaptive_timeout.h"
 #include "runtime/network/refusal.h"
 
 namespace epochstore {
@@ -14,6 +15,9 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   static constexpr uint32_t kImmediateAttemptCount = 2;
   // A leader is unreachable after this many closed connections in a row, or a silent one.
   static constexpr uint32_t kUnreachableFailureCount = 3;
+  // In suspect_timeouts.
+  static constexpr int kMaxProbeTimeoutFactor = 4;
+  static constexpr int kMaxLeaderWaitFactor = 8;
 
   struct Call {
     wire::Message request;
@@ -44,7 +48,14 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   std::unique_ptr<Channel> next_channel;  // A successful probe, which becomes `channel`.
   std::map<size_t, std::unique_ptr<Channel>> probes_by_index;  // Only during a silence.
   size_t probe_index = 0;
-  uint32_t probe_count = 0;  // In this silence.
+  // The silence that starts probes. False alarms raise it, since the handshakes of probes delay
+  // the answers of a busy coordinator further (journal/control-plane.md).
+  AdaptiveTimeout probe_timeout{settings.suspect_timeout,
+                                route == Route::kAnyCoordinator ? kMaxProbeTimeoutFactor : 1};
+  Duration last_silence{};          // Of `channel`.
+  uint32_t leaderless_count = 0;    // Refusals without a hint, since the last answer from a leader.
+  bool is_awaiting_leader = false;  // The target was asked to hold the calls until it has one.
+  uint32_t probe_count = 0;         // In this silence.
   Time next_probe_time = Time::min();
   uint32_t silent_connection_count = 0;  // Since the last answer from a leader.
   // The coordinator that failed last, and how many times in a row.
@@ -91,7 +102,21 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     connect_time = runtime.get_time();
     has_answer = probe && !probe->is_closed();
     channel = has_answer ? std::move(probe) : open_channel(target);
+    is_awaiting_leader = !has_answer && route == Route::kAnyCoordinator && leaderless_count > 1;
+    if (is_awaiting_leader) request_leader_wait();
     for (const auto& [id, call] : calls) send_call(id, call);
+  }
+
+  // The backoff passes on the connection, so that a new leader ends it at once.
+  void request_leader_wait() {
+    const Duration max_wait =
+        std::min<Duration>(settings.suspect_timeout * (1 << std::min(leaderless_count - 2, 8U)),
+                           kMaxLeaderWaitFactor * settings.suspect_timeout);
+    const Duration wait = max_wait - Duration(runtime.generate_random() % (max_wait.count() / 2));
+    wire::Message request;
+    request.mutable_heartbeat();
+    request.set_leader_wait_ms(static_cast<uint32_t>(wait / std::chrono::milliseconds(1)));
+    send_call(/*id=*/0, {std::move(request)});
   }
 
   wire::Message add_route(wire::Message message) const {
@@ -137,7 +162,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   }
 
   void forget_failures() {
-    failure_count = silent_connection_count = target_failure_count = 0;
+    failure_count = silent_connection_count = target_failure_count = leaderless_count = 0;
+    is_awaiting_leader = false;
     refusals_by_index.clear();
   }
 
@@ -148,11 +174,16 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
 
   // A congested link or a busy coordinator is silent too, and a reconnection would add to its load.
   void handle_silence(Duration silence) {
-    const int max_silence_factor =
-        4 << std::min<size_t>(silent_connection_count / addresses.size(), 2);
-    if (!channel || silence < settings.suspect_timeout) {
+    if (const Duration previous = std::exchange(last_silence, silence);
+        silence < previous || silence == Duration::zero()) {
+      probe_timeout.record_silence(previous, runtime.get_time().time_since_epoch());
+    }
+    // Probes find any working coordinator, so a new connection only replaces half-open ones.
+    const bool can_move = route == Route::kAnyCoordinator && addresses.size() > 1;
+    const int max_silence_factor = can_move ? 16 : 4 << std::min(silent_connection_count, 2U);
+    if (!channel || silence < probe_timeout.get_timeout()) {
       stop_probing();
-    } else if (silence >= max_silence_factor * settings.suspect_timeout) {
+    } else if (silence >= max_silence_factor * probe_timeout.get_timeout()) {
       ++silent_connection_count;
       abandon_silent_target();
       target_failure_count = kUnreachableFailureCount;
@@ -181,8 +212,10 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     do {
       probe_index = get_successor(probe_index);
     } while (probe_index == target);
-    if (route == Route::kAnyCoordinator)
-      next_probe_time = runtime.get_time() + settings.suspect_timeout;
+    if (route == Route::kAnyCoordinator) {
+      next_probe_time =
+          runtime.get_time() + probe_timeout.get_timeout() * (1 << std::min(probe_count, 2U));
+    }
     std::unique_ptr<Channel>& probe = probes_by_index[probe_index];
     if (!probe || probe->is_closed()) probe = open_channel(probe_index);
     runtime.get_metrics().increment("leader_probes_total");
@@ -192,6 +225,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     probe->call(std::move(request), {}, [this, index = probe_index](const Response& response) {
       const auto self = shared_from_this();
       const Status status = response.status();
+      if (!status.is_ok() && probe_count + 1 < addresses.size()) next_probe_time = Time::min();
       if (!status.is_ok() && status.code() != ErrorCode::kNotLeader) return;
       const size_t next_target = status.is_ok() ? index : find_index(status.message());
       if (next_target >= addresses.size() || next_target == target || is_avoided(next_target))
@@ -207,6 +241,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   void follow_hint(const std::string& leader_address) {
     last_failure = make_error(ErrorCode::kUnavailable, "coordinator {} {}", addresses[target],
                               leader_address.empty() ? "reaches no leader" : "is not the leader");
+    if (leader_address.empty()) ++leaderless_count;
     const size_t hint = find_index(leader_address);
     if (!is_relayed && hint == failed_target && target_failure_count >= kUnreachableFailureCount) {
       switch_target(target);
@@ -288,6 +323,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     channel.reset();
     next_channel.reset();
     stop_probing();
+    last_silence = {};
     target = next_target;
     is_relayed = route == Route::kAnyCoordinator;
     runtime.get_metrics().increment("leader_reconnects_total");
@@ -318,7 +354,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     check_timer.reset();
     if (channel) handle_silence(channel->get_silence());
     const Duration connection_age = runtime.get_time() - connect_time;
-    const bool is_responsive = channel && connection_age > settings.suspect_timeout &&
+    const bool is_responsive = channel && !is_awaiting_leader &&
+                               connection_age > settings.suspect_timeout &&
                                channel->get_silence() <= settings.heartbeat_interval;
     // A coordinator without a leader also holds calls, but not for this many suspect_timeouts.
     constexpr int kMaxLeaderlessHoldFactor = 10;

@@ -10,7 +10,7 @@ namespace epochstore {
 // Calls to whichever coordinator leads. On kNotLeader or a closed connection, it connects to
 // another coordinator and sends the outstanding calls again, in their original order. After
 // suspect_timeout of silence it probes the others, and keeps the connection until one of them
-// offers a better route or the silence lasts four times as long. The callback rules are those of
+// offers a better route or the silence lasts 4 to 16 times as long. The callback rules are those of
 // Channel.
 class LeaderChannel {
  public:

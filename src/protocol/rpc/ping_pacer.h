@@ -7,20 +7,23 @@
 namespace epochstore {
 
 // Bounds the rate at which all peers together ping one node, by giving each the time of its next
-// ping. Up to 4,000 waiting peers are never delayed at the default heartbeat_interval.
+// ping. Up to 4,000 waiting peers are never delayed with the defaults.
 class PingPacer {
  public:
   static constexpr Duration kPingSpacing = std::chrono::microseconds(50);
   // Bounds the time until a waiting peer detects that this node has failed.
   static constexpr Duration kMaxDelay = std::chrono::seconds(2);
 
+  explicit PingPacer(Duration spacing = kPingSpacing) : spacing_(spacing) {}
+
   // Returns the time before which the peer that just pinged should not ping again.
   Time reserve_ping_time(Time now) {
-    last_time_ = std::clamp(last_time_ + kPingSpacing, now, now + kMaxDelay);
+    last_time_ = std::clamp(last_time_ + spacing_, now, now + kMaxDelay);
     return last_time_;
   }
 
  private:
+  Duration spacing_;
   Time last_time_ = Time::min();
 };
 

@@ -59,7 +59,7 @@ class TcpSocket::Handle final : public Connection {
   }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
-  void mark_as_bulk() override { socket_->has_bulk_input_ = true; }
+  void set_bulk(bool is_bulk) override { socket_->has_bulk_input_ = is_bulk; }
   const Principal& get_principal() const override { return socket_->principal_; }
 
  private:
