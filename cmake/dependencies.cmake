@@ -18,6 +18,7 @@ endfunction()
 if(NOT EPOCHSTORE_CLIENT_ONLY)
   epochstore_import_static_library(raft raft.h)
 endif()
+epochstore_import_static_library(lz4 lz4.h)
 epochstore_import_static_library(sodium sodium.h)
 epochstore_import_static_library(uring liburing.h)
 

@@ -11,7 +11,7 @@ boost_package=libboost-dev
 
 readonly build_packages=(
   clang-19 cmake dpkg-dev lld-19 ninja-build protobuf-compiler "$boost_package"
-  libabsl-dev libcli11-dev libfmt-dev libprotobuf-dev libsodium-dev
+  libabsl-dev libcli11-dev libfmt-dev liblz4-dev libprotobuf-dev libsodium-dev
   libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
 )
 readonly test_packages=(

@@ -42,6 +42,9 @@ struct ArraySpec {
   std::string fill_value;                    // One element's bytes. Empty: the stored one, or 0.
   std::vector<std::string> dimension_names;  // Empty, or one per dimension.
   uint32_t element_bytes = 0;                // Required for kBytes; otherwise derived.
+  // Whether writes are compressed losslessly. Empty: as stored, or true for a new array. A stored
+  // specification has either false or nothing.
+  std::optional<bool> compression;
 
   bool operator==(const ArraySpec&) const = default;
 };

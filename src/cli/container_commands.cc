@@ -67,9 +67,16 @@ Status run_list(Session& session, const ContainerArguments& /*arguments*/) {
 }
 
 Status run_show(Session& session, const ContainerArguments& arguments) {
-  const auto container = session.get_container(arguments.name);
-  RETURN_IF_ERROR(container);
-  print_record(describe_container(*container), session.use_json());
+  wire::Message request;
+  request.mutable_get_container()->set_name(arguments.name);
+  request.mutable_get_container()->set_include_usage(true);
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& container = response->container_info();
+  Json record = describe_container(container);
+  record["logical_bytes"] = container.logical_bytes();
+  record["stored_bytes"] = container.stored_bytes();
+  print_record(record, session.use_json());
   return {};
 }
 

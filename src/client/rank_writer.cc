@@ -18,6 +18,22 @@ Status validate_pair(std::string_view key, std::string_view value) {
   return validate_size("value", value, kMaxValueBytes);
 }
 
+// Returns nothing if the array's compression is off.
+std::optional<ElementLayout> choose_layout(const ArraySpec& spec, const ChunkPiece& piece) {
+  if (!spec.compression.value_or(true)) return std::nullopt;
+  if (spec.data_type == DataType::kBytes) return ElementLayout();
+  const uint8_t component_count =
+      spec.data_type == DataType::kComplex64 || spec.data_type == DataType::kComplex128 ? 2 : 1;
+  return ElementLayout{static_cast<uint8_t>(spec.element_bytes / component_count), component_count,
+                       piece.row_bytes};
+}
+
+// A smaller value costs more time per byte to compress, and is mostly read through a cache.
+std::optional<ElementLayout> choose_layout(std::string_view value) {
+  constexpr size_t kMinCompressedValueBytes = 4096;
+  return value.size() >= kMinCompressedValueBytes ? std::optional(ElementLayout()) : std::nullopt;
+}
+
 }  // namespace
 
 RankWriter::PartialUpdateGuard::~PartialUpdateGuard() {
@@ -110,8 +126,10 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
       continue;
     }
     record.kind = RecordKind::kWrite;
-    buffer_->add_record(group, record, piece.byte_count,
-                        [&](char* payload) { gather_piece(piece, source->data, payload); });
+    buffer_->add_record(
+        group, record, piece.byte_count,
+        [&](char* payload) { gather_piece(piece, source->data, payload); },
+        choose_layout(array.array.value(), piece));
   }
   guard.dismiss();
   co_return Status();
@@ -122,7 +140,8 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
   object.has_records = true;
   writes_.add_key(object.name, key);
   buffer_->add_record(get_group(object.id, key, group_count_),
-                      {.kind = kind, .object = object.id, .key = key, .payload = value});
+                      {.kind = kind, .object = object.id, .key = key, .payload = value},
+                      choose_layout(value));
 }
 
 Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::string_view value) {

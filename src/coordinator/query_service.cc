@@ -105,6 +105,9 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
     return std::nullopt;
   } else {
     *response.mutable_container_info() = container.describe_container();
+    if (request.get_container().include_usage()) {
+      monitor_.get_space().describe_usage(*response.mutable_container_info());
+    }
     if (request.get_container().has_process()) {
       pins_.add_pins_to_check(requester.principal, request.get_container().process(), container,
                               *response.mutable_container_info());

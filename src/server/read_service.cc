@@ -63,22 +63,26 @@ size_t estimate_item_bytes(size_t region_size) {
   return region_size == 0 ? kSmallValueBytes : std::max(region_size, kMinItemBytes);
 }
 
-bool is_large_value(const Result<Buffer>& result) {
+bool is_large_value(const Result<RegionData>& result) {
   return !result.is_ok() && result.status().code() == ErrorCode::kLimitExceeded;
 }
 
 // Appends an item unless the response is full, and returns whether it did.
-bool append_item(Result<Buffer> result, size_t& total_bytes, Reply& reply) {
-  if (result.is_ok() && total_bytes + result->size() > kMaxResponseBytes) return false;
+bool append_item(Result<RegionData> result, size_t& total_bytes, Reply& reply) {
+  const size_t decoded_bytes = result.is_ok() ? result->get_decoded_bytes() : 0;
+  if (total_bytes + decoded_bytes > kMaxResponseBytes) return false;
   auto& item = *reply.message.mutable_read_response()->add_items();
   if (!result.is_ok()) {
     *item.mutable_error() = encode_error(result.status());
     return true;
   }
-  total_bytes += result->size();
-  item.set_byte_count(result->size());
-  item.set_checksum(compute_hash64(result->view()));
-  if (!result->empty()) reply.payload.push_back(*std::move(result));
+  total_bytes += decoded_bytes;
+  item.set_byte_count(result->bytes.size());
+  item.set_checksum(compute_hash64(result->bytes.view()));
+  for (wire::CompressedRecord& record : result->compressed_records) {
+    *item.add_compressed_records() = std::move(record);
+  }
+  if (!result->bytes.empty()) reply.payload.push_back(std::move(result->bytes));
   return true;
 }
 
@@ -89,10 +93,16 @@ Status convert_store_error(const Status& error) {
   return {ErrorCode::kCorruption, error.message()};
 }
 
-Result<Buffer> convert_value(storage::View::ValueResult value) {
+Result<RegionData> convert_value(storage::View::ValueResult value) {
   if (!value.is_ok()) return convert_store_error(value.status());
   if (!value->has_value()) return Status(ErrorCode::kNotFound, "");
-  return **std::move(value);
+  return RegionData{**std::move(value)};
+}
+
+Task<Result<RegionData>> read_large_value(storage::View& view, ObjectId object, std::string key) {
+  Result<RegionData> value = co_await view.get_stored_value(object, std::move(key));
+  if (!value.is_ok()) co_return convert_store_error(value.status());
+  co_return value;
 }
 
 Reply encode_page(const Page<KeyValuePair>& page, size_t limit) {
@@ -151,23 +161,23 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
          ++index) {
       bytes += estimate_item_bytes(region_sizes[static_cast<size_t>(index)]);
     }
-    std::vector<Result<Buffer>> results(static_cast<size_t>(index - first_index), Buffer());
+    std::vector<Result<RegionData>> results(static_cast<size_t>(index - first_index), RegionData());
     co_await read_window(request, first_index, scope, results);
     if (std::ranges::any_of(results, is_large_value)) {
       large_value_permit.emplace(co_await read_large_values(request, first_index, scope, results));
     }
-    for (Result<Buffer>& result : results) {
+    for (Result<RegionData>& result : results) {
       has_space = has_space && append_item(std::move(result), total_bytes, reply);
     }
     has_space = has_space && !large_value_permit && total_bytes < context_.limits.read_bytes;
   }
   reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
-  context_.increment_metric("client_read_bytes_total", total_bytes);
+  context_.increment_metric("client_read_bytes_total", get_total_size(reply.payload));
   co_return reply;
 }
 
 Task<> ReadService::read_window(const wire::ReadRequest& request, int first_index,
-                                const ReadScope& scope, std::vector<Result<Buffer>>& results) {
+                                const ReadScope& scope, std::vector<Result<RegionData>>& results) {
   // The values of one group form a batch, and each chunk is one by itself.
   std::vector<uint64_t> batch_ids(results.size());
   for (int index = first_index; uint64_t& id : batch_ids) {
@@ -190,7 +200,7 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
 
 Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
                                const ReadScope& scope, int first_index,
-                               std::vector<Result<Buffer>>& results) {
+                               std::vector<Result<RegionData>>& results) {
   const ViewResult& view = scope.views.at(request.items(indexes.front()).group());
   if (indexes.size() > 1 && view.is_ok()) {
     std::vector<std::string_view> keys;
@@ -207,15 +217,15 @@ Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const
   }
   // Also after a failure, since one damaged value must not fail the others.
   for (const int index : indexes) {
-    results[index - first_index] = co_await read_item(request, index, scope, kSmallValueBytes);
+    results[index - first_index] = co_await read_item(request, index, scope);
   }
 }
 
 Task<Semaphore::Permit> ReadService::read_large_values(const wire::ReadRequest& request,
                                                        int first_index, const ReadScope& scope,
-                                                       std::vector<Result<Buffer>>& results) {
+                                                       std::vector<Result<RegionData>>& results) {
   std::vector<size_t> offsets;
-  std::vector<Task<Result<Buffer>>> reads;
+  std::vector<Task<Result<RegionData>>> reads;
   size_t total_bytes = 0;
   for (size_t offset = 0; offset < results.size(); ++offset) {
     if (!is_large_value(results[offset])) continue;
@@ -231,32 +241,33 @@ Task<Semaphore::Permit> ReadService::read_large_values(const wire::ReadRequest& 
     } else {
       total_bytes += *size;
       offsets.push_back(offset);
-      reads.push_back(read_item(request, index, scope, *size));
+      reads.push_back(read_large_value(**scope.views.at(item.group()),
+                                       {request.object_high(), request.object_low()}, item.key()));
     }
   }
   auto permit = co_await large_value_memory_.acquire_permit(total_bytes);
-  std::vector<Result<Buffer>> values = co_await wait_for_all(std::move(reads));
+  std::vector<Result<RegionData>> values = co_await wait_for_all(std::move(reads));
   for (size_t index = 0; index < values.size(); ++index) {
     results[offsets[index]] = std::move(values[index]);
   }
   co_return permit;
 }
 
-Task<Result<Buffer>> ReadService::read_item(const wire::ReadRequest& request, int index,
-                                            const ReadScope& scope, size_t max_value_bytes) {
+Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request, int index,
+                                                const ReadScope& scope) {
   const auto& item = request.items(index);
   const ViewResult& view = scope.views.at(item.group());
   CO_RETURN_IF_ERROR(view);
   const ObjectId object{request.object_high(), request.object_low()};
   if (item.region().empty()) {
-    co_return convert_value(co_await (*view)->get_value(object, item.key(), max_value_bytes));
+    co_return convert_value(co_await (*view)->get_value(object, item.key(), kSmallValueBytes));
   }
   Result<RunList> runs = decode_region(item.region());
   CO_RETURN_IF_ERROR(runs);
-  Result<Buffer> data =
-      co_await (*view)->read_chunk(object, item.key(), *std::move(runs), request.fill_value());
+  Result<RegionData> data = co_await (*view)->read_region_data(object, item.key(), *std::move(runs),
+                                                               request.fill_value());
   if (!data.is_ok()) co_return convert_store_error(data.status());
-  if (data->empty()) co_return Status(ErrorCode::kNotFound, "");
+  if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
   co_return data;
 }
 

@@ -143,6 +143,8 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   }
   const storage::ContainerUsage usage = context_.store.get_container_usage(id);
   report.set_checkpoint_bytes(usage.checkpoint_bytes);
+  report.set_stored_bytes(usage.stored_bytes);
+  report.set_logical_bytes(usage.logical_bytes);
   auto retained_bytes = context_.store.get_retained_bytes(id);
   if (!retained_bytes.empty()) retained_bytes.rbegin()->second += usage.index_bytes;
   for (const auto& [epoch, byte_count] : retained_bytes) {

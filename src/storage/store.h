@@ -9,6 +9,7 @@
 
 #include "common/task.h"
 #include "epochstore/limits.h"
+#include "protocol/compression/region_data.h"
 #include "protocol/data/batch.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/digest.h"
@@ -62,7 +63,9 @@ struct StoreUsage {
 
 struct ContainerUsage {
   uint64_t checkpoint_bytes = 0;  // See CheckpointEstimator.
-  uint64_t index_bytes = 0;  // Live bytes beyond get_retained_bytes(), as aggregation last found.
+  uint64_t index_bytes = 0;    // Live bytes beyond get_retained_bytes(), as aggregation last found.
+  uint64_t stored_bytes = 0;   // Of the installed segments.
+  uint64_t logical_bytes = 0;  // The same without compression.
 };
 
 struct ListQuery {
@@ -94,6 +97,11 @@ class View {
   // The result can be empty if all of it is the fill value.
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
+  // The same, but wholly visible records stay compressed.
+  virtual Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
+                                                    std::string fill_value) = 0;
+  // Returns a value as it is stored, or nothing for an absent key.
+  virtual Task<Result<RegionData>> get_stored_value(ObjectId object, std::string key) = 0;
   // Returns one result per key; `keys` outlive the task. A value that is larger than `max_bytes`
   // is not read, and yields kLimitExceeded.
   virtual Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,

@@ -385,7 +385,8 @@ void run_scenarios(Faults faults, const std::vector<std::string>& expected_count
 TEST(StoreModelTest, MatchesModelWithoutFaults) {
   run_scenarios({}, {"storage_compactions_total", "storage_merged_chunks_total",
                      "storage_trimmed_records_total", "storage_punched_segments_total",
-                     "storage_tombstone_drops_total"});
+                     "storage_tombstone_drops_total", "storage_compressed_reads_total",
+                     "storage_recompressed_records_total"});
 }
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {

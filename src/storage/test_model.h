@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/compression/payload_codec.h"
 #include "protocol/data/record.h"
 
 namespace epochstore::storage::testing {
@@ -17,6 +18,7 @@ struct OwnedRecord {
   std::string region;
   std::string payload;
   OrderKey order;
+  std::optional<ElementLayout> layout;  // If set, make_batch() compresses the payload.
 
   Record get_record() const { return {kind, object, key, order, region, payload}; }
 };

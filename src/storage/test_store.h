@@ -25,9 +25,17 @@ inline std::string generate_bytes(simulation::Random& random, size_t size) {
 inline Batch make_batch(const BatchHeader& header, std::vector<OwnedRecord>& records,
                         uint64_t first_sequence = 0) {
   BatchBuilder builder;
+  BufferPool pool(0);
   for (OwnedRecord& record : records) {
     record.order = {header.epoch, header.key.rank, first_sequence++};
-    builder.add_record(record.get_record());
+    Record stored = record.get_record();
+    const auto compressed =
+        record.layout ? compress_payload(record.payload, *record.layout, pool) : std::nullopt;
+    if (compressed) {
+      stored.payload = compressed->payload.view();
+      stored.block_table = compressed->block_table;
+    }
+    builder.add_record(stored);
   }
   return builder.finish(header);
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulated_runtime/compressible_bytes.h"
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {
@@ -46,6 +47,10 @@ class Workload {
       if (record.kind != RecordKind::kDeleteKey) {
         record.payload = generate_bytes(random_, random_.pick_value<size_t>({0, 9, 300, 20'000}));
       }
+    }
+    if (record.kind == RecordKind::kWrite || record.kind == RecordKind::kPut) {
+      record.payload = simulation::vary_compressibility(std::move(record.payload));
+      record.layout = {static_cast<uint8_t>(is_array ? std::min(element_bytes_, 8U) : 0)};
     }
     return record;
   }

@@ -70,17 +70,12 @@ class ReplicaExport final : public Export {
     if (entries.empty()) co_return Buffer();
 
     const Result<BufferList> payloads =
-        co_await read_whole_payloads(source_.reader, entries, AccessPattern::kScan);
+        co_await read_stored_payloads(source_.reader, entries, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
     std::vector<TransferRecord> records;
     records.reserve(entries.size());
     for (size_t index = 0; index < entries.size(); ++index) {
-      const Entry& entry = entries[index];
-      records.push_back({sort_keys[index],
-                         {.kind = entry.kind,
-                          .order = entry.order,
-                          .region = entry.region,
-                          .payload = (*payloads)[index].view()}});
+      records.push_back({sort_keys[index], entries[index].make_record((*payloads)[index].view())});
     }
     co_return encode_transfer_part(records);
   }

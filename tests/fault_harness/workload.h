@@ -68,7 +68,9 @@ std::vector<uint64_t> list_element_indexes(const Selection& selection);
 // An element holds a stamp that names its write, mixed with its index so that a misplaced element
 // differs too. The function is its own inverse, and keeps the fill value 0.
 inline uint64_t mix_with_index(uint64_t value, uint64_t index) {
-  return value == 0 ? 0 : value ^ (index * 0x9e3779b97f4a7c15);
+  // Bands of compressible and incompressible rows alternate.
+  const bool is_compressible = index / (24 * kColumnCount) % 2 == 0;
+  return value == 0 ? 0 : value ^ (index * (is_compressible ? 0x9e3779 : 0x9e3779b97f4a7c15));
 }
 
 // Values start with "<epoch>/<rank>#", which the digest keeps for diagnosis. A short value is its

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include "simulated_runtime/compressible_bytes.h"
 
 namespace epochstore::simulation {
 namespace {
@@ -200,7 +201,8 @@ class PlanGenerator {
 
   // Each element that is large enough starts with its origin, which a violation then shows.
   std::string generate_data(uint32_t rank, size_t element_bytes, size_t element_count) {
-    std::string data = generate_bytes(random_, element_bytes * element_count);
+    std::string data =
+        simulation::vary_compressibility(generate_bytes(random_, element_bytes * element_count));
     const std::string origin = format_origin(rank);
     if (origin.size() >= element_bytes) return data;
     for (size_t index = 0; index < element_count; ++index) {

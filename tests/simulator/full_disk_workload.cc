@@ -30,7 +30,8 @@ Task<Status> commit_values(const ContainerClient& container, int key_count) {
   const auto writer = co_await container.open_epoch(*epoch, {.run_id = "run", .independent = true});
   CO_RETURN_IF_ERROR(writer);
   if (key_count == 0) CO_RETURN_IF_ERROR(co_await (*writer)->delete_object("state"));
-  const std::string value(kValueBytes, 'v');
+  std::string value(kValueBytes, '\0');  // Incompressible, so that it takes its full size.
+  for (Random random(1); char& byte : value) byte = static_cast<char>(random.generate());
   for (int index = 0; index < key_count; ++index) {
     const auto object = co_await (*writer)->require_key_value("state");
     CO_RETURN_IF_ERROR(object);

@@ -23,6 +23,7 @@ struct ChunkPiece {
   std::string key;
   std::string region;
   uint32_t byte_count = 0;  // Of the region's data.
+  uint32_t row_bytes = 0;   // Of its innermost dimension above length 1; 0 for an index list.
   // Blocks that overlap in the data are in selection order.
   absl::InlinedVector<Block, 1> blocks;
   // Repeat the only block, outermost first, at consecutive offsets of the data.

@@ -85,6 +85,7 @@ Result<ArraySpec> complete_array_spec(ArraySpec requested, uint32_t group_count)
   if (requested.fill_value.empty() && requested.element_bytes <= kMaxElementBytes) {
     requested.fill_value.assign(requested.element_bytes, '\0');
   }
+  if (requested.compression == true) requested.compression.reset();
   const bool has_automatic_chunks = requested.chunk_shape.empty();
   if (has_automatic_chunks) requested.chunk_shape.assign(requested.shape.size(), 1);
   RETURN_IF_ERROR(validate_array_spec(requested));
@@ -105,6 +106,10 @@ Status check_compatible(std::string_view name, const std::optional<ArraySpec>& r
     if (expected->chunk_shape.empty()) expected->chunk_shape = stored->chunk_shape;
     if (expected->fill_value.empty()) expected->fill_value = stored->fill_value;
     if (expected->dimension_names.empty()) expected->dimension_names = stored->dimension_names;
+    const bool is_compressed = stored->compression.value_or(true);
+    if (expected->compression.value_or(is_compressed) == is_compressed) {
+      expected->compression = stored->compression;
+    }
   }
   if (expected == stored) return {};
   return make_error(ErrorCode::kConflict, "object {} was requested as {}, but it is {}",

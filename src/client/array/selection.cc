@@ -168,13 +168,14 @@ class HyperslabSplitter : public SelectionSplitter {
     absl::InlinedVector<Stride, 4> strides(cursors_.size());
     Run first_run{0, spec_.element_bytes};
     uint64_t chunk_stride = spec_.element_bytes;
-    piece.byte_count = spec_.element_bytes;
+    piece.byte_count = piece.row_bytes = spec_.element_bytes;
     for (size_t dimension = cursors_.size(); dimension-- > 0;) {
       const Cursor& cursor = cursors_[dimension];
       const uint64_t step = cursor.count == 1 ? 1 : get_step(slab_, dimension);
       first_run.offset += static_cast<uint32_t>(cursor.chunk_offset * chunk_stride);
       strides[dimension] = {cursor.count, static_cast<uint32_t>(step * chunk_stride)};
       piece.byte_count *= cursor.count;
+      if (piece.row_bytes == spec_.element_bytes) piece.row_bytes = piece.byte_count;
       chunk_stride *= spec_.chunk_shape[dimension];
     }
     piece.region = encode_box_region(first_run, strides);

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/hash.h"
+#include "protocol/compression/region_data.h"
 #include "protocol/data/placement.h"
 
 namespace epochstore::client {
@@ -53,7 +54,7 @@ struct ReadScheduler::Item {
   // Read by the caller once the item is done; the loop no longer changes them then.
   const uint64_t number;
   const ReadItem request;
-  std::optional<Buffer> bytes;
+  std::optional<RegionData> data;
 
   std::shared_ptr<Operation> operation;  // Null once the item is done.
   absl::InlinedVector<ServerId, 4> tried_servers;
@@ -95,8 +96,16 @@ Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target
     CO_RETURN_IF_ERROR(co_await dispatcher.call(exchange_items(operation, items)));
     for (const ItemPointer& item : std::exchange(items, {})) {
       window_bytes -= item->get_cost();
-      const std::optional<Buffer> bytes = std::exchange(item->bytes, std::nullopt);
-      sink(item->number, bytes ? std::optional(bytes->view()) : std::nullopt);
+      const std::optional<RegionData> data = std::exchange(item->data, std::nullopt);
+      if (!data) {
+        sink(item->number, std::nullopt);
+        continue;
+      }
+      // Here, decoding uses the caller's core rather than the loop's.
+      const Result<Buffer> bytes = decode_region_data(
+          *data, item->request.region, operation->target.fill_value, runtime_.get_buffer_pool());
+      CO_RETURN_IF_ERROR(bytes);
+      sink(item->number, bytes->view());
     }
   }
 }
@@ -286,7 +295,8 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
     const size_t item_offset = std::exchange(offset, offset + size);
     if (!item->operation) continue;
 
-    const bool is_chunk = !item->request.region.empty();
+    const bool has_known_size =
+        !item->request.region.empty() && result.compressed_records().empty();
     if (result.has_error()) {
       item->last_error = decode_error(result.error());
       if (item->last_error.code() == ErrorCode::kNotFound) {
@@ -297,9 +307,10 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
         fail_operation(*request.operation, item->last_error);
       }
     } else if (Buffer bytes = response.payload.slice(item_offset, size);
-               size == (is_chunk ? item->request.byte_count : result.byte_count()) &&
+               size == (has_known_size ? item->request.byte_count : result.byte_count()) &&
                compute_hash64(bytes.view()) == result.checksum()) {
-      item->bytes = std::move(bytes);
+      item->data = {std::move(bytes),
+                    {result.compressed_records().begin(), result.compressed_records().end()}};
       if (!item->outstanding_servers.empty() && item->tried_servers.back() == request.server) {
         selector_.record_lost_hedge(item->outstanding_servers.front(), item->admission_time,
                                     runtime_.get_time());

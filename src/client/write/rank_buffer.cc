@@ -1,6 +1,7 @@
 #include "client/write/rank_buffer.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/radix_sort.h"
 
@@ -16,6 +17,10 @@ constexpr size_t kMaxStagedBytes = size_t{8} << 20;
 constexpr size_t kAllocationBytes = size_t{96} << 10;
 constexpr uint32_t kGroupsPerPage = 128;
 
+size_t get_field_bytes(const Record& record, size_t payload_bytes) {
+  return record.key.size() + record.region.size() + record.block_table.size() + payload_bytes;
+}
+
 }  // namespace
 
 Record RankBuffer::StagedRecord::get_record() const {
@@ -25,32 +30,61 @@ Record RankBuffer::StagedRecord::get_record() const {
           .key = {key, key_bytes},
           .order = {.sequence = sequence},
           .region = {key + key_bytes, region_bytes},
-          .payload = {key + key_bytes + region_bytes, payload_bytes}};
+          .payload = {key + key_bytes + region_bytes + block_table_bytes, payload_bytes},
+          .block_table = {key + key_bytes + region_bytes, block_table_bytes}};
 }
 
 RankBuffer::~RankBuffer() { release_staged(); }
 
-void RankBuffer::add_record(GroupId group, const Record& record) {
+void RankBuffer::add_record(GroupId group, Record record, std::optional<ElementLayout> layout) {
+  if (layout && try_add_compressed(group, record, *layout)) return;
   add_record(group, record, record.payload.size(),
              [&](char* payload) { write_bytes(payload, record.payload); });
 }
 
+bool RankBuffer::try_add_compressed(GroupId group, Record record, const ElementLayout& layout) {
+  const auto compressed =
+      compress_payload(record.payload, layout, buffer_.runtime_.get_buffer_pool());
+  if (!compressed) return false;
+  record.payload = compressed->payload.view();
+  record.block_table = compressed->block_table;
+  add_record(group, record);
+  return true;
+}
+
 void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
-                            absl::FunctionRef<void(char*)> fill_payload) {
+                            absl::FunctionRef<void(char*)> fill_payload,
+                            std::optional<ElementLayout> layout) {
+  const size_t field_bytes = get_field_bytes(record, payload_bytes);
+  const bool is_large = field_bytes >= kLargeRecordBytes || record.block_table.size() > UINT8_MAX;
+  if (!is_large && layout && payload_bytes >= kMinCompressedBytes) {
+    std::array<char, kLargeRecordBytes> payload;
+    fill_payload(payload.data());
+    record.payload = {payload.data(), payload_bytes};
+    return add_record(group, record, layout);
+  }
+
   // Reading first keeps the cache line shared between writer threads.
   if (std::atomic<bool>& flag = session_->epoch->has_progress; !flag) flag = true;
-  std::unique_lock lock(mutex_);
-  record.order.sequence = record_count_++;
-  if (record.key.size() + record.region.size() + payload_bytes >= kLargeRecordBytes) {
-    BatchBuilder builder(buffer_.allocate_batches(
-        BatchBuilder::get_max_bytes(1, record.key.size() + record.region.size() + payload_bytes)));
-    fill_payload(builder.add_record_with_space(record, payload_bytes));
+  // Only the rank's own task adds records, so the sequence needs no lock.
+  record.order.sequence = record_count_;
+  if (is_large) {
+    // An incompressible payload is then already in its batch.
+    BatchBuilder builder(buffer_.allocate_batches(BatchBuilder::get_max_bytes(1, field_bytes)));
+    char* const payload = builder.add_record_with_space(record, payload_bytes);
+    fill_payload(payload);
+    record.payload = {payload, payload_bytes};
+    if (layout && try_add_compressed(group, record, *layout)) return;
+    ++record_count_;
     const size_t allocated_bytes = builder.get_capacity();
+    const std::scoped_lock lock(mutex_);
     OutgoingBatch batch = finish_batch(group, builder);
     buffer_.submit_batches({&batch, 1}, allocated_bytes);
     return;
   }
 
+  ++record_count_;
+  std::unique_lock lock(mutex_);
   const size_t previous_bytes = staged_bytes_;
   fill_payload(stage_record(group, record, payload_bytes));
   if (staged_bytes_ == previous_bytes) return;
@@ -62,7 +96,7 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
 }
 
 char* RankBuffer::stage_record(GroupId group, const Record& record, size_t payload_bytes) {
-  const size_t field_bytes = record.key.size() + record.region.size() + payload_bytes;
+  const size_t field_bytes = get_field_bytes(record, payload_bytes);
   const size_t size = round_up(sizeof(StagedRecord) + field_bytes, alignof(StagedRecord));
   if (blocks_.empty() || last_block_used_bytes_ + size > blocks_.back().size()) {
     const size_t block_bytes = std::clamp(staged_bytes_, kMinBlockBytes, kMaxBlockBytes);
@@ -71,18 +105,20 @@ char* RankBuffer::stage_record(GroupId group, const Record& record, size_t paylo
   }
   char* const address = blocks_.back().data() + last_block_used_bytes_;
   last_block_used_bytes_ += size;
-  const auto* const staged = new (address) StagedRecord{record.object,
-                                                        record.order.sequence,
-                                                        static_cast<uint16_t>(record.key.size()),
-                                                        static_cast<uint16_t>(record.region.size()),
-                                                        static_cast<uint16_t>(payload_bytes),
-                                                        record.kind};
+  const auto* const staged =
+      new (address) StagedRecord{record.object,
+                                 record.order.sequence,
+                                 static_cast<uint16_t>(record.key.size()),
+                                 static_cast<uint16_t>(record.region.size()),
+                                 static_cast<uint16_t>(payload_bytes),
+                                 static_cast<uint8_t>(record.block_table.size()),
+                                 record.kind};
 
   const size_t previous_capacity = entries_.capacity();
   entries_.push_back({group, static_cast<uint32_t>(field_bytes), staged});
   staged_bytes_ += (entries_.capacity() - previous_capacity) * sizeof(StagedEntry);
   char* const region = write_bytes(address + sizeof(StagedRecord), record.key);
-  return write_bytes(region, record.region);
+  return write_bytes(write_bytes(region, record.region), record.block_table);
 }
 
 Digest RankBuffer::flush() {

@@ -9,13 +9,14 @@
 #include <vector>
 
 #include "client/write/write_buffer.h"
+#include "protocol/compression/payload_codec.h"
 #include "protocol/data/batch.h"
 
 namespace epochstore::client {
 
 // Turns one rank's records into batches. A large record becomes a batch at once, and is copied only
 // into it. Small records are staged in call order, and later encoded by group into shared
-// allocations. Thread-safe, because any writer may flush it.
+// allocations. One thread at a time adds records, but any writer may flush it.
 class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
  public:
   RankBuffer(WriteBuffer& buffer, std::shared_ptr<RankSession> session)
@@ -24,22 +25,25 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   RankBuffer& operator=(const RankBuffer&) = delete;
   ~RankBuffer();
 
-  // Appends `record` with the rank's next sequence number.
-  void add_record(GroupId group, const Record& record);
+  // Appends `record` with the rank's next sequence number. With a `layout`, its payload is
+  // compressed, so the write buffer holds only the result.
+  void add_record(GroupId group, Record record, std::optional<ElementLayout> layout = {});
   // As above, but `fill_payload` writes the payload in place.
   void add_record(GroupId group, Record record, size_t payload_bytes,
-                  absl::FunctionRef<void(char*)> fill_payload);
+                  absl::FunctionRef<void(char*)> fill_payload,
+                  std::optional<ElementLayout> layout = {});
   // Submits the staged records, and returns the digest of all batches so far.
   Digest flush();
 
  private:
-  // In a staging block, followed by the record's key, region and payload.
+  // In a staging block, followed by the record's key, region, block table and payload.
   struct StagedRecord {
     ObjectId object;
     uint64_t sequence;
     uint16_t key_bytes;
     uint16_t region_bytes;
     uint16_t payload_bytes;
+    uint8_t block_table_bytes;
     RecordKind kind;
 
     Record get_record() const;
@@ -51,6 +55,8 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   };
   using Entries = std::span<const StagedEntry>;
 
+  // Returns false, and adds nothing, unless the payload shrinks.
+  bool try_add_compressed(GroupId group, Record record, const ElementLayout& layout);
   // Returns the address of the payload.
   char* stage_record(GroupId group, const Record& record, size_t payload_bytes);
   void flush_staged();

@@ -33,8 +33,10 @@ void SpaceMonitor::record_report(uint32_t server, const wire::ServerReport& repo
   }
   for (const wire::ContainerReport& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;
-    ContainerSpace& entry = space.containers[container.container()] = {
-        .checkpoint_bytes = container.checkpoint_bytes()};
+    ContainerSpace& entry =
+        space.containers[container.container()] = {.checkpoint_bytes = container.checkpoint_bytes(),
+                                                   .stored_bytes = container.stored_bytes(),
+                                                   .logical_bytes = container.logical_bytes()};
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes[epoch.epoch()] = epoch.byte_count();
     }
@@ -53,6 +55,15 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
     for (const auto& [epoch, byte_count] : space->retained_bytes) sums[epoch] += byte_count;
   }
   return sums;
+}
+
+void SpaceMonitor::describe_usage(wire::ContainerInfo& info) const {
+  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+    const ContainerSpace* space = find_or_null(spaces_[server].containers, info.id());
+    if (!space || !servers_.is_up(server)) continue;
+    info.set_stored_bytes(info.stored_bytes() + space->stored_bytes);
+    info.set_logical_bytes(info.logical_bytes() + space->logical_bytes);
+  }
 }
 
 // A server's last analysis can predate commits and releases. Its newest epoch has all bytes that
@@ -94,10 +105,16 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
     const double checkpoint_bytes =
         has_next_checkpoint ? static_cast<double>(space->checkpoint_bytes) : 0;
     Forecast& forecast = forecasts_[server];
-    forecast.checkpoint_bytes += checkpoint_bytes;
+    // The next checkpoint may not compress.
+    const double compression_ratio =
+        space->stored_bytes == 0
+            ? 1
+            : static_cast<double>(space->logical_bytes) / static_cast<double>(space->stored_bytes);
+    const double uncompressed_bytes = compression_ratio * checkpoint_bytes;
+    forecast.checkpoint_bytes += uncompressed_bytes;
     forecast.required_bytes +=
-        checkpoint_bytes + kSpaceAmplification * (estimate_stored_bytes(*space, retained_epochs) +
-                                                  held_count * checkpoint_bytes);
+        uncompressed_bytes + kSpaceAmplification * (estimate_stored_bytes(*space, retained_epochs) +
+                                                    held_count * checkpoint_bytes);
     forecast.unfilled_bytes += kSpaceAmplification * unfilled_count * checkpoint_bytes;
   }
 }

@@ -31,6 +31,8 @@ class SpaceMonitor {
 
   // By retained epoch, summed over the servers that are up.
   std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
+  // Sets `stored_bytes` and `logical_bytes`.
+  void describe_usage(wire::ContainerInfo& info) const;
   // Indexed by server id.
   const std::vector<Forecast>& get_forecasts() const;
   // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
@@ -45,6 +47,8 @@ class SpaceMonitor {
   struct ContainerSpace {
     std::map<EpochNumber, uint64_t> retained_bytes;
     uint64_t checkpoint_bytes = 0;
+    uint64_t stored_bytes = 0;
+    uint64_t logical_bytes = 0;
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;

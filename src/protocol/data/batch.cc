@@ -8,14 +8,16 @@
 
 // batch:  hash (16 bytes, of all that follows), size (4), version (1), session (8), then varints
 //         container, epoch, group, rank, batch sequence; then one or more records
-// record: kind | kNewObjectFlag (1), object (16, if flagged), sequence delta (varint), then key,
-//         region and payload, each with a varint length
+// record: kind | kNewObjectFlag | kCompressedFlag (1), object (16, if flagged), sequence delta
+//         (varint), then key, region, block table (if flagged) and payload, each with a varint
+//         length
 namespace epochstore {
 namespace {
 
 constexpr uint8_t kBatchVersion = 1;
 constexpr size_t kHashBytes = 16;
 constexpr size_t kMaxHeaderBytes = kBatchPrefixBytes + 8 + 5 * kMaxVarintBytes;
+// The four lengths are below 2^32, so they fit into the room of three varints.
 constexpr size_t kMaxRecordOverheadBytes = 1 + kHashBytes + 4 * kMaxVarintBytes;
 
 char* write_hash(char* output, const Hash128& hash) {
@@ -47,6 +49,9 @@ bool validate_and_count_records(Batch& batch) {
     canonical_size += 1 + (record.object != previous_object ? kHashBytes : 0) +
                       get_varint_size(record.order.sequence - previous_sequence);
     for (const size_t size : {record.key.size(), record.region.size(), record.payload.size()}) {
+      canonical_size += get_varint_size(size) + size;
+    }
+    if (const size_t size = record.block_table.size(); size != 0) {
       canonical_size += get_varint_size(size) + size;
     }
     previous_object = record.object;
@@ -139,19 +144,21 @@ void BatchBuilder::add_record(const Record& record) {
 
 char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_bytes) {
   EPOCHSTORE_CHECK(record.order.sequence >= previous_sequence_);
-  const size_t max_size =
-      size_ + kMaxRecordOverheadBytes + record.key.size() + record.region.size() + payload_bytes;
+  const size_t max_size = size_ + kMaxRecordOverheadBytes + record.key.size() +
+                          record.region.size() + record.block_table.size() + payload_bytes;
   if (kMaxHeaderBytes + max_size > buffer_.size()) reserve(std::max(max_size, 2 * size_));
 
   char* const records = buffer_.data() + kMaxHeaderBytes;
   const bool is_new_object = record.object != previous_object_;
   const auto tag = static_cast<uint8_t>(static_cast<uint8_t>(record.kind) |
-                                        (is_new_object ? kNewObjectFlag : 0));
+                                        (is_new_object ? kNewObjectFlag : 0) |
+                                        (record.block_table.empty() ? 0 : kCompressedFlag));
   char* output = write_fixed(records + size_, tag);
   if (is_new_object) output = write_hash(output, record.object);
   output = write_varint(output, record.order.sequence - previous_sequence_);
   output = write_length_prefixed(output, record.key);
   output = write_length_prefixed(output, record.region);
+  if (!record.block_table.empty()) output = write_length_prefixed(output, record.block_table);
   output = write_varint(output, payload_bytes);
 
   ++record_count_;

@@ -77,13 +77,14 @@ class RecordReader {
   [[gnu::always_inline]] bool read_next() {
     if (reader_.is_at_end()) return false;
     const auto tag = reader_.read_fixed<uint8_t>();
-    record_.kind = static_cast<RecordKind>(tag & ~kNewObjectFlag);
+    record_.kind = static_cast<RecordKind>(tag & ~(kNewObjectFlag | kCompressedFlag));
     if ((tag & kNewObjectFlag) != 0) {
       record_.object = {reader_.read_fixed<uint64_t>(), reader_.read_fixed<uint64_t>()};
     }
     record_.order.sequence += reader_.read_short_varint();
     record_.key = reader_.read_length_prefixed();
     record_.region = reader_.read_length_prefixed();
+    record_.block_table = (tag & kCompressedFlag) != 0 ? reader_.read_length_prefixed() : "";
     record_.payload = reader_.read_length_prefixed();
     return !reader_.has_failed();
   }
@@ -101,7 +102,7 @@ class BatchBuilder {
   // Encodes into `storage`, as long as it has room.
   explicit BatchBuilder(Buffer storage) : buffer_(std::move(storage)) {}
 
-  // Returns enough storage for records whose keys, regions and payloads total `field_bytes`.
+  // Returns enough storage for records whose variable-length fields total `field_bytes`.
   static size_t get_max_bytes(size_t record_count, size_t field_bytes);
 
   // Appends `record`, of whose order key only `sequence` is used. Sequences must not decrease.

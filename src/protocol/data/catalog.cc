@@ -144,6 +144,7 @@ wire::ObjectSpec encode_object_spec(const std::optional<ArraySpec>& array) {
   encoded.mutable_chunk_shape()->Add(array->chunk_shape.begin(), array->chunk_shape.end());
   encoded.set_fill_value(array->fill_value);
   for (const std::string& name : array->dimension_names) encoded.add_dimension_names(name);
+  encoded.set_is_uncompressed(array->compression == false);
   return encoded;
 }
 
@@ -157,6 +158,7 @@ Result<std::optional<ArraySpec>> decode_object_spec(const wire::ObjectSpec& enco
   spec.chunk_shape.assign(encoded.chunk_shape().begin(), encoded.chunk_shape().end());
   spec.fill_value = encoded.fill_value();
   spec.dimension_names.assign(encoded.dimension_names().begin(), encoded.dimension_names().end());
+  if (encoded.is_uncompressed()) spec.compression = false;
   RETURN_IF_ERROR(validate_array_spec(spec));
   return ObjectSpec(std::move(spec));
 }
@@ -195,6 +197,7 @@ std::string describe_object_spec(const std::optional<ArraySpec>& array) {
   if (!array->dimension_names.empty()) {
     text += fmt::format(", dimension_names {}", array->dimension_names);
   }
+  if (array->compression) text += *array->compression ? ", compressed" : ", uncompressed";
   return text;
 }
 

@@ -5,6 +5,8 @@
 
 #include "common/coding.h"
 #include "epochstore/limits.h"
+#include "protocol/compression/payload_codec.h"
+#include "protocol/data/placement.h"
 
 namespace epochstore {
 namespace {
@@ -34,13 +36,22 @@ std::optional<Truncation> decode_truncation(std::string_view encoded) {
 
 bool is_valid_record(const Record& record) {
   if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
+  if (!record.block_table.empty()) {
+    // Servers interpret the catalog's values as they arrive.
+    const bool may_be_compressed =
+        record.object != kCatalogObject &&
+        (record.kind == RecordKind::kWrite || record.kind == RecordKind::kPut);
+    if (!may_be_compressed || !is_valid_payload(record.block_table, record.payload)) return false;
+  }
   switch (record.kind) {
     case RecordKind::kWrite:
     case RecordKind::kPunch:
     case RecordKind::kLostRegion: {
       const Result<RegionBounds> bounds = get_region_bounds(record.region);
+      const size_t data_bytes =
+          BlockTable(record.block_table, record.payload.size()).get_decoded_bytes();
       return bounds.is_ok() &&
-             record.payload.size() == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
+             data_bytes == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
     }
     case RecordKind::kPut:
       return record.region.empty();

@@ -49,7 +49,11 @@ struct Record {
   OrderKey order;
   std::string_view region;  // An encoded region; for kTruncate, an encoded truncation.
   std::string_view payload;
+  std::string_view block_table;  // Not empty if the payload of a kWrite or kPut is compressed.
 };
+
+// Combined with a RecordKind in the encodings of a record: a block table follows the region.
+inline constexpr uint8_t kCompressedFlag = 0x40;
 
 // Whether the fields fit the kind and the limits.
 bool is_valid_record(const Record& record);

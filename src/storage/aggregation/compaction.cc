@@ -13,6 +13,28 @@ constexpr auto kBusyDelay = std::chrono::milliseconds(20);
 // A live run's memory: in its version, in the output's region, and as a copy in the assembler.
 constexpr size_t kRunCost = 32;
 
+// Servers know neither an array's element type nor whether its compression is off. So a merged
+// record is compressed if one of its inputs was, and with that input's layout.
+std::optional<ElementLayout> find_layout(std::span<const VisiblePart> parts, const RunList& runs) {
+  for (const VisiblePart& part : parts) {
+    if (part.entry->block_table.empty()) continue;
+    ElementLayout layout = part.entry->get_blocks().get_layout();
+    layout.row_bytes = runs.front().length;
+    if (part.entry_runs.size() > 1) {
+      const uint32_t chunk_row_bytes = part.entry_runs[1].offset - part.entry_runs[0].offset;
+      layout.row_bytes = std::min(layout.row_bytes, chunk_row_bytes);
+    }
+    return layout;
+  }
+  return std::nullopt;
+}
+
+struct AssembledRecord {
+  Record* record = nullptr;
+  size_t byte_count = 0;
+  std::optional<ElementLayout> layout;
+};
+
 }  // namespace
 
 void Compactor::add_replica(GroupId group, const Replica& replica) {
@@ -27,8 +49,9 @@ size_t Compactor::estimate_memory_bytes(const LiveVersion& version, bool is_merg
   if (run_count == 0 && is_merged && decode_region(version.entry.region, decoded_runs_)) {
     run_count = decoded_runs_.size();
   }
-  const size_t hidden_bytes = version.entry.payload_bytes - version.payload_bytes;
-  return get_read_cost(version.entry) - hidden_bytes + run_count * kRunCost;
+  const bool is_decoded = is_merged || !version.runs.empty();
+  return get_read_cost(version.entry) - version.entry.payload_bytes +
+         (is_decoded ? version.get_decoded_bytes() : version.payload_bytes) + run_count * kRunCost;
 }
 
 std::string_view Compactor::copy_to_arena(std::string_view bytes) {
@@ -59,7 +82,8 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
     outputs_[index].memory_bytes += memory_bytes;
     queued_bytes_ += memory_bytes;
     Entry& entry = outputs_[index].versions.emplace_back(version).entry;
-    for (std::string_view* bytes : {&entry.region, &entry.checksums, &entry.inline_payload}) {
+    for (std::string_view* bytes :
+         {&entry.region, &entry.checksums, &entry.inline_payload, &entry.block_table}) {
       *bytes = copy_to_arena(*bytes);
     }
   }
@@ -69,7 +93,7 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
 // highest order key among them.
 Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, AccessPattern pattern) {
   ChunkAssembler assembler;
-  std::vector<std::pair<Record*, size_t>> payload_sizes;
+  std::vector<AssembledRecord> records;
   for (Output& output : outputs) {
     if (output.is_verbatim()) continue;
     std::vector<VisiblePart> parts;
@@ -79,7 +103,7 @@ Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, Acce
       VisiblePart& part = parts.emplace_back(&version.entry, get_runs(version.entry), version.runs);
       if (part.runs.empty()) part.runs = part.entry_runs;
       record.order = std::max(record.order, version.entry.order);
-      cost += WorkSlicer::kEntryCost + version.entry.payload_bytes;
+      cost += WorkSlicer::kEntryCost + version.entry.get_decoded_bytes();
     }
     const bool is_write = record.kind == RecordKind::kWrite;
     const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
@@ -87,14 +111,23 @@ Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, Acce
     if (is_write) {
       assembler.begin_region(runs);
       for (const VisiblePart& part : parts) assembler.add_part(part);
-      payload_sizes.emplace_back(&record, count_bytes(runs));
+      records.push_back({&record, count_bytes(runs), find_layout(parts, runs)});
     }
     if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
   }
   const Buffer payloads = Buffer::allocate(assembler.get_output_bytes());
   CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern));
-  for (size_t offset = 0; const auto& [record, size] : payload_sizes) {
-    record->payload = payloads.view().substr(std::exchange(offset, offset + size), size);
+  for (char* data = payloads.data(); const auto& [record, byte_count, layout] : records) {
+    record->payload = {data, byte_count};
+    if (const auto compressed =
+            layout ? compress_payload(record->payload, *layout, context_.runtime.get_buffer_pool())
+                   : std::nullopt) {
+      record->payload = {data, write_bytes(data, compressed->payload.view())};
+      record->block_table = copy_to_arena(compressed->block_table);
+      context_.count_event("storage_recompressed_records_total");
+    }
+    data += byte_count;
+    if (layout && slicer_.add_cost(byte_count)) co_await slicer_.start_next_slice();
   }
   co_return payloads;
 }
@@ -109,15 +142,12 @@ Task<Result<BufferList>> Compactor::read_records(std::span<Output> outputs) {
   for (const Output& output : outputs) {
     if (output.is_verbatim()) entries.push_back(output.versions.front().entry);
   }
-  Result<BufferList> payloads = co_await read_whole_payloads(reader_, entries, pattern);
+  Result<BufferList> payloads = co_await read_stored_payloads(reader_, entries, pattern);
   CO_RETURN_IF_ERROR(payloads);
   for (size_t index = 0; Output & output : outputs) {
     if (!output.is_verbatim()) continue;
-    const Entry& entry = entries[index];
-    output.record = {.kind = entry.kind,
-                     .order = entry.order,
-                     .region = entry.region,
-                     .payload = (*payloads)[index++].view()};
+    output.record = entries[index].make_record((*payloads)[index].view());
+    ++index;
   }
   payloads->push_back(*assembled_payloads);
   co_return payloads;

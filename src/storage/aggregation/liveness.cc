@@ -181,12 +181,13 @@ void LivenessScan::evaluate_writes(const RunList& enclosing_runs, LiveKey& key) 
     const std::span new_entries(std::ranges::partition_point(entries, is_later), entries.end());
     entries = entries.first(entries.size() - new_entries.size());
     const auto add_part = [&](const VisiblePart& part) {
-      const uint64_t byte_count = count_bytes(part.runs);
+      const uint64_t byte_count = part.entry->estimate_stored_bytes(count_bytes(part.runs));
       key.versions.push_back(
           {*part.entry, part.is_whole() ? RunList() : part.runs, byte_count, view_index});
       first_written_runs.clear();
       if (!unwritten_bytes.is_empty()) unwritten_bytes.claim_runs(part.runs, first_written_runs);
-      const uint64_t added_bytes = count_bytes(first_written_runs);
+      const uint64_t added_bytes =
+          part.entry->estimate_stored_bytes(count_bytes(first_written_runs));
       held_bytes_.back() += added_bytes;
       if (added_bytes != byte_count) held_bytes_[view_index - 1] += byte_count - added_bytes;
     };
@@ -214,8 +215,9 @@ void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, 
   }
   for (const VisiblePart& part :
        find_visible_parts(versions_, object_versions_, epoch, enclosing_runs)) {
-    add_visible(*part.entry, part.entry->kind == RecordKind::kWrite ? count_bytes(part.runs) : 0,
-                part.runs, part.is_whole());
+    const uint64_t byte_count = part.entry->kind == RecordKind::kWrite ? count_bytes(part.runs) : 0;
+    add_visible(*part.entry, part.entry->estimate_stored_bytes(byte_count), part.runs,
+                part.is_whole());
   }
   for (size_t index = 0; index < previous_visible_bytes_.size(); ++index) {
     if (previous_visible_bytes_[index] == 0) continue;

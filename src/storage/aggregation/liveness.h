@@ -9,10 +9,15 @@ namespace epochstore::storage {
 // A version, or the part of it, that must be kept.
 struct LiveVersion {
   Entry entry;
-  RunList runs;  // The live part of a chunk update; empty if all of it is live.
-  uint64_t payload_bytes = 0;
+  RunList runs;                // The live part of a chunk update; empty if all of it is live.
+  uint64_t payload_bytes = 0;  // The live share of the stored payload.
   // Versions with equal indexes first appear in the same preserved view; -1 above the last view.
   int view_index = 0;
+
+  uint64_t get_decoded_bytes() const {
+    if (entry.block_table.empty()) return payload_bytes;
+    return runs.empty() ? entry.get_decoded_bytes() : count_bytes(runs);
+  }
 };
 
 struct LiveKey {
@@ -29,7 +34,7 @@ struct LiveKey {
 inline bool is_mergeable(const LiveKey& key, const LiveVersion& version) {
   constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
   return key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
-         version.payload_bytes <= kMaxMergedRecordBytes;
+         version.get_decoded_bytes() <= kMaxMergedRecordBytes;
 }
 
 // Remembers, by hash, lists of regions that do not overlap. Each checkpoint repeats a chunk's list,

@@ -6,12 +6,13 @@
 // so they are inline.
 //
 // entry: kind and flags (1 byte), varints epoch, rank and sequence, the region with a varint
-//        length, varints payload offset and size, piece checksums
+//        length, any block table likewise, varints payload offset and size, piece checksums
 namespace epochstore::storage {
 
-inline constexpr size_t kMaxEntryOverheadBytes = 1 + 6 * kMaxVarintBytes;
+inline constexpr size_t kMaxEntryOverheadBytes = 2 + 7 * kMaxVarintBytes;
 
-// These bits are 0 for a higher kind, which then follows in a byte of its own.
+// These bits are 0 for a higher kind or one with kCompressedFlag, which then follows in a byte of
+// its own.
 inline constexpr uint8_t kKindMask = 0x07;
 // The payload, with a varint length, replaces its offset, size and checksums.
 inline constexpr uint8_t kInlineFlag = 0x80;
@@ -25,7 +26,8 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
 [[gnu::always_inline]] inline char* write_entry(char* output, const Entry& entry,
                                                 const EntryContext* previous) {
   const bool is_inline = is_inline_size(entry.payload_bytes);
-  const auto kind = static_cast<uint8_t>(entry.kind);
+  const auto kind = static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) |
+                                         (entry.block_table.empty() ? 0 : kCompressedFlag));
   unsigned tag = (kind <= kKindMask ? kind : 0) | (is_inline ? kInlineFlag : 0);
   if (previous != nullptr) {
     const bool has_payloads = !is_inline && previous->payload_bytes != 0;
@@ -43,6 +45,7 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
   if ((tag & kSameRankFlag) == 0) output = write_varint(output, entry.order.rank);
   output = write_varint(output, entry.order.sequence);
   if ((tag & kSameExtentFlag) == 0) output = write_length_prefixed(output, entry.region);
+  if (!entry.block_table.empty()) output = write_length_prefixed(output, entry.block_table);
   if (is_inline) return write_length_prefixed(output, entry.inline_payload);
   if ((tag & kAdjacentFlag) == 0) output = write_varint(output, entry.payload_offset);
   if ((tag & kSameExtentFlag) == 0) output = write_varint(output, entry.payload_bytes);
@@ -53,12 +56,20 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
                                               Entry& entry) {
   const auto tag = reader.read_fixed<uint8_t>();
   const bool has_same_extent = (tag & kSameExtentFlag) != 0;
-  entry = {.kind = static_cast<RecordKind>(tag & kKindMask)};
-  if ((tag & kKindMask) == 0) entry.kind = static_cast<RecordKind>(reader.read_fixed<uint8_t>());
+  const int kind = (tag & kKindMask) != 0 ? tag & kKindMask : reader.read_fixed<uint8_t>();
+  entry = {.kind = static_cast<RecordKind>(kind & ~kCompressedFlag)};
   entry.order.epoch = (tag & kSameEpochFlag) != 0 ? previous.epoch : reader.read_varint();
   entry.order.rank = (tag & kSameRankFlag) != 0 ? previous.rank : reader.read_varint<uint32_t>();
   entry.order.sequence = reader.read_varint();
   entry.region = has_same_extent ? previous.region : reader.read_length_prefixed();
+  if ((kind & kCompressedFlag) != 0) {
+    entry.block_table = reader.read_length_prefixed();
+    // The offsets are validated only when the payload is read.
+    if (!entry.get_blocks().has_valid_size()) {
+      entry.block_table = {};
+      reader.set_failed();
+    }
+  }
   if ((tag & kInlineFlag) != 0) {
     entry.inline_payload = reader.read_length_prefixed();
     entry.payload_bytes = static_cast<uint32_t>(entry.inline_payload.size());
@@ -67,7 +78,7 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
   entry.payload_offset =
       (tag & kAdjacentFlag) != 0 ? previous.payload_end : reader.read_short_varint();
   entry.payload_bytes = has_same_extent ? previous.payload_bytes : reader.read_varint<uint32_t>();
-  entry.checksums = reader.read_bytes(get_checksum_bytes(entry.payload_bytes));
+  entry.checksums = reader.read_bytes(get_checksum_bytes(entry.get_decoded_bytes()));
 }
 
 }  // namespace epochstore::storage

@@ -136,9 +136,11 @@ void IndexBuilder::add_record(std::string_view sort_key, Record record, uint64_t
 void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payload_offset) {
   const std::string_view payload = record.payload;
   const bool is_inline = is_inline_size(payload.size());
-  char* const data = reserve_bytes(
-      sizeof(uint32_t) + record.key.size() + kMaxEntryOverheadBytes + record.region.size() +
-      (is_inline ? payload.size() : get_checksum_bytes(payload.size())));
+  const BlockTable blocks(record.block_table, payload.size());
+  char* const data =
+      reserve_bytes(sizeof(uint32_t) + record.key.size() + kMaxEntryOverheadBytes +
+                    record.region.size() + record.block_table.size() +
+                    (is_inline ? payload.size() : get_checksum_bytes(blocks.get_decoded_bytes())));
   char* const body =
       write_bytes(write_fixed(data, static_cast<uint32_t>(record.key.size())), record.key);
   char* end = write_entry(body,
@@ -146,11 +148,14 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
                            .order = record.order,
                            .region = record.region,
                            .payload_bytes = static_cast<uint32_t>(payload.size()),
-                           .inline_payload = is_inline ? payload : std::string_view()},
+                           .inline_payload = is_inline ? payload : std::string_view(),
+                           .block_table = record.block_table},
                           nullptr);
   if (!is_inline) {
-    for (size_t offset = 0; offset < payload.size(); offset += kPieceBytes) {
-      end = write_fixed(end, compute_piece_checksum(payload.substr(offset, kPieceBytes)));
+    for (size_t index = 0; index < blocks.get_block_count(); ++index) {
+      end = write_fixed(
+          end, compute_piece_checksum(payload.substr(blocks.get_block_offset(index),
+                                                     blocks.get_stored_block_bytes(index))));
     }
     external_payload_bytes_ += payload.size();
   }
@@ -162,6 +167,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   last_buffer_used_bytes_ += static_cast<size_t>(end - data);
   entry_bytes_ += static_cast<size_t>(end - data);
   cost_bytes_ += get_entry_cost(record.key.size(), payload.size());
+  saved_bytes_ += blocks.get_decoded_bytes() - payload.size();
   has_object_erasers_ |= erases_object(record.kind);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
   max_epoch_ = std::max(max_epoch_, record.order.epoch);
@@ -170,7 +176,8 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
 // Ascends as the order key descends, for all but extreme keys. Readers do not rely on that, but it
 // spares them a sort.
 uint64_t IndexBuilder::get_order_word(const Slot& slot) const {
-  ByteReader reader(slot.get_body().substr(1));
+  ByteReader reader(slot.get_body());
+  if ((reader.read_fixed<uint8_t>() & kKindMask) == 0) reader.read_bytes(1);
   const uint64_t epoch = reader.read_varint() - min_epoch_;
   const uint64_t rank = reader.read_varint();
   return ~((epoch << 44) + (rank << 22) + reader.read_varint());
@@ -277,6 +284,7 @@ std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info)
   info.set_entry_count(builder_.slots_.size());
   info.set_entry_memory_bytes(builder_.get_memory_bytes());
   info.set_cost_bytes(builder_.cost_bytes_ + index_offset - builder_.external_payload_bytes_);
+  info.set_saved_bytes(builder_.saved_bytes_);
   info.set_group_count(group_count_);
   return blocks_->finish(index_offset, info);
 }

@@ -74,6 +74,7 @@ class IndexBuilder {
   size_t entry_bytes_ = 0;
   uint64_t external_payload_bytes_ = 0;
   uint64_t cost_bytes_ = 0;
+  uint64_t saved_bytes_ = 0;
   bool has_object_erasers_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};
   EpochNumber max_epoch_ = 0;

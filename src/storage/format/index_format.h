@@ -10,6 +10,7 @@
 
 #include "common/coding.h"
 #include "common/identifiers.h"
+#include "protocol/compression/payload_codec.h"
 #include "protocol/data/record.h"
 #include "storage/format/storage.pb.h"
 
@@ -18,7 +19,8 @@ namespace epochstore::storage {
 class Segment;
 
 // A payload is checksummed in pieces of this size, so that a small read verifies a small range.
-inline constexpr size_t kPieceBytes = size_t{16} << 10;
+// The pieces of a compressed payload are its blocks, which decode to this size.
+inline constexpr size_t kPieceBytes = kCompressionBlockBytes;
 
 // A payload this small is stored in its index entry, so that neither a lookup nor a compaction
 // spends a disk request on it.
@@ -66,10 +68,27 @@ struct Entry {
   OrderKey order;
   std::string_view region;
   uint64_t payload_offset = 0;
-  uint32_t payload_bytes = 0;
+  uint32_t payload_bytes = 0;       // As stored.
   std::string_view checksums;       // Four bytes per piece.
   std::string_view inline_payload;  // If not empty, it replaces the offset and the checksums.
   const Segment* segment = nullptr;
+  std::string_view block_table;  // Not empty if the payload is compressed.
+
+  BlockTable get_blocks() const { return {block_table, payload_bytes}; }
+  uint32_t get_decoded_bytes() const { return get_blocks().get_decoded_bytes(); }
+  // The share of `payload_bytes` that `decoded_bytes` of the data are taken to occupy.
+  uint64_t estimate_stored_bytes(uint64_t decoded_bytes) const {
+    if (block_table.empty() || decoded_bytes == 0) return decoded_bytes;
+    return (decoded_bytes * payload_bytes - 1) / get_decoded_bytes() + 1;
+  }
+  // Leaves out the object and the key.
+  Record make_record(std::string_view stored_payload) const {
+    return {.kind = kind,
+            .order = order,
+            .region = region,
+            .payload = stored_payload,
+            .block_table = block_table};
+  }
 };
 
 // What an entry's encoding may take from the entries before it, back to the last restart entry.
@@ -112,8 +131,8 @@ inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes
   return get_entry_cost(sort_key.size() - kObjectPrefixBytes, payload_bytes);
 }
 
-inline uint64_t get_checksum_bytes(uint64_t payload_bytes) {
-  return (payload_bytes + kPieceBytes - 1) / kPieceBytes * sizeof(uint32_t);
+inline uint64_t get_checksum_bytes(uint64_t decoded_bytes) {
+  return (decoded_bytes + kPieceBytes - 1) / kPieceBytes * sizeof(uint32_t);
 }
 uint32_t compute_piece_checksum(std::string_view piece);
 std::string make_filter(std::span<const uint64_t> key_hashes);

@@ -8,13 +8,17 @@ namespace {
 constexpr size_t kChecksumBytes = 8;
 
 size_t get_max_encoded_bytes(std::string_view sort_key, const Record& record) {
-  return sort_key.size() + record.region.size() + record.payload.size() + 7 * kMaxVarintBytes;
+  return sort_key.size() + record.region.size() + record.block_table.size() +
+         record.payload.size() + 8 * kMaxVarintBytes;
 }
 
 char* write_record(char* output, std::string_view sort_key, const Record& record) {
-  output = write_fixed(write_length_prefixed(output, sort_key), record.kind);
+  const auto tag = static_cast<uint8_t>(static_cast<uint8_t>(record.kind) |
+                                        (record.block_table.empty() ? 0 : kCompressedFlag));
+  output = write_fixed(write_length_prefixed(output, sort_key), tag);
   output = write_varint(write_varint(output, record.order.epoch), record.order.rank);
   output = write_length_prefixed(write_varint(output, record.order.sequence), record.region);
+  if (!record.block_table.empty()) output = write_length_prefixed(output, record.block_table);
   return write_length_prefixed(output, record.payload);
 }
 
@@ -47,9 +51,11 @@ Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, Gro
   while (!reader.is_at_end()) {
     auto& [sort_key, record] = records.emplace_back();
     sort_key = reader.read_length_prefixed();
-    record.kind = static_cast<RecordKind>(reader.read_fixed<uint8_t>());
+    const auto tag = reader.read_fixed<uint8_t>();
+    record.kind = static_cast<RecordKind>(tag & ~kCompressedFlag);
     record.order = {reader.read_varint(), reader.read_varint<uint32_t>(), reader.read_varint()};
     record.region = reader.read_length_prefixed();
+    if ((tag & kCompressedFlag) != 0) record.block_table = reader.read_length_prefixed();
     record.payload = reader.read_length_prefixed();
     if (reader.has_failed() || sort_key.size() < kObjectPrefixBytes ||
         !sort_key.starts_with(group_prefix)) {

@@ -37,7 +37,7 @@ uint32_t ChunkAssembler::get_output_offset(uint32_t chunk_offset) {
 
 void ChunkAssembler::add_part(const VisiblePart& part) {
   if (part.entry->kind != RecordKind::kWrite) return;
-  if (count_bytes(part.entry_runs) != part.entry->payload_bytes) {
+  if (count_bytes(part.entry_runs) != part.entry->get_decoded_bytes()) {
     status_ =
         make_error(ErrorCode::kCorruption, "{} has a write whose region and payload differ in size",
                    part.entry->segment->get_name());

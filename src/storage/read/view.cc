@@ -6,6 +6,7 @@
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "storage/read/chunk_assembler.h"
+#include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
 
 namespace epochstore::storage {
@@ -38,6 +39,17 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                   std::string fill_value) override {
+    if (runs.empty()) co_return Buffer();
+    const Result<RegionData> data = co_await read_region_data(object, key, runs, fill_value);
+    CO_RETURN_IF_ERROR(data);
+    co_return decode_region_data(*data, encode_region(runs), fill_value,
+                                 runtime_.get_buffer_pool());
+  }
+  Task<Result<RegionData>> get_stored_value(ObjectId object, std::string key) override {
+    return source_.watch_for_damage(read_stored_value(object, std::move(key)));
+  }
+  Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
+                                            std::string fill_value) override {
     return source_.watch_for_damage(
         read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
   }
@@ -88,10 +100,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // `newest_versions` are those of `epoch_ranges_[0]`. Returns false, and leaves `output`
-  // unchanged, if no byte is written.
+  // unchanged, if no byte is written. The records that `compressed` takes count as unwritten.
   Task<Result<bool>> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
                                    const RunList& runs, std::string_view fill_value,
-                                   const Buffer& output, AccessPattern pattern) {
+                                   const Buffer& output, AccessPattern pattern,
+                                   CompressedRecords* compressed = nullptr) {
     const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     ChunkOverlay overlay(*object_versions, epoch_, runs);
@@ -100,7 +113,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     bool has_lost_region = false;
     const auto add_part = [&](const VisiblePart& part) {
       has_lost_region |= part.entry->kind == RecordKind::kLostRegion;
-      assembler.add_part(part);
+      if (compressed == nullptr || !compressed->try_add_part(part)) assembler.add_part(part);
     };
     overlay.add_versions(newest_versions, add_part);
     KeyVersions older_versions;
@@ -108,12 +121,16 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       older_versions.sort_key = newest_versions.sort_key;
       CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[1], older_versions));
       overlay.add_versions(older_versions, add_part);
+      if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
     }
     if (has_lost_region || overlay.claim_lost_bytes(newest_versions.get_key())) {
       co_return make_loss_error("part of the selection");
     }
     if (assembler.is_empty()) co_return false;
-    if (assembler.get_written_bytes() != output.size()) fill_with_pattern(output, fill_value);
+    const uint64_t skipped_bytes = compressed != nullptr ? compressed->get_decoded_bytes() : 0;
+    if (assembler.get_written_bytes() + skipped_bytes != output.size()) {
+      fill_with_pattern(output, fill_value);
+    }
     CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
     co_return true;
   }
@@ -155,9 +172,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
             view->make_image_identity(newest_versions.sort_key, fill_value), data)};
   }
 
-  Task<Result<Buffer>> read_runs(ObjectId object, std::string key, RunList runs,
-                                 std::string fill_value) {
-    if (runs.empty()) co_return Buffer();
+  Task<Result<RegionData>> read_runs(ObjectId object, std::string key, RunList runs,
+                                     std::string fill_value) {
+    if (runs.empty()) co_return RegionData();
     const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
     KeyVersions versions = make_versions(object, key);
     const std::string identity = make_image_identity(versions.sort_key, fill_value);
@@ -170,21 +187,27 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     SegmentReader& reader = source_.reader;
     if (reader.has_value(image_key) &&
         copy_from_image(co_await reader.load_value(image_key, 0, std::nullopt))) {
-      co_return output;
+      co_return RegionData{output};
     }
     CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[0], versions));
     if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
       auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
       if (copy_from_image(
               co_await reader.load_value(image_key, size + identity.size(), std::move(builder)))) {
-        co_return output;
+        co_return RegionData{output};
       }
     }
-    const Result<bool> is_written = co_await assemble_runs(object, versions, runs, fill_value,
-                                                           output, AccessPattern::kSharedRead);
+    CompressedRecords compressed;
+    const Result<bool> is_written = co_await assemble_runs(
+        object, versions, runs, fill_value, output, AccessPattern::kSharedRead, &compressed);
     CO_RETURN_IF_ERROR(is_written);
-    if (!*is_written) co_return Buffer();
-    co_return output;
+    if (!compressed.is_empty()) {
+      runtime_.get_metrics().increment("storage_compressed_reads_total");
+      co_return co_await compressed.read_region_data(reader, runtime_.get_buffer_pool(), runs,
+                                                     *is_written ? output.view() : "");
+    }
+    if (!*is_written) co_return RegionData();
+    co_return RegionData{output};
   }
 
   // Returns each key's visible put, which points into `blocks`, or nothing.
@@ -229,7 +252,21 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     BufferList blocks;
     const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
     CO_RETURN_IF_ERROR(puts);
-    co_return size_t{puts->front().value_or(Entry()).payload_bytes};
+    co_return size_t{puts->front().value_or(Entry()).get_decoded_bytes()};
+  }
+
+  Task<Result<RegionData>> read_stored_value(ObjectId object, std::string key) {
+    const std::string_view key_view = key;
+    BufferList blocks;
+    const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
+    CO_RETURN_IF_ERROR(puts);
+    const Entry put = puts->front().value_or(Entry());
+    const Result<BufferList> payloads =
+        co_await read_stored_payloads(source_.reader, {&put, 1}, AccessPattern::kLookup);
+    CO_RETURN_IF_ERROR(payloads);
+    RegionData data{payloads->front()};
+    if (!put.block_table.empty()) data.compressed_records = {describe_compressed_record(put)};
+    co_return data;
   }
 
   Task<Result<std::vector<ValueResult>>> read_values(ObjectId object,
@@ -241,7 +278,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     std::vector<Entry> entries;
     entries.reserve(keys.size());
     for (const std::optional<Entry>& put : *puts) {
-      if (put && put->payload_bytes <= max_bytes) entries.push_back(*put);
+      if (put && put->get_decoded_bytes() <= max_bytes) entries.push_back(*put);
     }
     Result<BufferList> payloads =
         co_await read_whole_payloads(source_.reader, entries, AccessPattern::kLookup);
@@ -252,12 +289,12 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     for (const std::optional<Entry>& put : *puts) {
       if (!put) {
         values.emplace_back(std::optional<Buffer>());
-      } else if (put->payload_bytes <= max_bytes) {
+      } else if (put->get_decoded_bytes() <= max_bytes) {
         values.emplace_back(std::optional(std::move(*payload++)));
       } else {
         values.emplace_back(make_error(ErrorCode::kLimitExceeded,
                                        "the value has {} bytes; max_bytes is {}",
-                                       put->payload_bytes, max_bytes));
+                                       put->get_decoded_bytes(), max_bytes));
       }
     }
     co_return values;
@@ -297,7 +334,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (entry == nullptr || entry->kind == RecordKind::kDeleteKey) continue;
       if (entry->kind == RecordKind::kLostValue && !query.may_omit_lost_keys)
         co_return make_lost_key_error(versions);
-      page_bytes += versions.get_key().size() + (query.include_values ? entry->payload_bytes : 0);
+      page_bytes +=
+          versions.get_key().size() + (query.include_values ? entry->get_decoded_bytes() : 0);
       if (!page.entries.empty() &&
           (page.entries.size() >= query.limit || page_bytes > query.max_bytes)) {
         page.next_start_key = versions.get_key();
@@ -377,7 +415,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       summary.lost_extent_count += entry != nullptr && entry->kind == RecordKind::kLostValue;
       if (entry != nullptr && entry->kind == RecordKind::kPut) {
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
-        value_bytes += get_read_cost(*entry);
+        value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
       }
       if (value_bytes < kScanReadBytes) continue;
       CO_RETURN_IF_ERROR(co_await add_values(values, summary));

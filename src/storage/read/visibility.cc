@@ -95,7 +95,7 @@ void ChunkOverlay::add_versions(std::string_view key, std::span<const Entry> ver
   for (const Entry& entry : versions) {
     if (is_complete()) return;
     if (entry.order.epoch > epoch_ || !is_chunk_update(entry)) continue;
-    const bool is_remembered = entry.payload_bytes >= kMinRememberedPayloadBytes;
+    const bool is_remembered = entry.get_decoded_bytes() >= kMinRememberedPayloadBytes;
     if ((is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
         (is_remembered && claimed_regions_.contains(entry.region)) ||
         is_erased(entry, key, object_versions_, is_object_eraser, epoch_) ||

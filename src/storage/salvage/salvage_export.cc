@@ -228,7 +228,7 @@ class SalvageExport final : public Export {
                  epochs);
     } else {
       add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
-      co_await add_value_parts({entry, 0, entry->payload_bytes}, epochs);
+      co_await add_value_parts({entry, 0, entry->get_decoded_bytes()}, epochs);
     }
   }
 

@@ -13,22 +13,25 @@ constexpr uint64_t kMaxSharedExtentBytes = uint64_t{4} << 20;
 
 Extent make_extent(const PayloadRange& range, uint32_t range_index, AccessPattern pattern) {
   const Entry& entry = *range.entry;
+  const BlockTable blocks = entry.get_blocks();
+  const uint64_t decoded_bytes = blocks.get_decoded_bytes();
   uint64_t begin = range.begin / kPieceBytes * kPieceBytes;
-  uint64_t end = std::min<uint64_t>(round_up(range.end, kPieceBytes), entry.payload_bytes);
+  uint64_t end = std::min<uint64_t>(round_up(range.end, kPieceBytes), decoded_bytes);
   bool is_shared = false;
   if (pattern == AccessPattern::kSharedRead && end - begin > kMaxSmallExtentBytes) {
     // Boxes that cut one record differ in their first and last piece. Rounding to the whole
     // payload gives them one cache key, and at most doubles the read.
-    if (range.skipped_bytes != 0 && 2 * (end - begin) >= entry.payload_bytes &&
-        entry.payload_bytes <= kMaxSharedExtentBytes) {
+    if (range.skipped_bytes != 0 && 2 * (end - begin) >= decoded_bytes &&
+        decoded_bytes <= kMaxSharedExtentBytes) {
       begin = 0;
-      end = entry.payload_bytes;
+      end = decoded_bytes;
     }
     is_shared = end - begin <= kMaxSharedExtentBytes &&
                 (range.skipped_bytes != 0 || range.get_used_bytes() < (end - begin) / 8 * 7);
   }
-  return {entry.segment, entry.payload_offset + begin, entry.payload_offset + end, range_index,
-          is_shared};
+  return {entry.segment, entry.payload_offset + blocks.get_block_offset(begin / kPieceBytes),
+          entry.payload_offset + blocks.get_block_offset((end + kPieceBytes - 1) / kPieceBytes),
+          range_index, is_shared};
 }
 
 bool can_join(const DiskRead& read, const Extent& extent) {

@@ -11,14 +11,17 @@
 // Which disk reads supply a set of payload ranges.
 namespace epochstore::storage {
 
-// Bytes [begin, end) of an entry's payload.
+// Bytes [begin, end) of an entry's decoded payload.
 struct PayloadRange {
   const Entry* entry = nullptr;
   uint32_t begin = 0;
   uint32_t end = 0;
   uint32_t skipped_bytes = 0;  // Between `begin` and `end`, but not needed.
+  bool should_decode = true;   // If not, the range is the whole payload, and is read as stored.
 
   uint32_t get_used_bytes() const { return end - begin - skipped_bytes; }
+  size_t get_first_piece() const { return begin / kPieceBytes; }
+  size_t get_end_piece() const { return (end + kPieceBytes - 1) / kPieceBytes; }
 };
 
 enum class AccessPattern : uint8_t {

@@ -21,14 +21,22 @@ CacheKey get_block_key(const Segment& segment, const IndexDirectory::Block& bloc
           block.size};
 }
 
-// Verifies the pieces that `range` touches. `data` starts at byte `data_offset` of the file.
-bool has_valid_checksums(const PayloadRange& range, std::string_view data, uint64_t data_offset) {
-  const Entry& entry = *range.entry;
-  ByteReader checksums(entry.checksums.substr(range.begin / kPieceBytes * 4));
-  for (size_t begin = range.begin / kPieceBytes * kPieceBytes; begin < range.end;
-       begin += kPieceBytes) {
-    const std::string_view piece = data.substr(entry.payload_offset + begin - data_offset,
-                                               std::min(kPieceBytes, entry.payload_bytes - begin));
+// Returns the pieces that `range` touches. The payload starts at byte `payload_offset` of `data`,
+// modulo 2^64.
+std::string_view get_pieces(const PayloadRange& range, std::string_view data,
+                            uint64_t payload_offset) {
+  const BlockTable blocks = range.entry->get_blocks();
+  const size_t begin = blocks.get_block_offset(range.get_first_piece());
+  return data.substr(payload_offset + begin,
+                     blocks.get_block_offset(range.get_end_piece()) - begin);
+}
+
+bool has_valid_checksums(const PayloadRange& range, std::string_view pieces) {
+  const BlockTable blocks = range.entry->get_blocks();
+  ByteReader checksums(range.entry->checksums.substr(range.get_first_piece() * sizeof(uint32_t)));
+  ByteReader reader(pieces);
+  for (size_t index = range.get_first_piece(); index < range.get_end_piece(); ++index) {
+    const std::string_view piece = reader.read_bytes(blocks.get_stored_block_bytes(index));
     if (checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)) return false;
   }
   return true;
@@ -202,17 +210,40 @@ Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
   co_return blocks;
 }
 
+Status SegmentReader::visit_range(const PayloadRange& range, size_t range_index,
+                                  std::string_view pieces, const Buffer& source,
+                                  PayloadVisitor visit) {
+  const Entry& entry = *range.entry;
+  const size_t offset = range.begin % kPieceBytes;
+  if (entry.block_table.empty()) {
+    visit(range_index, pieces.substr(offset, range.end - range.begin), source);
+  } else if (!range.should_decode) {
+    visit(range_index, pieces, source);
+  } else {
+    const size_t end =
+        std::min<size_t>(round_up(range.end, kPieceBytes), entry.get_decoded_bytes());
+    const Buffer data = context_.runtime.get_buffer_pool().allocate(offset + end - range.begin);
+    if (!decode_blocks(entry.get_blocks(), range.get_first_piece(), range.get_end_piece(), pieces,
+                       data.data())) {
+      return report_corruption(*entry.segment, entry.payload_offset, "malformed compressed block");
+    }
+    visit(range_index, data.view().substr(offset, range.end - range.begin), data);
+  }
+  return {};
+}
+
 Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const DiskRead& read,
                                  const Buffer& data, PayloadVisitor visit) {
   for (const Extent& extent : read.extents) {
     const PayloadRange& range = ranges[extent.range_index];
-    if (!has_valid_checksums(range, data.view(), read.begin)) {
+    const std::string_view pieces =
+        get_pieces(range, data.view(), range.entry->payload_offset - read.begin);
+    if (!has_valid_checksums(range, pieces)) {
       // The error may be transient, and must not outlast its cause in the cache.
       if (read.cache_kind) cache_.erase_segment(extent.segment->info.id());
       return report_corruption(*extent.segment, extent.begin, "payload checksum mismatch");
     }
-    const uint64_t offset = range.entry->payload_offset + range.begin - read.begin;
-    visit(extent.range_index, data.view().substr(offset, range.end - range.begin), data);
+    RETURN_IF_ERROR(visit_range(range, extent.range_index, pieces, data, visit));
     if (!extent.is_shared) continue;
     cache_.count_used_bytes(get_read_key(read), range.get_used_bytes());
     ++shared_read_count_;
@@ -239,8 +270,14 @@ Task<Status> SegmentReader::run_reads(std::span<const PayloadRange> ranges,
 Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
                                            AccessPattern pattern, PayloadVisitor visit) {
   for (size_t index = 0; const PayloadRange& range : ranges) {
-    if (const std::string_view payload = range.entry->inline_payload; !payload.empty()) {
-      visit(index, payload.substr(range.begin, range.end - range.begin), {});
+    const Entry& entry = *range.entry;
+    const bool is_new_entry = index == 0 || ranges[index - 1].entry != &entry;
+    if (!entry.block_table.empty() && is_new_entry && !entry.get_blocks().is_valid()) {
+      co_return report_corruption(*entry.segment, entry.payload_offset, "malformed block table");
+    }
+    if (!entry.inline_payload.empty()) {
+      CO_RETURN_IF_ERROR(
+          visit_range(range, index, get_pieces(range, entry.inline_payload, 0), {}, visit));
     }
     ++index;
   }
@@ -267,16 +304,18 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
   co_return co_await wait_for_success(std::move(tasks));
 }
 
-Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
-                                             AccessPattern pattern) {
+namespace {
+
+Task<Result<BufferList>> read_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                       AccessPattern pattern, bool should_decode) {
   std::vector<PayloadRange> ranges;
   ranges.reserve(entries.size());
   size_t small_bytes = 0;
   for (const Entry& entry : entries) {
-    ranges.push_back({&entry, 0, entry.payload_bytes});
-    if (entry.payload_bytes <= kMaxSmallExtentBytes || !entry.inline_payload.empty()) {
-      small_bytes += entry.payload_bytes;
-    }
+    ranges.push_back(
+        {.entry = &entry, .end = entry.get_decoded_bytes(), .should_decode = should_decode});
+    const size_t size = should_decode ? entry.get_decoded_bytes() : entry.payload_bytes;
+    if (size <= kMaxSmallExtentBytes || size == entry.inline_payload.size()) small_bytes += size;
   }
   // Small payloads are copied, so that they do not keep far larger reads in memory.
   const Buffer small_payloads = Buffer::allocate(small_bytes);
@@ -293,6 +332,18 @@ Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<co
   };
   CO_RETURN_IF_ERROR(co_await reader.visit_payloads(ranges, pattern, keep_payload));
   co_return payloads;
+}
+
+}  // namespace
+
+Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                             AccessPattern pattern) {
+  return read_payloads(reader, entries, pattern, /*should_decode=*/true);
+}
+
+Task<Result<BufferList>> read_stored_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                              AccessPattern pattern) {
+  return read_payloads(reader, entries, pattern, /*should_decode=*/false);
 }
 
 }  // namespace epochstore::storage

@@ -57,6 +57,9 @@ class SegmentReader {
   Task<> fill_cache(CacheKey key, size_t memory_bytes, Task<Result<CacheValue>> loader);
   Task<Result<CacheValue>> read_value(std::shared_ptr<const Segment> segment, CacheRequest request);
   Task<> load_index(std::shared_ptr<const Segment> segment);
+  // `pieces` are the stored bytes of the pieces that the range touches.
+  Status visit_range(const PayloadRange& range, size_t range_index, std::string_view pieces,
+                     const Buffer& source, PayloadVisitor visit);
   Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
                     PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
@@ -73,14 +76,17 @@ class SegmentReader {
   TaskScope tasks_;
 };
 
+// The first decodes compressed payloads; the second keeps them for Entry::make_record().
 Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
                                              AccessPattern pattern);
+Task<Result<BufferList>> read_stored_payloads(SegmentReader& reader, std::span<const Entry> entries,
+                                              AccessPattern pattern);
 
 // A scan reads payloads in steps of about kScanReadBytes, counted by get_read_cost(): the memory
 // that an entry takes during the step.
 inline constexpr size_t kScanReadBytes = size_t{8} << 20;
 inline size_t get_read_cost(const Entry& entry) {
-  return entry.payload_bytes + entry.region.size() + 256;
+  return entry.payload_bytes + entry.region.size() + 2 * entry.block_table.size() + 256;
 }
 
 }  // namespace epochstore::storage

@@ -138,7 +138,7 @@ class SectionReader {
     const Result<EntryList> list = co_await read_entries(positions);
     CO_RETURN_IF_ERROR(list);
     const Result<BufferList> payloads =
-        co_await read_whole_payloads(reader_, list->entries, AccessPattern::kScan);
+        co_await read_stored_payloads(reader_, list->entries, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
 
     size_t index = 0;
@@ -153,7 +153,7 @@ class SectionReader {
         previous_sequence = entry.order.sequence;
         builder.add_record({entry.kind, get_sort_key_object(sort_key),
                             sort_key.substr(kObjectPrefixBytes), entry.order, entry.region,
-                            (*payloads)[index].view()});
+                            (*payloads)[index].view(), entry.block_table});
       }
       if (builder.get_size() > std::min<size_t>(stored->size, kMaxBatchBytes / 2)) {
         co_return report_mismatch();

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/compression/region_data.h"
+#include "storage/read/visibility.h"
+
+namespace epochstore::storage {
+
+wire::CompressedRecord describe_compressed_record(const Entry& entry);
+
+// Collects the records that a read passes on without decoding them.
+class CompressedRecords {
+ public:
+  // Takes `part` if it is a whole record whose encoding is smaller than its data.
+  bool try_add_part(const VisiblePart& part);
+  // For index blocks that the entries point into, and that the caller does not keep.
+  void keep_index_blocks(BufferList blocks) { index_blocks_ = std::move(blocks); }
+  bool is_empty() const { return entries_.empty(); }
+  uint64_t get_decoded_bytes() const { return count_bytes(runs_); }
+
+  // `data` is that of `runs`, and is undefined where the collected records are. It is empty if no
+  // other record is visible.
+  Task<Result<RegionData>> read_region_data(SegmentReader& reader, BufferPool& pool,
+                                            const RunList& runs, std::string_view data);
+
+ private:
+  std::vector<Entry> entries_;
+  BufferList index_blocks_;
+  RunList runs_;  // Of all entries, unsorted.
+};
+
+}  // namespace epochstore::storage
