@@ -28,7 +28,8 @@ class TestServer {
   bool is_full = false;
   bool installs_late = false;  // Reports durable_through one heartbeat late.
   uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
-  uint64_t capacity_bytes = 0;  // Each retained epoch takes 1,000 bytes per group.
+  uint64_t capacity_bytes = 0;        // Each retained epoch takes 1,000 bytes per group.
+  bool has_small_old_epochs = false;  // All but the newest take one byte instead.
   std::string catalog_conflict;
   wire::ClusterMap map;
   wire::ContainerDirective container;
@@ -137,7 +138,9 @@ class TestServer {
     for (const EpochNumber epoch : container.retained_epochs()) {
       auto& entry = *report.add_retained_bytes();
       entry.set_epoch(epoch);
-      entry.set_byte_count(report.checkpoint_bytes());
+      entry.set_byte_count(has_small_old_epochs && epoch < container.highest_committed_epoch()
+                               ? 1
+                               : report.checkpoint_bytes());
     }
   }
 

@@ -93,7 +93,8 @@ bool SpaceMonitor::is_active(const Container& container) const {
 void SpaceMonitor::add_to_forecasts(const Container& container) const {
   const Retention& retention = container.get_retention();
   const std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
-  const auto& newest_epochs = retention.get_newest_epochs();
+  const std::vector newest_epochs(retention.get_newest_epochs().begin(),
+                                  retention.get_newest_epochs().end());
   const auto held_count = static_cast<double>(std::ranges::count_if(
       newest_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));
   const auto unfilled_count =
@@ -111,7 +112,8 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
             ? 1
             : static_cast<double>(space->logical_bytes) / static_cast<double>(space->stored_bytes);
     const double uncompressed_bytes = compression_ratio * checkpoint_bytes;
-    forecast.checkpoint_bytes += uncompressed_bytes;
+    forecast.unheld_bytes +=
+        uncompressed_bytes + kSpaceAmplification * estimate_stored_bytes(*space, newest_epochs);
     forecast.required_bytes +=
         uncompressed_bytes + kSpaceAmplification * (estimate_stored_bytes(*space, retained_epochs) +
                                                     held_count * checkpoint_bytes);
@@ -162,9 +164,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
     const double epoch_bytes =
         space && can_grow ? kSpaceAmplification * static_cast<double>(space->checkpoint_bytes) : 0;
     // No refusal helps a server that is full even without held epochs, and commits survive one.
-    const double held_bytes =
-        static_cast<double>(container.get_retention().get_held_count()) * epoch_bytes;
-    if (forecast.required_bytes - held_bytes > forecast.capacity_bytes &&
+    if (forecast.unheld_bytes > forecast.capacity_bytes &&
         !std::exchange(has_skipped_server, true)) {
       continue;
     }

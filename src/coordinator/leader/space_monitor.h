@@ -19,7 +19,7 @@ class SpaceMonitor {
     // The retained epochs, the successors of held ones that retain_count would have freed, and the
     // next checkpoint.
     double required_bytes = 0;
-    double checkpoint_bytes = 0;
+    double unheld_bytes = 0;    // The same if no epoch were held.
     double unfilled_bytes = 0;  // What containers add until they have retain_count epochs.
   };
 

@@ -84,6 +84,7 @@ TEST_F(SpaceMonitorTest, FullClusterGrantsOnePinAndReportsTheProblem) {
 TEST_F(SpaceMonitorTest, OneFullServerRefusesNoReader) {
   start_with_capacity(3, 100);
   servers_[1]->capacity_bytes = 1;
+  servers_[1]->has_small_old_epochs = true;
   EXPECT_EQ(count_granted_pins(), 10);
 }
 
