@@ -21,3 +21,7 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
   set_source_files_properties(hash_avx512.cc PROPERTIES COMPILE_OPTIONS -mavx512f)
 endif()
+# Abseil's containers are header-only, except for the iterator checks that a sanitizer turns on.
+if(EPOCHSTORE_SANITIZERS)
+  target_link_libraries(epochstore_common PUBLIC absl_raw_logging_internal)
+endif()
