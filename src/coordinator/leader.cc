@@ -274,7 +274,8 @@ void Leader::step_down(const Status& error) {
 void Leader::handle_tick() {
   context_.clock.handle_tick();
   monitor_.handle_tick();
-  leases_.handle_tick(monitor_.is_every_server_silent());
+  leases_.handle_tick(monitor_.is_every_server_silent() ||
+                      context_.connections.is_relay_interrupted());
   staleness_.handle_tick();
   if (map_version_ != 0 && !is_log_stale()) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());

@@ -9,6 +9,9 @@ namespace {
 constexpr std::array<size_t, SimulatedProcessor::kPhaseCount> kMaxEventCounts{64, 1024, 1024,
                                                                               SIZE_MAX};
 constexpr Duration kBulkSlice = std::chrono::milliseconds(2);
+// Where raised costs let one client stand for many, the accept limit counts all of those.
+constexpr Duration kAcceptSlice =
+    kMaxEventCounts[SimulatedProcessor::kAccept] * ProcessorCosts().per_handshake;
 
 }  // namespace
 
@@ -43,7 +46,9 @@ void SimulatedProcessor::start_next_phase() {
   phase_ = static_cast<Phase>((phase_ + 1) % kPhaseCount);
   if (phase_ == kAccept) ++iteration_;
   remaining_event_count_ = std::min(events_[phase_].size(), kMaxEventCounts[phase_]);
-  phase_deadline_ = phase_ == kBulkInput ? queue_.get_elapsed() + kBulkSlice : Duration::max();
+  phase_deadline_ = Duration::max();
+  if (phase_ == kAccept) phase_deadline_ = queue_.get_elapsed() + kAcceptSlice;
+  if (phase_ == kBulkInput) phase_deadline_ = queue_.get_elapsed() + kBulkSlice;
 }
 
 }  // namespace epochstore::simulation

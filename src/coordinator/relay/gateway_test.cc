@@ -66,6 +66,31 @@ TEST_F(GatewayTest, ClientTimesOutWhileNoLeaderExists) {
   EXPECT_THAT(simulation_.run_task(std::move(completion), 6s), has_code(ErrorCode::kTimeout));
 }
 
+TEST_F(GatewayTest, ClientBacksOffWithoutALeaderAndResumesAtOnce) {
+  stop_coordinator(leader_);
+  stop_coordinator(follower_);
+  const double initial_count = sum_metric("leaderless_sessions_total");
+  auto join = start_call(*client_, make_join(1));
+  simulation_.run_for(60s);
+  EXPECT_LT(sum_metric("leaderless_sessions_total") - initial_count, 30);
+  start_coordinator(leader_);
+  start_coordinator(follower_);
+  find_leader();
+  EXPECT_THAT(simulation_.run_task(std::move(join), 1500ms), is_ok());
+}
+
+TEST_F(GatewayTest, WriterTimeoutPausesOnlyWhileItsClientsLeaveASilentFollower) {
+  wire::Message join = make_join(1);
+  join.mutable_join_epoch()->set_writer_timeout_ms(500);
+  const auto channel = connect_coordinator(follower_);
+  EXPECT_THAT(call_coordinator(*channel, join), is_ok());
+  nodes_[follower_]->pause();
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::OPEN);
+  simulation_.run_for(4s);
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::ABORTED);
+}
+
 TEST_F(GatewayTest, ResumedFollowerDropsTheRequestsOfItsPause) {
   const auto channel = connect_coordinator(follower_);
   EXPECT_THAT(call_coordinator(*channel, parse_text("heartbeat <>")), is_ok());
