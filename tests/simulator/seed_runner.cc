@@ -55,6 +55,10 @@ class SeedRun {
       run_phase("waiting for health", wait_for_health());
     }
     run_disk_failure_phases();
+    if (environment_.cluster.list_coordinators().size() >= 5) {
+      run_phase("writing after a power cycle", write_after_power_cycle());
+      run_phase("waiting for health", wait_for_health());
+    }
     run_phase("stopping readers", stop_readers());
     run_phase("freeing deleted objects", delete_objects());
     run_phase("freeing deleted containers", delete_containers());
@@ -233,6 +237,24 @@ class SeedRun {
       node->get_node().resume();
       node->start();
     }
+    co_return Status();
+  }
+
+  // One coordinator does not return, or returns with a wrong key.
+  Task<Status> write_after_power_cycle() {
+    environment_.count_event("power_cycles_without_a_coordinator");
+    const SimulatedCluster::NodeList nodes = environment_.cluster.list_nodes();
+    const SimulatedCluster::NodeList coordinators = environment_.cluster.list_coordinators();
+    ClusterNode* const missing_node = environment_.random.pick_element(coordinators);
+    const bool has_wrong_key = environment_.random.generate_bool();
+    for (ClusterNode* node : nodes) node->crash(CrashKind::kPowerLoss);
+    missing_node->get_node().set_wrong_key(has_wrong_key);
+    for (ClusterNode* node : nodes) {
+      if (node != missing_node || has_wrong_key) node->start();
+    }
+    co_await write_healthy_epochs();
+    missing_node->get_node().set_wrong_key(false);
+    missing_node->start();
     co_return Status();
   }
 
