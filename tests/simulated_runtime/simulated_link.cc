@@ -54,6 +54,7 @@ void TcpFlow::send_segments() {
 }
 
 void TcpFlow::handle_loss() {
+  ++loss_count_;
   if (arrived_bytes_ >= recovery_offset_) {
     window_bytes_ = slow_start_limit_bytes_ = std::max(window_bytes_ / 2, 2 * kSegmentBytes);
     recovery_offset_ = sent_bytes_;

@@ -55,6 +55,7 @@ class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
   // Starts to send the bytes after `delay`. Returns the stream offset of their end.
   uint64_t write_bytes(uint64_t byte_count, Duration delay);
   uint64_t get_arrived_bytes() const { return arrived_bytes_; }
+  uint32_t get_loss_count() const { return loss_count_; }
 
  private:
   static constexpr uint64_t kSegmentBytes = 8900;
@@ -81,6 +82,7 @@ class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
   uint64_t recovery_offset_ = 0;  // Losses before it arrives reduce the window only once.
   Duration retransmission_timeout_ = kMinRetransmissionTimeout;
   bool is_awaiting_timeout_ = false;
+  uint32_t loss_count_ = 0;
 };
 
 }  // namespace epochstore::simulation

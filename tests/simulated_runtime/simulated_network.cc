@@ -84,6 +84,9 @@ class SimulatedNetwork::ConnectionHandle final : public Connection {
     network_.send_frame(endpoint_, std::move(header), payload);
   }
   size_t get_queued_bytes() const override { return endpoint_->queued_bytes; }
+  uint32_t get_loss_count() const override {
+    return endpoint_->inbound_flow ? endpoint_->inbound_flow->get_loss_count() : 0;
+  }
   uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
   void set_bulk(bool is_bulk) override {
     const bool was_bulk = std::exchange(endpoint_->is_bulk, is_bulk);

@@ -41,6 +41,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
   std::unique_ptr<Timer> close_timer;
   bool is_ping_outstanding = false;
   uint64_t received_bytes = 0;
+  uint32_t loss_count = 0;
   Duration silence{};
   Duration ping_delay{};  // What remains of the delay that the peer asked for.
 
@@ -228,6 +229,12 @@ size_t Channel::get_queued_bytes() const {
 
 uint64_t Channel::get_received_bytes() const {
   return state_->connection ? state_->connection->get_received_bytes() : 0;
+}
+
+bool Channel::poll_packet_loss() {
+  if (!state_->connection) return false;
+  const uint32_t loss_count = state_->connection->get_loss_count();
+  return std::exchange(state_->loss_count, loss_count) != loss_count;
 }
 
 const Principal& Channel::get_principal() const { return state_->principal; }
