@@ -11,6 +11,7 @@ Completion<Semaphore::Permit> Semaphore::acquire_permit(size_t amount) {
   if (waiters_.empty() && amount <= available_) {
     completion.make_callback()(Permit(*this, amount));
   } else {
+    if (waiters_.empty()) blocked_time_ = runtime_.get_time();
     waiters_.push_back({amount, completion.make_callback()});
   }
   return completion;
@@ -30,6 +31,7 @@ void Semaphore::resume_waiters() {
                           Permit(*this, waiters_.front().amount));
     waiters_.pop_front();
   }
+  if (!admitted.empty()) blocked_time_ = runtime_.get_time();
   // The last waiter may destroy this semaphore.
   for (auto& [on_permit, permit] : admitted) on_permit(std::move(permit));
 }

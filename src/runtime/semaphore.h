@@ -24,6 +24,11 @@ class Semaphore {
       if (owner_ != nullptr) owner_->release_amount(amount_);
     }
 
+    // Releases what exceeds `amount`.
+    void shrink_to(size_t amount) {
+      if (amount < amount_) owner_->release_amount(std::exchange(amount_, amount) - amount);
+    }
+
    private:
     Semaphore* owner_;
     size_t amount_;
@@ -34,6 +39,10 @@ class Semaphore {
 
   // An `amount` above the capacity takes the whole capacity.
   Completion<Permit> acquire_permit(size_t amount = 1);
+  // How long there have been waiters without any of them resuming; zero if there is none.
+  Duration get_blocked_duration() const {
+    return waiters_.empty() ? Duration::zero() : runtime_.get_time() - blocked_time_;
+  }
 
  private:
   struct Waiter {
@@ -48,6 +57,7 @@ class Semaphore {
   size_t capacity_;
   size_t available_;
   std::list<Waiter> waiters_;
+  Time blocked_time_;  // When the first waiter became the first.
   std::unique_ptr<Timer> resume_timer_;
 };
 

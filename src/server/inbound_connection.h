@@ -9,11 +9,13 @@
 namespace epochstore::server {
 
 // A connection from a client or a peer. Requests in progress keep the object alive after it closed.
-struct InboundConnection {
+struct InboundConnection : std::enable_shared_from_this<InboundConnection> {
   InboundConnection(ServerContext& context, uint64_t connection_id, Principal peer_principal)
       : id(connection_id),
         principal(peer_principal),
-        read_memory(context.runtime, context.limits.read_bytes / 4) {}
+        read_memory(context.runtime, context.limits.read_bytes / 4),
+        large_value_memory(context.runtime, context.limits.read_bytes / 4),
+        read_admission(context.runtime, 1) {}
 
   bool is_closed() const { return channel == nullptr; }
 
@@ -21,6 +23,8 @@ struct InboundConnection {
   const Principal principal;
   std::unique_ptr<Channel> channel;  // Null once closed.
   Semaphore read_memory;             // This connection's share of Limits::read_bytes.
+  Semaphore large_value_memory;      // The same, for values whose size was unknown at admission.
+  Semaphore read_admission;  // Held by the one large read that waits for the server's memory.
   // Of the requests that are not yet answered.
   size_t backlog_bytes = 0;
 };

@@ -1,12 +1,16 @@
 #include "server/read_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <numeric>
 #include <optional>
 
+#include "common/lookup.h"
 #include "common/radix_sort.h"
 #include "epochstore/limits.h"
 #include "protocol/data/key_page.h"
+#include "server/region_reader.h"
 
 namespace epochstore::server {
 namespace {
@@ -18,7 +22,12 @@ constexpr int kMaxConcurrentItemCount = 512;
 // lookup.
 constexpr size_t kSmallValueBytes = size_t{16} << 10;
 constexpr size_t kMinItemBytes = kDiskBlockBytes;
+// The memory of a parsed request and of each item, beyond their encoding.
+constexpr size_t kRequestOverheadBytes = 4096;
+constexpr size_t kItemOverheadBytes = 192;
 constexpr size_t kMaxListEntryCount = size_t{1} << 16;
+// The merge discards all keys above the lowest end of a group's page, so those must not be short.
+constexpr size_t kMinGroupPageEntryCount = 16;
 constexpr size_t kMaxListKeyBytes = size_t{16} << 20;
 
 Status check_key_size(std::string_view parameter, std::string_view key, size_t max_bytes) {
@@ -27,18 +36,19 @@ Status check_key_size(std::string_view parameter, std::string_view key, size_t m
                     key.size(), max_bytes);
 }
 
-// Returns each item's region size, or 0 for an item that gets a value.
-Result<std::vector<size_t>> validate_read(const wire::ReadRequest& request) {
+// Returns each item's cost.
+Result<std::vector<ReadCost>> validate_read(const wire::ReadRequest& request) {
   if (static_cast<size_t>(request.items_size()) > kMaxReadItemCount) {
     return make_error(ErrorCode::kLimitExceeded, "a read has {} items; the limit is {}",
                       request.items_size(), kMaxReadItemCount);
   }
   const size_t element_bytes = request.fill_value().size();
-  std::vector<size_t> region_sizes;
+  std::vector<ReadCost> costs;
+  costs.reserve(request.items().size());
   for (const auto& item : request.items()) {
     RETURN_IF_ERROR(check_key_size("key", item.key(), kMaxKeyBytes));
     if (item.region().empty()) {
-      region_sizes.push_back(0);
+      costs.push_back({kSmallValueBytes, kSmallValueBytes});
       continue;
     }
     const Result<RegionBounds> bounds = get_region_bounds(item.region());
@@ -47,9 +57,9 @@ Result<std::vector<size_t>> validate_read(const wire::ReadRequest& request) {
       return make_error(ErrorCode::kInvalidArgument, "fill_value has {} bytes; expected 1 to {}",
                         element_bytes, kMaxElementBytes);
     }
-    region_sizes.push_back(bounds->byte_count);
+    costs.push_back(estimate_region_cost(item.region(), *bounds));
   }
-  return region_sizes;
+  return costs;
 }
 
 Status validate_list(const wire::ListRequest& request) {
@@ -57,10 +67,6 @@ Status validate_list(const wire::ListRequest& request) {
   RETURN_IF_ERROR(check_key_size("prefix", request.prefix(), kMaxKeyBytes));
   // The successor of a key of the maximum size is one byte longer.
   return check_key_size("start_key", request.start_key(), kMaxKeyBytes + 1);
-}
-
-size_t estimate_item_bytes(size_t region_size) {
-  return region_size == 0 ? kSmallValueBytes : std::max(region_size, kMinItemBytes);
 }
 
 bool is_large_value(const Result<RegionData>& result) {
@@ -105,7 +111,13 @@ Task<Result<RegionData>> read_large_value(storage::View& view, ObjectId object, 
   co_return value;
 }
 
-Reply encode_page(const Page<KeyValuePair>& page, size_t limit) {
+struct OmittedValue {
+  uint32_t group = 0;
+  size_t byte_count = 0;
+};
+
+Reply encode_page(const Page<KeyValuePair>& page,
+                  const std::map<std::string, OmittedValue>& omitted_values, size_t limit) {
   Reply reply;
   wire::ListResponse& response = *reply.message.mutable_list_response();
   std::string values;
@@ -120,6 +132,10 @@ Reply encode_page(const Page<KeyValuePair>& page, size_t limit) {
     auto& entry = *response.add_entries();
     entry.set_key(key);
     entry.set_value_bytes(value.size());
+    if (const OmittedValue* const omitted = find_or_null(omitted_values, key)) {
+      entry.set_omitted_value_bytes(omitted->byte_count);
+      entry.set_group(omitted->group);
+    }
     values += value;
     ++entry_count;
   }
@@ -133,43 +149,62 @@ Reply encode_page(const Page<KeyValuePair>& page, size_t limit) {
 
 Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
                                              const wire::ReadRequest& request) {
-  const Result<std::vector<size_t>> region_sizes = validate_read(request);
-  CO_RETURN_IF_ERROR(region_sizes);
+  const size_t request_bytes =
+      request.ByteSizeLong() + kRequestOverheadBytes + request.items().size() * kItemOverheadBytes;
+  // Small requests have a higher limit, so that they still pass while large ones are deferred.
+  const size_t max_request_bytes =
+      context_.limits.read_bytes / 4 * (request_bytes <= kSmallValueBytes ? 3 : 2);
+  if (request_bytes_ > max_request_bytes) {
+    context_.increment_metric("deferred_reads_total");
+    Reply reply;  // Without items, which makes the client repeat them later.
+    reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
+    co_return reply;
+  }
+  request_bytes_ += request_bytes;
+  const absl::Cleanup release_request = [&] { request_bytes_ -= request_bytes; };
+
+  const Result<std::vector<ReadCost>> costs = validate_read(request);
+  CO_RETURN_IF_ERROR(costs);
   std::vector<uint32_t> groups;
   for (const auto& item : request.items()) groups.push_back(item.group());
-  size_t estimated_bytes = 0;
-  for (const size_t size : *region_sizes) estimated_bytes += estimate_item_bytes(size);
+  ReadCost total_cost;
+  for (const ReadCost& cost : *costs) {
+    total_cost.response_bytes += cost.response_bytes;
+    total_cost.work_bytes += cost.work_bytes;
+  }
 
-  const Result<ReadScope> scope =
-      co_await admit_request(connection, request.view(), std::move(groups), estimated_bytes);
+  Result<ReadScope> scope =
+      co_await admit_request(connection, request.view(), std::move(groups), total_cost);
   CO_RETURN_IF_ERROR(scope);
-  co_return co_await read_items(request, *region_sizes, *scope);
+  Reply reply = co_await read_items(request, *costs, *scope);
+  memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
+  co_return reply;
 }
 
 Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
-                                    const std::vector<size_t>& region_sizes,
-                                    const ReadScope& scope) {
+                                    const std::vector<ReadCost>& costs, ReadScope& scope) {
   const size_t window_bytes = context_.limits.read_bytes / 4;
   Reply reply;
   size_t total_bytes = 0;
-  std::optional<Semaphore::Permit> large_value_permit;
   bool has_space = true;
   for (int index = 0; has_space && index < request.items_size();) {
     const int first_index = index;
-    for (size_t bytes = 0; index < request.items_size() && bytes < window_bytes &&
-                           index - first_index < kMaxConcurrentItemCount;
+    size_t work_bytes = 0;
+    for (; index < request.items_size() && work_bytes < window_bytes &&
+           index - first_index < kMaxConcurrentItemCount;
          ++index) {
-      bytes += estimate_item_bytes(region_sizes[static_cast<size_t>(index)]);
+      work_bytes += costs[static_cast<size_t>(index)].work_bytes;
     }
     std::vector<Result<RegionData>> results(static_cast<size_t>(index - first_index), RegionData());
+    auto work_permit = co_await memory_.reserve_work(scope.reservation, work_bytes);
     co_await read_window(request, first_index, scope, results);
-    if (std::ranges::any_of(results, is_large_value)) {
-      large_value_permit.emplace(co_await read_large_values(request, first_index, scope, results));
-    }
+    work_permit.reset();
+    const bool has_large_values = std::ranges::any_of(results, is_large_value);
+    if (has_large_values) co_await read_large_values(request, first_index, scope, results);
     for (Result<RegionData>& result : results) {
       has_space = has_space && append_item(std::move(result), total_bytes, reply);
     }
-    has_space = has_space && !large_value_permit && total_bytes < context_.limits.read_bytes;
+    has_space = has_space && !has_large_values && total_bytes < context_.limits.read_bytes;
   }
   reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
   context_.increment_metric("client_read_bytes_total", get_total_size(reply.payload));
@@ -221,9 +256,8 @@ Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const
   }
 }
 
-Task<Semaphore::Permit> ReadService::read_large_values(const wire::ReadRequest& request,
-                                                       int first_index, const ReadScope& scope,
-                                                       std::vector<Result<RegionData>>& results) {
+Task<> ReadService::read_large_values(const wire::ReadRequest& request, int first_index,
+                                      ReadScope& scope, std::vector<Result<RegionData>>& results) {
   std::vector<size_t> offsets;
   std::vector<Task<Result<RegionData>>> reads;
   size_t total_bytes = 0;
@@ -245,12 +279,11 @@ Task<Semaphore::Permit> ReadService::read_large_values(const wire::ReadRequest& 
                                        {request.object_high(), request.object_low()}, item.key()));
     }
   }
-  auto permit = co_await large_value_memory_.acquire_permit(total_bytes);
+  co_await memory_.reserve_large_values(scope.connection, scope.reservation, total_bytes);
   std::vector<Result<RegionData>> values = co_await wait_for_all(std::move(reads));
   for (size_t index = 0; index < values.size(); ++index) {
     results[offsets[index]] = std::move(values[index]);
   }
-  co_return permit;
 }
 
 Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request, int index,
@@ -275,38 +308,54 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
                                              const wire::ListRequest& request) {
   CO_RETURN_IF_ERROR(validate_list(request));
   const size_t limit = std::min<size_t>(request.limit(), kMaxListEntryCount);
-  const size_t page_bytes = context_.limits.read_bytes / 16;
+  size_t page_bytes = context_.limits.read_bytes / 16;
+  const bool may_omit_values = request.max_page_bytes() != 0;
+  if (may_omit_values) page_bytes = std::min<size_t>(page_bytes, request.max_page_bytes());
   std::vector<uint32_t> groups(request.groups().begin(), request.groups().end());
-  const Result<ReadScope> scope =
-      co_await admit_request(connection, request.view(), std::move(groups), page_bytes);
+  // The entries are in index blocks, in the groups' pages and in the merged one.
+  const ReadCost cost{page_bytes, 2 * page_bytes + limit * kItemOverheadBytes};
+  Result<ReadScope> scope =
+      co_await admit_request(connection, request.view(), std::move(groups), cost);
   CO_RETURN_IF_ERROR(scope);
 
   // Keys are hashed over groups, so twice a group's share of the page rarely truncates it.
   const size_t group_count = std::max<size_t>(scope->views.size(), 1);
+  const size_t group_bytes = std::max(page_bytes / group_count, kMinItemBytes);
   const storage::ListQuery query{
       .object = {request.object_high(), request.object_low()},
       .prefix = request.prefix(),
       .start_key = request.start_key(),
-      .limit = static_cast<uint32_t>(std::min(limit, 2 * limit / group_count + 16)),
+      .limit =
+          static_cast<uint32_t>(std::min(limit, 2 * limit / group_count + kMinGroupPageEntryCount)),
       .include_values = request.include_values(),
-      .max_bytes = std::max(page_bytes / group_count, kMinItemBytes),
+      .max_bytes = group_bytes,
+      .max_value_bytes = may_omit_values ? group_bytes / kMinGroupPageEntryCount : kMaxValueBytes,
       .may_omit_lost_keys = request.may_omit_lost_keys()};
-  std::vector<Task<Result<Page<KeyValuePair>>>> listings;
+  std::vector<Task<Result<storage::KeyPage>>> listings;
   for (const auto& [group, view] : scope->views) {
     CO_RETURN_IF_ERROR(view);
     listings.push_back((*view)->list_keys(query));
   }
-  auto pages = co_await wait_for_all(std::move(listings));
-  for (const auto& page : pages) {
+  const auto work_permit = co_await memory_.reserve_work(scope->reservation, cost.work_bytes);
+  std::vector<Result<Page<KeyValuePair>>> pages;
+  std::map<std::string, OmittedValue> omitted_values;
+  auto next_view = scope->views.begin();
+  for (Result<storage::KeyPage>& page : co_await wait_for_all(std::move(listings))) {
     if (!page.is_ok()) co_return convert_store_error(page.status());
+    const uint32_t group = (next_view++)->first;
+    for (const auto& [key, size] : page->omitted_value_bytes) omitted_values[key] = {group, size};
+    pages.emplace_back(
+        Page<KeyValuePair>{std::move(page->entries), std::move(page->next_start_key)});
   }
-  co_return encode_page(merge_key_pages(std::move(pages)), limit);
+  Reply reply = encode_page(merge_key_pages(std::move(pages)), omitted_values, limit);
+  memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
+  co_return reply;
 }
 
 Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
                                                const wire::VerifyRequest& request) {
   const Result<ReadScope> scope = co_await admit_request(
-      connection, request.view(), std::vector{request.group()}, context_.limits.read_bytes / 16);
+      connection, request.view(), std::vector{request.group()}, {context_.limits.read_bytes / 8});
   CO_RETURN_IF_ERROR(scope);
   const ViewResult& view = scope->views.at(request.group());
   CO_RETURN_IF_ERROR(view);
@@ -323,7 +372,7 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
 Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnection& connection,
                                                                 const wire::ReadView& view,
                                                                 std::vector<uint32_t> groups,
-                                                                size_t estimated_bytes) {
+                                                                ReadCost cost) {
   CO_RETURN_IF_ERROR(check_container_access(connection.principal, ContainerId(view.container())));
   const auto group_count = static_cast<uint32_t>(context_.cluster.get_map().groups_size());
   if (!groups.empty() && std::ranges::max(groups) >= group_count) {
@@ -332,11 +381,9 @@ Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnectio
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(view));
 
-  // A reader that does not take its responses blocks only its own connection's permits.
-  auto connection_permit = co_await connection.read_memory.acquire_permit(estimated_bytes);
-  CO_RETURN_IF_ERROR(co_await wait_for_send_queue(connection));
-  auto server_permit = co_await memory_.acquire_permit(estimated_bytes);
-  ReadScope scope{std::move(connection_permit), std::move(server_permit)};
+  Result<ReadMemory::Reservation> reservation = co_await memory_.reserve_response(connection, cost);
+  CO_RETURN_IF_ERROR(reservation);
+  ReadScope scope{connection, *std::move(reservation)};
   CO_RETURN_IF_ERROR(open_views(view, groups, scope));
   co_return scope;
 }
@@ -356,19 +403,6 @@ Task<Status> ReadService::wait_for_commit(const wire::ReadView& view) {
   co_return make_error(ErrorCode::kUnavailable,
                        "server {} has not seen the commit of epoch {} of container {}", context_.id,
                        view.epoch(), id);
-}
-
-Task<Status> ReadService::wait_for_send_queue(const InboundConnection& connection) {
-  // A Connection does not signal that its queue drained.
-  Duration delay = std::chrono::microseconds(500);
-  while (!connection.is_closed()) {
-    if (connection.channel->get_queued_bytes() <= context_.limits.read_bytes / 8) {
-      co_return Status();
-    }
-    co_await context_.runtime.sleep_for(delay);
-    delay = std::min<Duration>(2 * delay, context_.settings.heartbeat_interval);
-  }
-  co_return make_closed_error();
 }
 
 // Not a coroutine: a directive between the check of the retained set and open_view() would let

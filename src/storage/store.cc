@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 #include "storage/aggregation/aggregator.h"
-#include "storage/read/view.h"
+#include "storage/read/view_cache.h"
 #include "storage/recovery.h"
 #include "storage/salvage/salvage_export.h"
 #include "storage/transfer.h"
@@ -35,6 +35,7 @@ class SegmentStore final : public Store {
       : context_{runtime, disk, std::move(options)} {
     context_.on_release = [this](ReleasedFile file) {
       reader_.forget_segment(file.segment_id);
+      locator_.remove_segment(file.segment_id);
       table_.release_file(std::move(file));
     };
     context_.on_failed_punch = [this](ContainerId id) { aggregator_.schedule_container(id); };
@@ -130,7 +131,7 @@ class SegmentStore final : public Store {
 
   std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) override {
     context_.last_read_time = context_.runtime.get_time();
-    return make_view(context_.runtime, {table_, reader_, replica}, epoch);
+    return views_.open_view(replica, epoch);
   }
   std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) override {
     return make_export(context_.runtime, {table_, reader_, replica}, after_epoch);
@@ -271,7 +272,9 @@ class SegmentStore final : public Store {
 
   StoreContext context_;
   SegmentReader reader_{context_};
-  ReplicaTable table_{context_};
+  SegmentLocator locator_{context_, reader_};
+  ReplicaTable table_{context_, [this](ReplicaId replica) { views_.erase_replica(replica); }};
+  ViewCache views_{context_, table_, reader_, locator_};
   PendingBatches pending_{context_, table_, reader_};
   Aggregator aggregator_{context_, table_, reader_};
   std::map<ContainerId, CheckpointEstimator> checkpoints_;

@@ -74,8 +74,13 @@ struct ListQuery {
   std::string start_key;  // Inclusive.
   uint32_t limit = 0;
   bool include_values = false;
-  size_t max_bytes = 0;             // Ends the page early, after at least one entry.
+  size_t max_bytes = 0;                     // Ends the page early, after at least one entry.
+  size_t max_value_bytes = kMaxValueBytes;  // Larger values are omitted.
   bool may_omit_lost_keys = false;  // Instead of failing with kDataLost; a lost value is empty.
+};
+
+struct KeyPage : Page<KeyValuePair> {
+  std::map<std::string, size_t> omitted_value_bytes;  // By key.
 };
 
 struct ViewSummary {
@@ -110,7 +115,7 @@ class View {
   Task<ValueResult> get_value(ObjectId object, std::string key, size_t max_bytes = kMaxValueBytes);
   // Reads no payload. 0 for an absent key.
   virtual Task<Result<size_t>> get_value_size(ObjectId object, std::string key) = 0;
-  virtual Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) = 0;
+  virtual Task<Result<KeyPage>> list_keys(ListQuery query) = 0;
   // Reads everything visible. Replicas with equal views return equal summaries.
   virtual Task<Result<ViewSummary>> compute_summary() = 0;
 };

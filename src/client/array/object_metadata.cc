@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/error.h"
+#include "common/letter_case.h"
 #include "epochstore/limits.h"
 #include "protocol/data/catalog.h"
 
@@ -16,6 +17,7 @@ constexpr double kMaxAutomaticChunkBytes = 4 << 20;
 constexpr double kChunksPerGroup = 2;
 constexpr uint64_t kMaxLevelCount = 256;
 constexpr uint64_t kLevelWeight = 4;
+constexpr uint64_t kMaxUsualLevelCount = 150;
 
 // In floating point, because a shape's size can exceed 2^64.
 double get_byte_count(const Shape& lengths, uint32_t element_bytes) {
@@ -41,6 +43,22 @@ size_t find_dimension_to_split(const Shape& shape, const Shape& chunk_shape) {
   return best_dimension;
 }
 
+// Whether the first dimension counts records, such as time steps, which are written and read one at
+// a time. Without names, it must precede the levels or be too long to be them, in an array whose
+// last two dimensions are the horizontal ones.
+bool has_record_axis(const Shape& shape, const std::vector<std::string>& dimension_names) {
+  if (shape.size() < 2) return false;
+  if (!dimension_names.empty() && !dimension_names[0].empty()) {
+    const std::string name = to_lower_case(dimension_names[0]);
+    return name.starts_with("time") || name.ends_with("time") || name == "t" || name == "step" ||
+           name == "record";
+  }
+  if (shape.size() < 3) return false;
+  const auto lengths = shape.rbegin();
+  return lengths[2] < std::min(lengths[0], lengths[1]) &&
+         (shape.size() > 3 || shape[0] > kMaxUsualLevelCount);
+}
+
 // A chunk that is larger than its array costs nothing, and keeps chunks large if the array grows.
 void extend_growing_dimensions(const Shape& shape, uint32_t element_bytes, Shape& chunk_shape) {
   std::vector<size_t> dimensions;
@@ -63,10 +81,12 @@ bool is_valid_attribute_size(const Attribute& attribute) {
 
 }  // namespace
 
-Shape choose_chunk_shape(const Shape& shape, uint32_t element_bytes, uint32_t group_count) {
+Shape choose_chunk_shape(const Shape& shape, uint32_t element_bytes, uint32_t group_count,
+                         const std::vector<std::string>& dimension_names) {
   Shape chunk_shape = shape;
   if (shape.empty()) return chunk_shape;
   std::ranges::replace(chunk_shape, uint64_t{0}, uint64_t{1});
+  if (has_record_axis(shape, dimension_names)) chunk_shape[0] = 1;
   const double target_bytes =
       std::clamp(get_byte_count(chunk_shape, element_bytes) / (kChunksPerGroup * group_count),
                  kMinChunkBytes, kMaxAutomaticChunkBytes);
@@ -90,8 +110,8 @@ Result<ArraySpec> complete_array_spec(ArraySpec requested, uint32_t group_count)
   if (has_automatic_chunks) requested.chunk_shape.assign(requested.shape.size(), 1);
   RETURN_IF_ERROR(validate_array_spec(requested));
   if (has_automatic_chunks) {
-    requested.chunk_shape =
-        choose_chunk_shape(requested.shape, requested.element_bytes, group_count);
+    requested.chunk_shape = choose_chunk_shape(requested.shape, requested.element_bytes,
+                                               group_count, requested.dimension_names);
   }
   return requested;
 }

@@ -10,7 +10,8 @@
 namespace epochstore::client {
 
 // A pure function of its arguments, so that ranks agree on a new array without communicating.
-Shape choose_chunk_shape(const Shape& shape, uint32_t element_bytes, uint32_t group_count);
+Shape choose_chunk_shape(const Shape& shape, uint32_t element_bytes, uint32_t group_count,
+                         const std::vector<std::string>& dimension_names = {});
 
 // Fills the optional fields of `requested` for a new array, and validates the result.
 Result<ArraySpec> complete_array_spec(ArraySpec requested, uint32_t group_count);

@@ -25,7 +25,8 @@ RC_GTEST_PROP(ChunkShape, IsValidAndWithinItsSizeRange, ()) {
   RC_ASSERT(chunk_bytes <= uint64_t{4} << 20);
 }
 
-// Ranks with different library versions must agree, so these values cannot change.
+// Ranks with different library versions must agree, so these values change only with the wire
+// version.
 TEST(ChunkShape, IsStable) {
   EXPECT_EQ(choose_chunk_shape({50, 3600, 7200}, 8, 256), (Shape{50, 64, 128}));
   EXPECT_EQ(choose_chunk_shape({1'000'000'000}, 1, 256), (Shape{1 << 20}));
@@ -34,6 +35,19 @@ TEST(ChunkShape, IsStable) {
   EXPECT_EQ(choose_chunk_shape({1, 3}, 8, 256), (Shape{8192, 3}));
   EXPECT_EQ(choose_chunk_shape({3, 0}, 8, 256), (Shape{3, 8192}));
   EXPECT_EQ(choose_chunk_shape({}, 8, 256), Shape());
+}
+
+TEST(ChunkShape, PreallocatedRecordAxisIsChunkedLikeAGrowingOne) {
+  EXPECT_EQ(choose_chunk_shape({240, 512, 1024}, 4, 256), (Shape{1, 256, 256}));
+  EXPECT_EQ(choose_chunk_shape({12, 50, 3600, 7200}, 8, 256), (Shape{1, 50, 64, 128}));
+  for (const char* name : {"time", "Time", "time_counter", "ocean_time", "t"}) {
+    EXPECT_EQ(choose_chunk_shape({12, 90, 180}, 4, 256, {name, "y", "x"}),
+              choose_chunk_shape({0, 90, 180}, 4, 256));
+  }
+  // Named levels, a cube, and horizontal dimensions that come first.
+  EXPECT_GT(choose_chunk_shape({240, 512, 1024}, 4, 256, {"depth", "y", "x"})[0], 16);
+  EXPECT_GT(choose_chunk_shape({1024, 1024, 1024}, 4, 256)[0], 16);
+  EXPECT_GT(choose_chunk_shape({360, 160, 115, 3}, 8, 256)[0], 1);
 }
 
 TEST(ObjectMetadata, OnlyGivenFieldsMustMatch) {

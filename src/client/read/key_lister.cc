@@ -10,6 +10,7 @@
 #include "common/coding.h"
 #include "common/hash.h"
 #include "epochstore/limits.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::client {
 namespace {
@@ -27,13 +28,18 @@ std::optional<std::string> get_next_key(std::string key) {
   return key;
 }
 
+struct ListedEntry : KeyValuePair {
+  uint32_t omitted_value_bytes = 0;
+  uint32_t group = 0;  // Of an omitted value.
+};
+
 // The merged keys of some groups, read from one server.
 struct Source {
   std::vector<GroupId> groups;
   std::optional<std::string> start_key;  // Of the next request; empty after the last key.
   std::vector<ServerId> failed_servers;
   std::optional<ServerId> server;
-  std::deque<KeyValuePair> entries;
+  std::deque<ListedEntry> entries;
 
   bool needs_entries() const { return entries.empty() && start_key.has_value(); }
 };
@@ -54,10 +60,41 @@ class KeyLister {
     do {
       CO_RETURN_IF_ERROR(co_await fill_sources());
     } while (!merge_sources());
+    CO_RETURN_IF_ERROR(co_await fetch_omitted_values());
     co_return std::move(page_);
   }
 
  private:
+  struct OmittedValue {
+    size_t entry_index = 0;
+    GroupId group;
+    uint32_t byte_count = 0;
+  };
+
+  Task<Status> fetch_omitted_values() {
+    size_t requested_count = 0;
+    const auto source = [&](ReadItem& item) {
+      if (requested_count == omitted_values_.size()) return false;
+      const OmittedValue& value = omitted_values_[requested_count++];
+      item = {.group = value.group,
+              .key = page_.entries[value.entry_index].key,
+              .byte_count = value.byte_count};
+      return true;
+    };
+    Status status;
+    const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
+      KeyValuePair& entry = page_.entries[omitted_values_[number].entry_index];
+      entry.value = bytes.value_or("");
+      if (entry.value.size() == omitted_values_[number].byte_count) return;
+      status =
+          make_error(ErrorCode::kCorruption, "key {} was listed with {} bytes, but has {}",
+                     quote_text(entry.key), omitted_values_[number].byte_count, entry.value.size());
+    };
+    CO_RETURN_IF_ERROR(
+        co_await context_.reads.read_items(context_.direct_dispatcher, target_, source, sink));
+    co_return status;
+  }
+
   // Returns once every source has an entry or is at its end.
   Task<Status> fill_sources() {
     while (std::ranges::any_of(sources_, &Source::needs_entries)) {
@@ -144,6 +181,11 @@ class KeyLister {
     body.set_start_key(*source.start_key);
     body.set_limit(get_request_limit(source));
     body.set_include_values(options_.include_values);
+    // At a lower bound, a later get could see another epoch than the listing.
+    if (!body.view().is_lower_bound()) {
+      body.set_max_page_bytes(
+          static_cast<uint32_t>(kMaxPageBytes * source.groups.size() / group_count_));
+    }
     body.set_may_omit_lost_keys(target_.may_omit_lost_keys);
 
     const Response response = co_await call_server(*source.server, std::move(request));
@@ -178,12 +220,18 @@ class KeyLister {
   static Status accept_entries(Source& source, const Envelope& response) {
     const wire::ListResponse& body = response.message.list_response();
     ByteReader values(response.payload.view());
-    std::deque<KeyValuePair> entries;
+    std::deque<ListedEntry> entries;
     for (const wire::ListResponse::Entry& entry : body.entries()) {
       if (entries.empty() ? entry.key() < *source.start_key : entry.key() <= entries.back().key) {
         values.set_failed();
       }
-      entries.push_back({entry.key(), std::string(values.read_bytes(entry.value_bytes()))});
+      if (entry.omitted_value_bytes() != 0 &&
+          std::ranges::count(source.groups, GroupId(entry.group())) == 0) {
+        values.set_failed();
+      }
+      entries.push_back({{entry.key(), std::string(values.read_bytes(entry.value_bytes()))},
+                         static_cast<uint32_t>(entry.omitted_value_bytes()),
+                         entry.group()});
     }
     if (values.has_failed() || (body.has_more() && entries.empty()) ||
         (!response.payload.empty() &&
@@ -209,13 +257,17 @@ class KeyLister {
     while (!heap.empty()) {
       Source& source = *heap.top();
       heap.pop();
-      KeyValuePair& entry = source.entries.front();
+      ListedEntry& entry = source.entries.front();
       if (page_.entries.size() == limit_ || page_bytes_ >= kMaxPageBytes) {
         page_.next_start_key = std::move(entry.key);
         return true;
       }
-      page_bytes_ += entry.key.size() + entry.value.size();
-      page_.entries.push_back(std::move(entry));
+      page_bytes_ += entry.key.size() + entry.value.size() + entry.omitted_value_bytes;
+      if (entry.omitted_value_bytes != 0) {
+        omitted_values_.push_back(
+            {page_.entries.size(), GroupId(entry.group), entry.omitted_value_bytes});
+      }
+      page_.entries.push_back({std::move(entry.key), std::move(entry.value)});
       source.entries.pop_front();
       if (source.needs_entries()) return false;
       if (!source.entries.empty()) heap.push(&source);
@@ -230,6 +282,7 @@ class KeyLister {
   const size_t limit_;
   std::list<Source> sources_;
   Page<KeyValuePair> page_;
+  std::vector<OmittedValue> omitted_values_;  // Of `page_`.
   size_t page_bytes_ = 0;
   Time progress_time_;
   Status last_error_;

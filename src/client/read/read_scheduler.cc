@@ -28,6 +28,8 @@ constexpr size_t kItemOverheadBytes = 1024;
 constexpr int kHedgeLatencyFactor = 4;
 constexpr double kHedgeFraction = 0.05;
 constexpr double kMaxHedgeBudget = 10;
+// While servers defer requests, retries back off to this many heartbeat intervals.
+constexpr int kMaxRetryDelayFactor = 32;
 
 template <typename Servers>
 void erase_server(Servers& servers, ServerId server) {
@@ -285,8 +287,14 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
   size_t offset = 0;
   for (int index = 0; const ItemPointer& item : request.items) {
     if (index == results.size()) {
-      // The values exceeded the server's response limit.
-      if (index != 0) erase_server(item->tried_servers, request.server);
+      if (index != 0) {
+        // The values exceeded the server's response limit.
+        erase_server(item->tried_servers, request.server);
+      } else {
+        // The server is overloaded, which must not count as being unreachable.
+        item->admission_time = runtime_.get_time();
+        has_deferred_items_ = true;
+      }
       unfinished_items.push_back(item);
       continue;
     }
@@ -344,10 +352,16 @@ void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
                    make_unreadable_error(item->request.group, options_.unreachable_timeout, error));
     complete_item(item);
   } else if (!std::exchange(item->is_awaiting_retry, true)) {
-    monitor_.request_refresh();
+    if (!has_deferred_items_ && retry_delay_factor_ == 1) monitor_.request_refresh();
     retry_items_.push_back(item);
     if (retry_timer_) return;
-    retry_timer_ = runtime_.start_timer(settings_.heartbeat_interval, [this] { retry_items(); });
+    Duration delay = settings_.heartbeat_interval;
+    retry_delay_factor_ = std::exchange(has_deferred_items_, false)
+                              ? std::min(2 * retry_delay_factor_, kMaxRetryDelayFactor)
+                              : 1;
+    if (retry_delay_factor_ > 1)
+      delay *= 1 + static_cast<int>(runtime_.generate_random() % retry_delay_factor_);
+    retry_timer_ = runtime_.start_timer(delay, [this] { retry_items(); });
   }
 }
 

@@ -22,7 +22,7 @@ struct ReadItem {
   GroupId group;
   std::string key;
   std::string region;       // Empty to get the value of `key`.
-  uint32_t byte_count = 0;  // Of the region's data.
+  uint32_t byte_count = 0;  // Of the region's data, or of the value if that is known.
 };
 
 // Reads items from replicas, with per-server requests, bounded bytes in flight, hedging and
@@ -94,6 +94,8 @@ class ReadScheduler {
   Duration average_latency_{};
   double hedge_budget_ = 1;
   Items retry_items_;
+  bool has_deferred_items_ = false;  // Since the last retry.
+  int retry_delay_factor_ = 1;
   std::unique_ptr<Timer> retry_timer_;
 };
 

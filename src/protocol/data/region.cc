@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <ranges>
 
 #include "common/coding.h"
 #include "common/error.h"
 #include "epochstore/limits.h"
+#include "protocol/data/region_slice.h"
 
 // An encoding is a tag byte followed by varints:
 //   kBoxTag:          offset, length, then (count, step) per stride, innermost first
@@ -77,6 +79,46 @@ std::optional<std::vector<Stride>> find_box_strides(const RunList& runs) {
     period *= count;
   }
   return strides;
+}
+
+std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, size_t max_run_count,
+                                         RunList& runs) {
+  Run first_run;
+  std::vector<Stride> strides;  // Innermost first.
+  const Result<RegionBounds> bounds = parse_region(
+      encoded, [&](Run run) { first_run = run; },
+      [&](Stride stride) { strides.push_back(stride); });
+  if (!bounds.is_ok()) return std::nullopt;
+  const auto get_offset = [&](uint32_t index) {
+    uint32_t offset = first_run.offset;
+    for (const Stride& stride : strides) {
+      offset += index % stride.count * stride.step;
+      index /= stride.count;
+    }
+    return offset;
+  };
+  const auto count_runs_while = [&](auto condition) {
+    const auto indexes = std::views::iota(uint32_t{0}, bounds->byte_count / first_run.length);
+    return static_cast<uint32_t>(std::ranges::partition_point(indexes, condition, get_offset) -
+                                 indexes.begin());
+  };
+  const uint32_t first_index =
+      count_runs_while([&](uint32_t offset) { return offset + first_run.length <= range.offset; });
+  const uint32_t end_index =
+      count_runs_while([&](uint32_t offset) { return offset < range.get_end(); });
+
+  // Within the innermost stride, an addition replaces the divisions of get_offset().
+  const Stride row = strides.empty() ? Stride{1, 0} : strides.front();
+  uint32_t row_end_index = first_index;
+  for (uint32_t index = first_index, offset = 0;
+       index < end_index && index - first_index < max_run_count; ++index, offset += row.step) {
+    if (index == row_end_index) {
+      offset = get_offset(index);
+      row_end_index += row.count - index % row.count;
+    }
+    append_run(runs, offset, first_run.length);
+  }
+  return first_index * first_run.length;
 }
 
 }  // namespace
@@ -197,6 +239,31 @@ Result<RunList> decode_region(std::string_view encoded) {
   RunList runs;
   if (!decode_region(encoded, runs)) return make_region_error(encoded);
   return runs;
+}
+
+size_t estimate_run_count(std::string_view encoded) {
+  if (!is_box_region(encoded)) return encoded.size() / 2;
+  size_t run_count = 1;
+  std::ignore =
+      parse_region(encoded, [](Run) {}, [&](Stride stride) { run_count *= stride.count; });
+  return run_count;
+}
+
+std::optional<uint32_t> decode_region_slice(std::string_view encoded, Run range,
+                                            size_t max_run_count, RunList& runs) {
+  runs.clear();
+  if (is_box_region(encoded)) return decode_box_slice(encoded, range, max_run_count, runs);
+  uint32_t data_offset = 0;
+  const auto add_run = [&](Run run) {
+    if (run.get_end() <= range.offset) {
+      data_offset += run.length;
+    } else if (run.offset < range.get_end() && max_run_count != 0) {
+      append_run(runs, run.offset, run.length);
+      --max_run_count;
+    }
+  };
+  if (!parse_region(encoded, add_run, [](Stride) {}).is_ok()) return std::nullopt;
+  return data_offset;
 }
 
 }  // namespace epochstore

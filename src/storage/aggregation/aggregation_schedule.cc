@@ -5,7 +5,6 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
 // An analysis takes about 0.5 us per entry. Unless should_analyze_now() holds, analyses of a
 // changed container are this far apart for each entry that it has.
 constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
@@ -81,7 +80,7 @@ void schedule_next_step(const StoreContext& context, ContainerState& state,
   const Time now = context.runtime.get_time();
   Time time = state.needs_analysis ? get_analysis_deadline(context, state, usages) : Time::max();
   // The stricter limit on dead space applies once the writes have ended.
-  if (context.is_busy()) time = std::min(time, now + kBusyCheckInterval);
+  state.is_awaiting_idle = context.is_busy();
   if (now < state.earliest_compaction_time) time = std::min(time, state.earliest_compaction_time);
   state.next_step_time = time != Time::max() ? std::optional(time) : std::nullopt;
   state.is_next_step_optional =

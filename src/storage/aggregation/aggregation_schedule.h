@@ -18,6 +18,7 @@ struct ContainerState {
   bool was_released = false;
   std::optional<Time> next_step_time;
   bool is_next_step_optional = false;
+  bool is_awaiting_idle = false;  // It needs a step when the writes end or free space shrinks.
   Time earliest_compaction_time;
   std::optional<Time> analysis_start_time;  // Set once an analysis is due.
   // From the last analysis.
@@ -33,7 +34,8 @@ bool is_analysis_due(const StoreContext& context, const ContainerState& state,
                      std::span<const SegmentUsage> usages);
 // The delay between an analysis becoming due and its start.
 Duration choose_analysis_delay(const StoreContext& context, std::span<const SegmentUsage> usages);
-// Sets `next_step_time` and `is_next_step_optional` after a step that found no work.
+// Sets `next_step_time`, `is_next_step_optional` and `is_awaiting_idle` after a step that found no
+// work.
 void schedule_next_step(const StoreContext& context, ContainerState& state,
                         std::span<const SegmentUsage> usages);
 

@@ -9,6 +9,7 @@ namespace epochstore::storage {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
+constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
 constexpr auto kRetryDelay = std::chrono::seconds(2);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
@@ -41,8 +42,12 @@ void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_
 void Aggregator::schedule_container(ContainerId container) {
   const auto position = containers_.find(container);
   if (position == containers_.end()) return;
-  ContainerState& state = position->second;
-  state.needs_analysis = true;
+  position->second.needs_analysis = true;
+  schedule_step(container, position->second);
+}
+
+void Aggregator::schedule_step(ContainerId container, ContainerState& state) {
+  state.is_awaiting_idle = false;
   state.next_step_time = Time::min();
   state.is_next_step_optional = false;
   scheduled_containers_.insert(container);
@@ -58,10 +63,11 @@ void Aggregator::release_container(ContainerId container) {
 }
 
 bool Aggregator::is_idle() const {
-  return std::ranges::all_of(scheduled_containers_, [this](ContainerId container) {
-    const ContainerState& state = containers_.at(container);
-    return !state.next_step_time || state.is_next_step_optional;
-  });
+  return waiting_containers_.empty() &&
+         std::ranges::all_of(scheduled_containers_, [this](ContainerId container) {
+           const ContainerState& state = containers_.at(container);
+           return !state.next_step_time || state.is_next_step_optional;
+         });
 }
 
 std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId container) const {
@@ -125,6 +131,10 @@ Task<> Aggregator::run_steps() {
       if (state.next_step_time && *state.next_step_time <= context_.runtime.get_time()) {
         has_progress |= co_await run_step(container, state);
       }
+      if (state.is_awaiting_idle && waiting_containers_.insert(container).second &&
+          waiting_containers_.size() == 1) {
+        tasks_.spawn(resume_waiting_containers());
+      }
       const bool is_deleted = state.was_released && list_replicas(container).empty();
       const bool has_work = !is_deleted && state.next_step_time.has_value();
       next = has_work ? std::next(next) : scheduled_containers_.erase(next);
@@ -132,6 +142,21 @@ Task<> Aggregator::run_steps() {
     }
   }
   is_running_ = false;
+}
+
+// While clients write, only the free space changes what an unchanged container needs.
+Task<> Aggregator::resume_waiting_containers() {
+  const uint64_t min_available_bytes = context_.get_available_bytes() / 8 * 7;
+  do {
+    co_await context_.runtime.sleep_for(kBusyCheckInterval);
+  } while (should_yield_to_writes(context_) &&
+           context_.get_available_bytes() > min_available_bytes);
+  for (const ContainerId container : std::exchange(waiting_containers_, {})) {
+    const auto position = containers_.find(container);
+    if (position != containers_.end() && position->second.is_awaiting_idle) {
+      schedule_step(container, position->second);
+    }
+  }
 }
 
 Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {

@@ -34,7 +34,9 @@ class Aggregator {
     std::map<uint64_t, EpochNumber> tombstone_epochs;
   };
 
+  void schedule_step(ContainerId container, ContainerState& state);
   Task<> run_steps();
+  Task<> resume_waiting_containers();
   // Both return whether they did any work.
   Task<bool> run_step(ContainerId container, ContainerState& state);
   Task<bool> run_compaction(ContainerId container, ContainerState& state,
@@ -57,6 +59,7 @@ class Aggregator {
   DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
   std::map<ContainerId, ContainerState> containers_;
   std::set<ContainerId> scheduled_containers_;  // Includes all that have a `next_step_time`.
+  std::set<ContainerId> waiting_containers_;    // Includes all that have `is_awaiting_idle`.
   bool is_running_ = false;
   WorkSlicer slicer_{context_.runtime};
   TaskScope tasks_;

@@ -37,7 +37,9 @@ uint32_t ChunkAssembler::get_output_offset(uint32_t chunk_offset) {
 
 void ChunkAssembler::add_part(const VisiblePart& part) {
   if (part.entry->kind != RecordKind::kWrite) return;
-  if (count_bytes(part.entry_runs) != part.entry->get_decoded_bytes()) {
+  const uint64_t payload_end = part.payload_offset + count_bytes(part.entry_runs);
+  const uint64_t payload_bytes = part.entry->get_decoded_bytes();
+  if (part.is_clipped ? payload_end > payload_bytes : payload_end != payload_bytes) {
     status_ =
         make_error(ErrorCode::kCorruption, "{} has a write whose region and payload differ in size",
                    part.entry->segment->get_name());
@@ -45,7 +47,7 @@ void ChunkAssembler::add_part(const VisiblePart& part) {
   }
   const size_t first_range_index = ranges_.size();
   auto entry_run = part.entry_runs.begin();
-  uint32_t entry_run_start = 0;
+  uint32_t entry_run_start = part.payload_offset;
   for (const Run& run : part.runs) {
     for (; entry_run->get_end() <= run.offset; ++entry_run) entry_run_start += entry_run->length;
     const uint32_t begin = entry_run_start + run.offset - entry_run->offset;

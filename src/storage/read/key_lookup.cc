@@ -11,16 +11,19 @@ namespace {
 
 // Beyond this many entries, a binary search of the restart entries is faster than decoding on.
 constexpr int kMaxSkippedEntryCount = 16;
+// Bounds the memory of a lookup, since most blocks of a much repeated key add no version.
+constexpr size_t kMaxLoadedBlockCount = 128;
 
 struct SegmentIndex {
   const Segment* segment = nullptr;
   std::shared_ptr<const IndexDirectory> directory;
 };
 
-// An index block whose filter matches the keys of `Lookup::probes_` up to `probe_end`.
+// An index block whose filter matches the keys [probe_begin, probe_end) of `Lookup::probes_`.
 struct BlockVisit {
   const Segment* segment = nullptr;
   const IndexDirectory::Block* block = nullptr;
+  size_t probe_begin = 0;
   size_t probe_end = 0;
   Buffer bytes;
 };
@@ -53,21 +56,25 @@ class Lookup {
     for (const SegmentIndex& index : indexes) add_candidates(index, candidates);
     for (const auto& [segment, block, key] : candidates) {
       if (!may_contain_key(block->filter, key_hashes_[key])) continue;
-      if (visits_.empty() || visits_.back().block != block) visits_.push_back({segment, block});
+      if (visits_.empty() || visits_.back().block != block) {
+        visits_.push_back({segment, block, probes_.size()});
+      }
       probes_.push_back(keys_[key]);
       visits_.back().probe_end = probes_.size();
     }
   }
 
-  Status decode_blocks() const {
-    size_t probe_begin = 0;
-    for (const BlockVisit& visit : visits_) {
-      const std::span probes(probes_.data() + probe_begin, probes_.data() + visit.probe_end);
-      if (!decode_block(visit, probes)) {
+  // Appends to `blocks` those that the new entries point into.
+  Status decode_blocks(std::span<BlockVisit> visits, BufferList& blocks) {
+    for (BlockVisit& visit : visits) {
+      const size_t previous_entry_count = entry_count_;
+      if (!decode_block(visit,
+                        {probes_.data() + visit.probe_begin, probes_.data() + visit.probe_end})) {
         return make_error(ErrorCode::kCorruption, "{} has a malformed index block",
                           visit.segment->get_name());
       }
-      probe_begin = visit.probe_end;
+      Buffer block = std::exchange(visit.bytes, {});
+      if (entry_count_ != previous_entry_count) blocks.push_back(std::move(block));
     }
     return {};
   }
@@ -98,7 +105,7 @@ class Lookup {
     }
   }
 
-  bool decode_block(const BlockVisit& visit, std::span<KeyVersions* const> probes) const {
+  bool decode_block(const BlockVisit& visit, std::span<KeyVersions* const> probes) {
     BlockDecoder decoder;
     bool has_entry = false;
     const auto skip_entries = [&](const std::string& key, int max_count) {
@@ -115,8 +122,13 @@ class Lookup {
         skip_entries(key->sort_key, INT_MAX);
       }
       for (; has_entry && decoder.get_key() == key->sort_key; has_entry = decoder.read_next()) {
-        if (!is_selected(decoder.get_entry(), *visit.segment, epochs_)) continue;
-        key->entries.emplace_back(decoder.get_entry()).segment = visit.segment;
+        const Entry& entry = decoder.get_entry();
+        if (!is_selected(entry, *visit.segment, epochs_) ||
+            (!key->entries.empty() && is_superseded_by(entry, key->entries.back()))) {
+          continue;
+        }
+        key->entries.emplace_back(entry).segment = visit.segment;
+        ++entry_count_;
       }
     }
     return !decoder.has_failed();
@@ -127,6 +139,7 @@ class Lookup {
   absl::InlinedVector<uint64_t, 8> key_hashes_;
   absl::InlinedVector<KeyVersions*, 8> probes_;
   absl::InlinedVector<BlockVisit, 4> visits_;
+  size_t entry_count_ = 0;
 };
 
 }  // namespace
@@ -147,17 +160,20 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
 
   Lookup lookup(epochs, keys);
   lookup.select_blocks({indexes.data(), indexes.size()});
-  for (BlockVisit& visit : lookup.get_visits()) {
-    if (const Buffer* const bytes = reader.find_cached_block(*visit.segment, *visit.block)) {
-      visit.bytes = *bytes;
-    } else {
-      loads.push_back(load_block(reader, visit));
+  for (std::span remaining_visits = lookup.get_visits(); !remaining_visits.empty();) {
+    const std::span visits =
+        remaining_visits.first(std::min(remaining_visits.size(), kMaxLoadedBlockCount));
+    remaining_visits = remaining_visits.subspan(visits.size());
+    for (BlockVisit& visit : visits) {
+      if (const Buffer* const bytes = reader.find_cached_block(*visit.segment, *visit.block)) {
+        visit.bytes = *bytes;
+      } else {
+        loads.push_back(load_block(reader, visit));
+      }
     }
+    if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
+    CO_RETURN_IF_ERROR(lookup.decode_blocks(visits, blocks));
   }
-  if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(loads)));
-
-  CO_RETURN_IF_ERROR(lookup.decode_blocks());
-  for (BlockVisit& visit : lookup.get_visits()) blocks.push_back(std::move(visit.bytes));
   for (KeyVersions* const key : keys) sort_versions(key->entries);
   co_return Status();
 }

@@ -148,8 +148,10 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   while (!merger_.is_empty() && (versions.entries.empty() || merger_.has_repeated_key())) {
     Source& source = *merged_sources_[merger_.get_decoder_index()];
     if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
-    if (is_selected(source.decoder.get_entry(), *source.segment, epochs_)) {
-      versions.entries.push_back(source.decoder.get_entry());
+    if (const Entry& entry = source.decoder.get_entry();
+        is_selected(entry, *source.segment, epochs_) &&
+        (versions.entries.empty() || !is_superseded_by(entry, versions.entries.back()))) {
+      versions.entries.push_back(entry);
       versions.entries.back().segment = source.segment;
       add_block(source.block, versions.blocks, block_count);
     }

@@ -1,7 +1,8 @@
 #include "storage/read/view.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <array>
 
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
@@ -15,26 +16,42 @@ namespace {
 constexpr size_t kKeysPerYield = 4096;
 
 // A chunk gets an image if its newest epoch has several records, on average one per
-// kMaxImageBytesPerRecord, and if a read covers at least 1/kMaxImageAmplification of it.
+// kMaxImageBytesPerRecord, and if a read covers at least 1/kMaxImageAmplification of it or is
+// its kImageReadCount-th: each read overlays all records, however little it takes from them.
 constexpr size_t kMinImageRecordCount = 8;
 constexpr uint64_t kMaxImageBytesPerRecord = 4096;
 constexpr uint64_t kMaxImageAmplification = 16;
 constexpr uint64_t kMaxImageBytes = uint64_t{4} << 20;
+constexpr uint8_t kImageReadCount = 4;
+constexpr size_t kMaxCountedChunkCount = 100;
+
+EpochNumber find_newest_epoch(const SegmentList& segments, EpochNumber view_epoch) {
+  EpochNumber newest_epoch = 1;
+  for (const auto& segment : segments) {
+    if (segment->info.min_epoch() > view_epoch) continue;
+    newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), view_epoch));
+  }
+  return newest_epoch;
+}
+
+// The versions that one lookup searches.
+struct SearchScope {
+  EpochRange epochs;
+  SegmentSelector segments;
+};
 
 class ReplicaView final : public View, public std::enable_shared_from_this<ReplicaView> {
  public:
-  ReplicaView(Runtime& runtime, ReplicaReader source, EpochNumber epoch)
-      : runtime_(runtime), source_(std::move(source)), epoch_(epoch) {
-    EpochNumber newest_epoch = 0;
+  ReplicaView(Runtime& runtime, ReplicaReader source, SegmentLocator& locator, EpochNumber epoch)
+      : runtime_(runtime), source_(std::move(source)), locator_(locator), epoch_(epoch) {
+    std::string segment_ids;
     for (const auto& segment : source_.replica.segments) {
       if (segment->info.min_epoch() > epoch) continue;
-      newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), epoch));
-      append_fixed(segment_ids_, segment->info.id());
+      append_fixed(segment_ids, segment->info.id());
       last_segment_id_ = std::max(last_segment_id_, segment->info.id());
       has_object_erasers_ |= segment->info.has_object_erasers();
     }
-    epoch_ranges_[0] = {std::max<EpochNumber>(newest_epoch, 1), epoch};
-    epoch_ranges_[1] = {0, epoch_ranges_[0].first - 1};
+    segment_ids_hash_ = compute_hash128(segment_ids);
   }
 
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
@@ -61,7 +78,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<size_t>> get_value_size(ObjectId object, std::string key) override {
     return source_.watch_for_damage(read_value_size(object, std::move(key)));
   }
-  Task<Result<Page<KeyValuePair>>> list_keys(ListQuery query) override {
+  Task<Result<KeyPage>> list_keys(ListQuery query) override {
     return source_.watch_for_damage(read_page(std::move(query)));
   }
   Task<Result<ViewSummary>> compute_summary() override {
@@ -85,21 +102,36 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                            quote_text(versions.get_key()));
   }
 
-  Task<Status> add_versions(EpochRange epochs, KeyVersions& versions) {
+  SearchScope make_scope(EpochRange epochs, bool needs_object_erasers = false) const {
+    const auto is_member = [&](const Segment& segment) {
+      return epochs.overlaps(segment) &&
+             (!needs_object_erasers || segment.info.has_object_erasers());
+    };
+    return {epochs, {locator_, source_.replica.segments, is_member}};
+  }
+
+  Task<Status> add_versions(SearchScope& scope, std::span<KeyVersions* const> keys,
+                            BufferList& blocks) {
+    absl::InlinedVector<uint64_t, 8> key_hashes;
+    for (const KeyVersions* key : keys) key_hashes.push_back(compute_hash64(key->sort_key));
+    const SegmentList segments = scope.segments.select_by_keys({key_hashes.data(), keys.size()});
+    co_return co_await find_versions(source_.reader, segments, scope.epochs, keys, blocks);
+  }
+
+  Task<Status> add_versions(SearchScope& scope, KeyVersions& versions) {
     KeyVersions* const key = &versions;
-    co_return co_await find_versions(source_.reader, source_.replica.segments, epochs, {&key, 1},
-                                     versions.blocks);
+    co_return co_await add_versions(scope, {&key, 1}, versions.blocks);
   }
 
   // Most objects have no erasing record in any segment, which spares a lookup.
   Task<Result<KeyVersions>> find_object_erasers(const ObjectId& object) {
     if (!has_object_erasers_) co_return KeyVersions();
     KeyVersions versions = make_versions(object, {});
-    CO_RETURN_IF_ERROR(co_await add_versions({0, epoch_}, versions));
+    CO_RETURN_IF_ERROR(co_await add_versions(eraser_scope_, versions));
     co_return versions;
   }
 
-  // `newest_versions` are those of `epoch_ranges_[0]`. Returns false, and leaves `output`
+  // `newest_versions` are those of `newest_scope_`. Returns false, and leaves `output`
   // unchanged, if no byte is written. The records that `compressed` takes count as unwritten.
   Task<Result<bool>> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
                                    const RunList& runs, std::string_view fill_value,
@@ -119,7 +151,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     KeyVersions older_versions;
     if (!overlay.is_complete()) {
       older_versions.sort_key = newest_versions.sort_key;
-      CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[1], older_versions));
+      CO_RETURN_IF_ERROR(co_await add_versions(older_scope_, older_versions));
       overlay.add_versions(older_versions, add_part);
       if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
     }
@@ -141,15 +173,25 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     append_fixed(identity, epoch_);
     append_length_prefixed(identity, sort_key);
     append_length_prefixed(identity, fill_value);
-    return identity += segment_ids_;
+    append_fixed(identity, segment_ids_hash_.high);
+    append_fixed(identity, segment_ids_hash_.low);
+    return identity;
+  }
+
+  // Returns true for every kImageReadCount-th recent read of a chunk.
+  bool count_chunk_read(std::string_view sort_key) {
+    if (chunk_read_counts_.size() == kMaxCountedChunkCount) chunk_read_counts_.clear();
+    return ++chunk_read_counts_[compute_hash64(sort_key)] % kImageReadCount == 0;
   }
 
   // Returns 0 if the read does not justify an image.
-  uint32_t choose_image_bytes(const KeyVersions& newest_versions, const RunList& runs) const {
+  uint32_t choose_image_bytes(const KeyVersions& newest_versions, const RunList& runs) {
     const size_t record_count = newest_versions.entries.size();
     if (record_count < kMinImageRecordCount) return 0;
-    const uint64_t max_size = std::min({kMaxImageBytes, kMaxImageBytesPerRecord * record_count,
-                                        kMaxImageAmplification * count_bytes(runs)});
+    uint64_t max_size = std::min(kMaxImageBytes, kMaxImageBytesPerRecord * record_count);
+    if (!count_chunk_read(newest_versions.sort_key)) {
+      max_size = std::min(max_size, kMaxImageAmplification * count_bytes(runs));
+    }
     uint32_t size = runs.back().get_end();
     if (size > max_size) return 0;
     for (const Run& run : get_enclosing_runs(newest_versions.entries))
@@ -189,7 +231,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         copy_from_image(co_await reader.load_value(image_key, 0, std::nullopt))) {
       co_return RegionData{output};
     }
-    CO_RETURN_IF_ERROR(co_await add_versions(epoch_ranges_[0], versions));
+    CO_RETURN_IF_ERROR(co_await add_versions(newest_scope_, versions));
     if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
       auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
       if (copy_from_image(
@@ -226,10 +268,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     for (const std::string_view key : distinct_keys) {
       unresolved_keys.push_back(&versions.emplace_back(make_versions(object, key)));
     }
-    for (const EpochRange& epochs : epoch_ranges_) {
+    for (SearchScope* const scope : {&newest_scope_, &older_scope_}) {
       if (unresolved_keys.empty()) break;
-      CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, source_.replica.segments, epochs,
-                                                unresolved_keys, blocks));
+      CO_RETURN_IF_ERROR(co_await add_versions(*scope, unresolved_keys, blocks));
       std::erase_if(unresolved_keys, [&](const KeyVersions* key) {
         return find_visible_update(*key, *object_versions, epoch_) != nullptr;
       });
@@ -308,19 +349,21 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     });
   }
 
-  Task<Result<Page<KeyValuePair>>> read_page(ListQuery query) {
+  Task<Result<KeyPage>> read_page(ListQuery query) {
     const Result<KeyVersions> object_versions = co_await find_object_erasers(query.object);
     CO_RETURN_IF_ERROR(object_versions);
     if (!query.may_omit_lost_keys && is_key_list_lost(query.object, *object_versions)) {
       co_return make_loss_error("part of the listing");
     }
     const GroupId group = source_.id.group;
+    const SegmentList segments =
+        listing_scope_.segments.select_by_key_value_object(make_sort_key(group, query.object));
     VersionCursor cursor(
-        source_.reader, source_.replica.segments,
+        source_.reader, segments,
         {make_sort_key(group, query.object, query.prefix),
          make_sort_key(group, query.object, std::max(query.prefix, query.start_key))},
         {0, epoch_});
-    Page<KeyValuePair> page;
+    KeyPage page;
     std::vector<Entry> puts;
     BufferList blocks;
     size_t page_bytes = 0;
@@ -334,8 +377,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (entry == nullptr || entry->kind == RecordKind::kDeleteKey) continue;
       if (entry->kind == RecordKind::kLostValue && !query.may_omit_lost_keys)
         co_return make_lost_key_error(versions);
-      page_bytes +=
-          versions.get_key().size() + (query.include_values ? entry->get_decoded_bytes() : 0);
+      const size_t value_bytes = query.include_values ? entry->get_decoded_bytes() : 0;
+      const bool is_omitted = value_bytes > query.max_value_bytes;
+      page_bytes += versions.get_key().size() + (is_omitted ? 0 : value_bytes);
       if (!page.entries.empty() &&
           (page.entries.size() >= query.limit || page_bytes > query.max_bytes)) {
         page.next_start_key = versions.get_key();
@@ -343,7 +387,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       }
       page.entries.push_back({std::string(versions.get_key())});
       if (!query.include_values) continue;
-      puts.push_back(*entry);
+      if (is_omitted) page.omitted_value_bytes[page.entries.back().key] = value_bytes;
+      puts.push_back(is_omitted ? Entry() : *entry);
       blocks.insert(blocks.end(), versions.blocks.begin(), versions.blocks.end());
     }
 
@@ -427,11 +472,17 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   Runtime& runtime_;
   ReplicaReader source_;
+  SegmentLocator& locator_;
   const EpochNumber epoch_;
-  // The newest epoch, and then the older ones, which a lookup in a full checkpoint never needs.
-  std::array<EpochRange, 2> epoch_ranges_;
+  SearchScope newest_scope_ =
+      make_scope({find_newest_epoch(source_.replica.segments, epoch_), epoch_});
+  // A lookup in a full checkpoint never needs the older epochs.
+  SearchScope older_scope_ = make_scope({0, newest_scope_.epochs.first - 1});
+  SearchScope eraser_scope_ = make_scope({0, epoch_}, /*needs_object_erasers=*/true);
+  SearchScope listing_scope_ = make_scope({0, epoch_});
+  boost::unordered_flat_map<uint64_t /*hash of the sort key*/, uint8_t> chunk_read_counts_;
   bool has_object_erasers_ = false;
-  std::string segment_ids_;  // Of the segments that can contribute to the view.
+  Hash128 segment_ids_hash_;  // Of the segments that can contribute to the view.
   uint64_t last_segment_id_ = 0;
 };
 
@@ -444,8 +495,9 @@ Task<View::ValueResult> View::get_value(ObjectId object, std::string key, size_t
   co_return std::move(values->front());
 }
 
-std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, EpochNumber epoch) {
-  return std::make_shared<ReplicaView>(runtime, std::move(source), epoch);
+std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, SegmentLocator& locator,
+                                EpochNumber epoch) {
+  return std::make_shared<ReplicaView>(runtime, std::move(source), locator, epoch);
 }
 
 }  // namespace epochstore::storage

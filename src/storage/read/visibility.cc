@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/data/region_slice.h"
 #include "storage/read/chunk_assembler.h"
 
 namespace epochstore::storage {
@@ -98,16 +99,29 @@ void ChunkOverlay::add_versions(std::string_view key, std::span<const Entry> ver
     const bool is_remembered = entry.get_decoded_bytes() >= kMinRememberedPayloadBytes;
     if ((is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
         (is_remembered && claimed_regions_.contains(entry.region)) ||
-        is_erased(entry, key, object_versions_, is_object_eraser, epoch_) ||
-        !decode_region(entry.region, part_.entry_runs)) {
+        is_erased(entry, key, object_versions_, is_object_eraser, epoch_) || !decode_entry(entry)) {
       continue;
     }
-    part_.entry = &entry;
     const std::optional<RunList> kept_runs = apply_truncations(key);
     if (!kept_runs && is_remembered) claimed_regions_.insert(entry.region);
     unclaimed_.claim_runs(kept_runs ? *kept_runs : part_.entry_runs, part_.runs);
     if (!part_.runs.empty()) visit(part_);
   }
+}
+
+bool ChunkOverlay::decode_entry(const Entry& entry) {
+  part_.entry = &entry;
+  part_.payload_offset = 0;
+  part_.is_clipped = false;
+  if ((entry.kind != RecordKind::kWrite || entry.get_decoded_bytes() > kMaxSliceRunCount) &&
+      estimate_run_count(entry.region) > kMaxSliceRunCount) {
+    const RegionBounds bounds = get_bounds(entry);
+    part_.is_clipped = bounds.begin < range_.offset || bounds.end > range_.get_end();
+  }
+  if (!part_.is_clipped) return decode_region(entry.region, part_.entry_runs);
+  const auto offset = decode_region_slice(entry.region, range_, SIZE_MAX, part_.entry_runs);
+  part_.payload_offset = offset.value_or(0);
+  return offset.has_value();
 }
 
 bool ChunkOverlay::claim_lost_bytes(std::string_view key) {

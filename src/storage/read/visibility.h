@@ -38,10 +38,13 @@ const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions&
 
 struct VisiblePart {
   const Entry* entry = nullptr;  // A kWrite, kPunch or kLostRegion.
-  RunList entry_runs;            // Its whole region.
+  RunList entry_runs;            // Its whole region, unless `is_clipped`.
   RunList runs;                  // The part that is visible.
+  // Whether `entry_runs` omits runs outside the overlaid range, and the bytes omitted before them.
+  bool is_clipped = false;
+  uint32_t payload_offset = 0;
 
-  bool is_whole() const { return runs == entry_runs; }
+  bool is_whole() const { return !is_clipped && runs == entry_runs; }
 };
 
 // Finds the disjoint parts of `runs` that each version of a chunk supplies at `epoch`.
@@ -52,7 +55,10 @@ class ChunkOverlay {
 
   // `runs` is not empty.
   ChunkOverlay(const KeyVersions& object_versions, EpochNumber epoch, const RunList& runs)
-      : object_versions_(object_versions), epoch_(epoch), unclaimed_(runs) {}
+      : object_versions_(object_versions),
+        epoch_(epoch),
+        range_{runs.front().offset, runs.back().get_end() - runs.front().offset},
+        unclaimed_(runs) {}
 
   // `versions` are older than those added before, and outlive the overlay.
   void add_versions(std::string_view key, std::span<const Entry> versions, PartVisitor visit);
@@ -65,11 +71,14 @@ class ChunkOverlay {
   bool claim_lost_bytes(std::string_view key);
 
  private:
+  // Sets `part_` to the entry and its runs. Returns false if its region is malformed.
+  bool decode_entry(const Entry& entry);
   // Returns what is left of `part_.entry_runs`, or nothing if no truncation applies.
   std::optional<RunList> apply_truncations(std::string_view key) const;
 
   const KeyVersions& object_versions_;
   const EpochNumber epoch_;
+  const Run range_;
   UnclaimedBytes unclaimed_;
   // A checkpoint repeats the regions of the one before, which then need no expansion.
   boost::unordered_flat_set<std::string_view, std::hash<std::string_view>> claimed_regions_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/error.h"
+
 namespace epochstore::storage {
 
 const CacheValue* SegmentCache::find_value(const CacheKey& key) {
@@ -18,7 +20,18 @@ void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t me
   Queue& queue = get_queue(key.kind);
   memory_bytes += kItemOverheadBytes;
   positions_[key] = queue.items.insert(queue.items.end(), {key, std::move(value), memory_bytes});
+  items_by_segment_[key.segment_id].push_back(queue.items.back());
   queue.memory_bytes += memory_bytes;
+  evict_excess();
+}
+
+void SegmentCache::reserve_bytes(uint64_t byte_count) {
+  EPOCHSTORE_CHECK(byte_count <= max_capacity_bytes_);
+  capacity_bytes_ = max_capacity_bytes_ - byte_count;
+  evict_excess();
+}
+
+void SegmentCache::evict_excess() {
   while (extents_.memory_bytes > capacity_bytes_ / 3) erase_item(extents_.items.begin());
   while (get_memory_bytes() > capacity_bytes_) erase_item(choose_eviction_queue().items.begin());
   memory_gauge_ = static_cast<double>(get_memory_bytes());
@@ -32,10 +45,8 @@ void SegmentCache::count_used_bytes(const CacheKey& key, uint64_t byte_count) {
 }
 
 void SegmentCache::erase_segment(uint64_t segment_id) {
-  for (Queue* const queue : {&directories_, &index_blocks_, &pages_, &extents_}) {
-    for (auto next = queue->items.begin(); next != queue->items.end();) {
-      if (const auto item = next++; item->key.segment_id == segment_id) erase_item(item);
-    }
+  while (items_by_segment_.contains(segment_id)) {
+    erase_item(positions_.at(items_by_segment_.at(segment_id).front().key));
   }
 }
 
@@ -59,7 +70,9 @@ void SegmentCache::erase_item(std::list<Item>::iterator item) {
   Queue& queue = get_queue(item->key.kind);
   queue.memory_bytes -= item->memory_bytes;
   positions_.erase(item->key);
+  const auto segment_items = items_by_segment_.find(item->key.segment_id);
   queue.items.erase(item);
+  if (segment_items->second.empty()) items_by_segment_.erase(segment_items);
   memory_gauge_ = static_cast<double>(get_memory_bytes());
 }
 

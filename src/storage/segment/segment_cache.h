@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
@@ -38,13 +39,13 @@ struct CacheValue {
   Buffer bytes;  // Of the other kinds.
 };
 
-// Evicts the least recently used values. Every lookup consults every segment's directory, so
+// Evicts the least recently used values. Every lookup starts at a directory, so
 // directories may keep seven eighths of the capacity. Extents and images take at most a third,
 // because they pin memory of the buffer pool. Otherwise the kind with the most bytes gives way.
 class SegmentCache {
  public:
   SegmentCache(uint64_t capacity_bytes, double& memory_gauge)
-      : capacity_bytes_(capacity_bytes), memory_gauge_(memory_gauge) {}
+      : max_capacity_bytes_(capacity_bytes), memory_gauge_(memory_gauge) {}
 
   // The pointer is null for a miss, and valid until the next change.
   const CacheValue* find_value(const CacheKey& key);
@@ -53,14 +54,23 @@ class SegmentCache {
   // use each byte once, whereas repeated reads pass that sum and keep the value.
   void count_used_bytes(const CacheKey& key, uint64_t byte_count);
   void erase_segment(uint64_t segment_id);
+  // Lends `byte_count` of the capacity to another user, in place of the previous amount.
+  void reserve_bytes(uint64_t byte_count);
 
  private:
+  using SegmentHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   struct Item {
     CacheKey key;
     CacheValue value;
     size_t memory_bytes = 0;
     uint64_t used_bytes = 0;
+    SegmentHook segment_hook;
   };
+  using SegmentItems =
+      boost::intrusive::list<Item,
+                             boost::intrusive::member_hook<Item, SegmentHook, &Item::segment_hook>,
+                             boost::intrusive::constant_time_size<false>>;
   struct Queue {
     std::list<Item> items;  // Least recently used first.
     uint64_t memory_bytes = 0;
@@ -73,16 +83,19 @@ class SegmentCache {
 
   Queue& get_queue(CacheKind kind);
   Queue& choose_eviction_queue();
+  void evict_excess();
   uint64_t get_memory_bytes() const;
   void erase_item(std::list<Item>::iterator item);
 
-  const uint64_t capacity_bytes_;
+  const uint64_t max_capacity_bytes_;
+  uint64_t capacity_bytes_ = max_capacity_bytes_;
   double& memory_gauge_;
   Queue directories_;
   Queue index_blocks_;
   Queue pages_;
   Queue extents_;  // And images.
   boost::unordered_flat_map<CacheKey, std::list<Item>::iterator, KeyHash> positions_;
+  boost::unordered_flat_map<uint64_t, SegmentItems> items_by_segment_;
 };
 
 }  // namespace epochstore::storage

@@ -44,6 +44,8 @@ class SegmentReader {
 
   // Starts to load the directory, and the blocks of a small index, unless that has begun before.
   void prefetch_index(std::shared_ptr<const Segment> segment);
+  // See SegmentCache::reserve_bytes().
+  void reserve_cache_bytes(uint64_t byte_count) { cache_.reserve_bytes(byte_count); }
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
 
  private:

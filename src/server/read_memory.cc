@@ -1,0 +1,135 @@
+#include "server/read_memory.h"
+
+#include <algorithm>
+
+namespace epochstore::server {
+namespace {
+
+// A Connection does not signal that its queue drained.
+constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(16);
+
+}  // namespace
+
+ReadMemory::ReadMemory(ServerContext& context)
+    : context_(context),
+      small_reads_(context.runtime, context.limits.read_bytes / 2),
+      responses_(context.runtime, context.limits.read_bytes),
+      large_values_(context.runtime, context.limits.read_bytes / 2),
+      work_(context.runtime, context.limits.read_bytes) {}
+
+Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnection& connection,
+                                                                   ReadCost cost) {
+  if (const auto queue = queues_.find(connection.id); queue != queues_.end()) {
+    release_sent_responses(queue->second);
+  }
+  Reservation reservation{.includes_work =
+                              cost.response_bytes <= context_.limits.read_bytes / 128 &&
+                              cost.work_bytes <= context_.limits.read_bytes / 8};
+  std::vector<Semaphore::Permit>& permits = reservation.permits;
+  permits.reserve(2);
+  permits.push_back(co_await connection.read_memory.acquire_permit(cost.response_bytes));
+  if (reservation.includes_work) {
+    permits.push_back(co_await small_reads_.acquire_permit(cost.response_bytes + cost.work_bytes));
+  } else {
+    const Semaphore::Permit turn = co_await connection.read_admission.acquire_permit();
+    if (connection.is_closed()) co_return make_closed_error();
+    permits.push_back(co_await responses_.acquire_permit(cost.response_bytes));
+  }
+  if (connection.is_closed()) co_return make_closed_error();
+  co_return reservation;
+}
+
+Task<std::optional<Semaphore::Permit>> ReadMemory::reserve_work(const Reservation& reservation,
+                                                                size_t byte_count) {
+  if (reservation.includes_work) co_return std::nullopt;
+  co_return co_await work_.acquire_permit(byte_count);
+}
+
+Task<> ReadMemory::reserve_large_values(InboundConnection& connection, Reservation& reservation,
+                                        size_t byte_count) {
+  reservation.permits.push_back(co_await connection.large_value_memory.acquire_permit(byte_count));
+  reservation.permits.push_back(co_await large_values_.acquire_permit(byte_count));
+}
+
+void ReadMemory::hold_until_sent(InboundConnection& connection, Reservation reservation,
+                                 const Reply& reply) {
+  if (connection.is_closed()) return;
+  const size_t byte_count = reply.message.ByteSizeLong() + get_total_size(reply.payload);
+  for (Semaphore::Permit& permit : reservation.permits) {
+    permit.shrink_to(std::max(byte_count, kDiskBlockBytes));
+  }
+  SendQueue& queue = queues_[connection.id];
+  queue.connection = connection.shared_from_this();
+  release_sent_responses(queue);
+  queue.responses.push_back({byte_count, std::move(reservation)});
+  queue.held_bytes += byte_count;
+  queue.queued_bytes += byte_count;
+  if (!poll_timer_ || poll_delay_ != kMinPollDelay) schedule_poll(kMinPollDelay);
+}
+
+// The connection's other frames count as unsent responses, which only delays a release.
+void ReadMemory::release_sent_responses(SendQueue& queue) const {
+  const size_t queued_bytes =
+      queue.connection->is_closed() ? 0 : queue.connection->channel->get_queued_bytes();
+  if (queued_bytes < std::exchange(queue.queued_bytes, queued_bytes) || queue.responses.empty()) {
+    queue.progress_time = context_.runtime.get_time();
+  }
+  while (!queue.responses.empty() &&
+         queue.held_bytes - queue.responses.front().byte_count >= queued_bytes) {
+    queue.held_bytes -= queue.responses.front().byte_count;
+    queue.responses.pop_front();
+  }
+  EPOCHSTORE_CHECK(!queue.responses.empty() || queue.held_bytes == 0);
+}
+
+void ReadMemory::schedule_poll(Duration delay) {
+  poll_delay_ = delay;
+  poll_timer_ = context_.runtime.start_timer(delay, [this] { poll_queues(); });
+}
+
+void ReadMemory::poll_queues() {
+  const Time start_time = context_.runtime.get_time();
+  bool has_progress = false;
+  size_t held_bytes = 0;
+  for (auto& [id, queue] : queues_) {
+    release_sent_responses(queue);
+    has_progress |= queue.progress_time >= start_time;
+    held_bytes += queue.held_bytes;
+  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.responses.empty(); });
+  context_.runtime.get_metrics().set_gauge("server_unsent_read_bytes",
+                                           static_cast<double>(held_bytes));
+  if (queues_.empty()) return poll_timer_.reset();
+  close_stalled_connections();
+  schedule_poll(has_progress ? kMinPollDelay : std::min(2 * poll_delay_, kMaxPollDelay));
+}
+
+// On a congested link single connections stall for seconds, and closing them would add load. They
+// are closed early only if reads have stopped because of them.
+void ReadMemory::close_stalled_connections() {
+  const Duration blocked_duration =
+      std::max({small_reads_.get_blocked_duration(), responses_.get_blocked_duration(),
+                large_values_.get_blocked_duration()});
+  if (blocked_duration == Duration::zero()) return;
+  const Settings& settings = context_.settings;
+  const Time now = context_.runtime.get_time();
+  size_t held_bytes = 0;
+  size_t stalled_bytes = 0;
+  for (const auto& [id, queue] : queues_) {
+    held_bytes += queue.held_bytes;
+    if (now - queue.progress_time >= settings.suspect_timeout) stalled_bytes += queue.held_bytes;
+  }
+  const bool is_urgent =
+      blocked_duration >= settings.suspect_timeout && 2 * stalled_bytes > held_bytes;
+  const Duration timeout = is_urgent ? settings.suspect_timeout : 2 * settings.lag_timeout;
+  for (const auto& [id, queue] : queues_) {
+    if (now - queue.progress_time < timeout) continue;
+    context_.increment_metric("stalled_readers_closed_total");
+    queue.connection->channel->close(make_error(ErrorCode::kUnavailable,
+                                                "the reader has not received {} bytes of responses",
+                                                queue.held_bytes));
+  }
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/inbound_connection.h"
+
+namespace epochstore::server {
+
+// An upper estimate of the memory that a read takes.
+struct ReadCost {
+  size_t response_bytes = 0;  // Until the response is sent.
+  size_t work_bytes = 0;      // Disk buffers and run lists, until the response is assembled.
+};
+
+// Keeps the memory of all reads within the server's budget (journal/read-memory.md).
+//
+// A response holds its memory until it has left the connection's send queue. Readers that stop
+// receiving would thus block all others, so their connections are closed when a read waits for that
+// memory. A client then repeats its requests; its pins are not affected.
+class ReadMemory {
+ public:
+  struct Reservation {
+    std::vector<Semaphore::Permit> permits;
+    bool includes_work = false;
+  };
+
+  explicit ReadMemory(ServerContext& context);
+
+  // Connections take turns, and small reads do not wait for large ones of other connections.
+  Task<Result<Reservation>> reserve_response(InboundConnection& connection, ReadCost cost);
+  // For one step of an admitted read. The caller releases it before it waits for other memory.
+  Task<std::optional<Semaphore::Permit>> reserve_work(const Reservation& reservation,
+                                                      size_t byte_count);
+  // For values whose size was unknown at admission. At most once per reservation.
+  Task<> reserve_large_values(InboundConnection& connection, Reservation& reservation,
+                              size_t byte_count);
+  // Call in the loop step that queues `reply` on `connection`, before it does.
+  void hold_until_sent(InboundConnection& connection, Reservation reservation, const Reply& reply);
+
+ private:
+  struct UnsentResponse {
+    size_t byte_count = 0;
+    Reservation reservation;
+  };
+  struct SendQueue {
+    std::shared_ptr<InboundConnection> connection;
+    std::deque<UnsentResponse> responses;
+    size_t held_bytes = 0;    // Of `responses`.
+    size_t queued_bytes = 0;  // What the connection has queued at least, unless it made progress.
+    Time progress_time;
+  };
+
+  void release_sent_responses(SendQueue& queue) const;
+  void schedule_poll(Duration delay);
+  void poll_queues();
+  void close_stalled_connections();
+
+  ServerContext& context_;
+  Semaphore small_reads_;  // Their responses and work.
+  Semaphore responses_;
+  // These two are acquired while one of the above is held; a second permit of it could deadlock.
+  Semaphore large_values_;
+  Semaphore work_;
+  std::map<uint64_t /*connection id*/, SendQueue> queues_;
+  Duration poll_delay_{};
+  std::unique_ptr<Timer> poll_timer_;
+};
+
+}  // namespace epochstore::server

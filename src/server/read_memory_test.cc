@@ -1,0 +1,111 @@
+#include "server/read_memory.h"
+
+#include "protocol/data/region_slice.h"
+#include "server_fixture/server_fixture.h"
+
+namespace epochstore::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ReadMemoryTest : public ServerFixture {
+ protected:
+  void commit_chunk(const std::string& region, const std::string& payload) {
+    write_to_servers(
+        kMembers,
+        make_batch({.object = kObject, .key = "chunk", .region = region, .payload = payload},
+                   {kContainer, 1, GroupId(0)}));
+    commit_epoch(1);
+    ASSERT_TRUE(wait_for_install(0, 1));
+  }
+
+  static wire::Message make_chunk_read(const std::string& region) {
+    wire::Message request = make_get(1, "chunk");
+    request.mutable_read()->mutable_items(0)->set_region(region);
+    request.mutable_read()->set_fill_value(".");
+    return request;
+  }
+
+  // The reader sends `request_count` copies of `request`, and receives nothing.
+  void add_stalled_reader(const wire::Message& request, int request_count) {
+    Channel& channel = *stalled_readers_.emplace_back(connect_client(0));
+    simulation.run_for(10ms);
+    simulation.get_network().block_link(get_node(0).get_host(),
+                                        simulation.get_nodes().back()->get_host());
+    for (int index = 0; index < request_count; ++index) std::ignore = start_call(channel, request);
+  }
+
+  // Checks that stalled readers neither exceed the budget nor block `request` for good.
+  void check_read_beside_stalled_readers(const wire::Message& request,
+                                         const std::string& expected) {
+    for (int index = 0; index < 30; ++index) add_stalled_reader(request, 2);
+    simulation.run_for(100ms);
+    EXPECT_GT(get_metric(0, "server_unsent_read_bytes"), 0);
+    EXPECT_LE(get_metric(0, "client_read_bytes_total"), Limits(settings).read_bytes);
+    EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+    simulation.run_for(10s);
+    EXPECT_TRUE(describe_value(call_server(0, request)) == expected);
+    EXPECT_GT(get_metric(0, "stalled_readers_closed_total"), 0);
+    EXPECT_LE(get_metric(0, "server_unsent_read_bytes"), 1.01 * Limits(settings).read_bytes);
+  }
+
+ private:
+  std::vector<std::unique_ptr<Channel>> stalled_readers_;
+};
+
+TEST_F(ReadMemoryTest, UnsentChunksStayWithinTheBudget) {
+  const std::string payload(30'000, 'x');
+  const std::string region = encode_region({{0, 30'000}});
+  commit_chunk(region, payload);
+  check_read_beside_stalled_readers(make_chunk_read(region), payload);
+}
+
+TEST_F(ReadMemoryTest, UnsentLargeValuesStayWithinTheBudget) {
+  const std::string value(30'000, 'x');
+  commit_put(1, "key", value);
+  check_read_beside_stalled_readers(make_get(1, "key"), value);
+}
+
+TEST_F(ReadMemoryTest, SmallReadDoesNotWaitForLargeOnes) {
+  const std::string region = encode_region({{0, 100'000}});
+  commit_chunk(region, std::string(100'000, 'x'));
+  for (int index = 0; index < 20; ++index) add_stalled_reader(make_chunk_read(region), 1);
+  EXPECT_EQ(describe_value(call_server(0, make_chunk_read(encode_region({{5, 3}})))), "xxx");
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, StalledReaderStaysConnectedWhileNoOtherWaits) {
+  commit_put(1, "key", std::string(30'000, 'x'));
+  add_stalled_reader(make_get(1, "key"), 50);
+  simulation.run_for(20s);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, RequestsBeyondTheBacklogLimitAreDeferred) {
+  commit_put(1, "key", std::string(30'000, 'x'));
+  add_stalled_reader(make_get(1, "key"), 1000);
+  simulation.run_for(100ms);
+  EXPECT_GT(get_metric(0, "deferred_reads_total"), 800);
+}
+
+TEST_F(ReadMemoryTest, SlicedReadOfAStridedRecordMatchesAModel) {
+  constexpr uint32_t kWrittenRunCount = 2 * kMaxSliceRunCount + 11;
+  constexpr uint32_t kReadRunCount = 3 * kMaxSliceRunCount + 7;
+  std::string chunk(7 * kReadRunCount, '.');
+  std::string payload;
+  for (uint32_t index = 0; index < kWrittenRunCount; ++index) {
+    payload += chunk[100'001 + 3 * index] = static_cast<char>(index % 251);
+  }
+  commit_chunk(encode_box_region({100'001, 1}, {{{kWrittenRunCount, 3}}}), payload);
+  std::string expected;
+  for (size_t index = 0; index < kReadRunCount; ++index) expected += chunk.substr(1 + 7 * index, 2);
+  const auto read_strided = [&](uint32_t offset) {
+    return describe_value(
+        call_server(0, make_chunk_read(encode_box_region({offset, 2}, {{{kReadRunCount, 7}}}))));
+  };
+  EXPECT_TRUE(read_strided(1) == expected);
+  EXPECT_EQ(read_strided(1'000'000), "<not_found>");
+}
+
+}  // namespace
+}  // namespace epochstore::server

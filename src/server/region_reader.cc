@@ -1,0 +1,59 @@
+#include "server/region_reader.h"
+
+#include "common/coding.h"
+#include "protocol/data/region_slice.h"
+
+namespace epochstore::server {
+namespace {
+
+// A run is in the request, the overlay and the assembler's list of copies.
+constexpr size_t kRunMemoryBytes = 96;
+// A disk read covers the checksummed pieces at both ends of a run.
+constexpr size_t kMaxRunPaddingBytes = size_t{32} << 10;
+
+Task<Result<RegionData>> read_slices(storage::View& view, BufferPool& pool, ObjectId object,
+                                     const std::string& key, std::string_view region,
+                                     const std::string& fill_value) {
+  const Result<RegionBounds> bounds = get_region_bounds(region);
+  CO_RETURN_IF_ERROR(bounds);
+  const Buffer output = pool.allocate(bounds->byte_count);
+  size_t output_offset = 0;
+  bool is_written = false;
+  for (uint32_t begin = 0; begin < bounds->end;) {
+    RunList runs;
+    decode_region_slice(region, {begin, bounds->end - begin}, kMaxSliceRunCount, runs);
+    EPOCHSTORE_CHECK(!runs.empty());
+    begin = runs.back().get_end();
+    const Buffer slice = output.slice(output_offset, count_bytes(runs));
+    output_offset += slice.size();
+    const Result<Buffer> data = co_await view.read_chunk(object, key, std::move(runs), fill_value);
+    CO_RETURN_IF_ERROR(data);
+    is_written |= !data->empty();
+    if (data->empty()) fill_with_pattern(slice, fill_value);
+    write_bytes(slice.data(), data->view());
+  }
+  EPOCHSTORE_CHECK(output_offset == output.size());
+  co_return RegionData{is_written ? output : Buffer()};
+}
+
+}  // namespace
+
+ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bounds) {
+  const size_t run_count = estimate_run_count(region);
+  const size_t disk_bytes = std::min<size_t>(bounds.end - bounds.begin + kMaxRunPaddingBytes,
+                                             bounds.byte_count + run_count * kMaxRunPaddingBytes);
+  return {std::max<size_t>(bounds.byte_count, kDiskBlockBytes),
+          disk_bytes + std::min(run_count, kMaxSliceRunCount) * kRunMemoryBytes};
+}
+
+Task<Result<RegionData>> read_region(storage::View& view, BufferPool& pool, ObjectId object,
+                                     const std::string& key, std::string_view region,
+                                     const std::string& fill_value) {
+  if (RunList runs;
+      estimate_run_count(region) <= kMaxSliceRunCount && decode_region(region, runs)) {
+    return view.read_region_data(object, key, std::move(runs), fill_value);
+  }
+  return read_slices(view, pool, object, key, region, fill_value);
+}
+
+}  // namespace epochstore::server
