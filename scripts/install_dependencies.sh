@@ -19,7 +19,9 @@ readonly test_packages=(
   libclang-rt-19-dev libgmock-dev libgtest-dev librapidcheck-dev
   dpkg-dev ferret-datasets file gfortran git libmpich-dev mpich pkg-config
 )
-readonly compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd libradospp-dev python3)
+readonly compare_packages=(
+  ceph-common ceph-mgr ceph-mon ceph-osd iproute2 libblosc-dev libradospp-dev python3
+)
 # Pinned, because later versions change the memory ownership rules of raft_step().
 readonly raft_version=0.22.1
 readonly dependency_directory=$PWD/build/dependencies

@@ -1,10 +1,11 @@
 epochstore_generate_schemas(generated_sources)
-epochstore_add_module(bench DEPENDS epochstore_cluster GENERATED_SOURCES ${generated_sources})
+epochstore_add_module(bench DEPENDS epochstore_cli GENERATED_SOURCES ${generated_sources})
 target_include_directories(epochstore_bench PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
 add_subdirectory(epochstore)
 
 find_library(RADOS_LIBRARY rados)
 find_path(RADOS_INCLUDE_DIRECTORY rados/librados.hpp)
-if(RADOS_LIBRARY AND RADOS_INCLUDE_DIRECTORY)
+find_library(BLOSC_LIBRARY blosc)
+if(BLOSC_LIBRARY AND RADOS_LIBRARY AND RADOS_INCLUDE_DIRECTORY)
   add_subdirectory(rados)
 endif()

@@ -155,6 +155,10 @@ void add_workload_options(CLI::App& command, CheckpointOptions& options) {
       ->check(CLI::Range(0U, 1U << 20));
   command.add_option("--chunk-bytes", options.chunk_bytes, "Chunk size; 0: the back end's default")
       ->check(CLI::Range(size_t{0}, kMaxChunkBytes));
+  command
+      .add_option("--payload-directory", options.payload_directory,
+                  "Derive array elements from its .npy files, instead of random bits")
+      ->check(CLI::ExistingDirectory);
   command.add_option("--seed", workload.seed, "Seed of the layout, the payload and the reads");
   command.add_option("--restart-ranks", options.restart_rank_count, "0: two thirds of --writers")
       ->check(CLI::Range(0U, kMaxWriterCount));
@@ -173,6 +177,10 @@ void add_cluster_options(CLI::App& command, CheckpointOptions& options) {
   command.add_option("--coordinators", options.coordinator_count, "Its coordinators");
   command.add_option("--groups", options.group_count, "Its replica groups; 0: the default");
   command.add_option("--directory", options.directory, "Parent of its temporary data directory");
+  command.add_flag("--no-compression", options.should_disable_compression,
+                   "Turn the arrays' compression off");
+  command.add_option("--write-buffer-bytes", options.write_buffer_bytes,
+                     "Of each writer process; 0: the default");
   command.add_flag("--keep-data", options.should_keep_data, "Keep its data and logs");
   command
       .add_option_function<std::string>(
@@ -202,6 +210,12 @@ Status complete_options(CheckpointOptions& options) {
   apply_defaults(options);
   const auto conflict = find_conflict(options);
   if (conflict) return {ErrorCode::kInvalidArgument, *conflict};
+  // Before the workers fork, so that they share one copy.
+  if (!options.payload_directory.empty()) {
+    Result<SampledPayload> payload = SampledPayload::load_directory(options.payload_directory);
+    RETURN_IF_ERROR(payload);
+    options.workload.payload = std::make_shared<SampledPayload>(*std::move(payload));
+  }
   return options.link_sink_port == 0 ? Status() : add_link_sink_addresses(options);
 }
 
@@ -213,7 +227,8 @@ uint64_t hash_options(const CheckpointOptions& options) {
                       options.reader_process_count, options.restart_rank_count, options.chunk_bytes,
                       options.writer_timeout_ms, options.host_count, options.hot_position_count,
                       options.has_ready_successor, workload.series_step_count, workload.field_count,
-                      options.link_sink_port);
+                      options.link_sink_port, options.should_disable_compression,
+                      workload.payload ? workload.payload->get_fingerprint() : 0);
 }
 
 }  // namespace epochstore::bench

@@ -45,6 +45,9 @@ struct CheckpointOptions {
   bool should_skip_restart = false;
   bool should_corrupt_write = false;
   uint64_t chunk_bytes = 0;
+  std::filesystem::path payload_directory;
+  bool should_disable_compression = false;
+  uint64_t write_buffer_bytes = 0;
   double timeout_seconds = 600;
   bool should_print_json = false;
 

@@ -291,6 +291,7 @@ std::optional<double> find_percentile(std::vector<double> values, double fractio
 Json build_report(const CheckpointOptions& options, const Measurements& measurements) {
   const Arrival& reads = measurements.reads;
   Json report{{"pattern", options.workload.pattern},
+              {"payload", options.workload.payload ? options.payload_directory.native() : "random"},
               {"seed", options.workload.seed},
               {"writer_count", options.workload.writer_count},
               {"writer_process_count", options.writer_process_count},

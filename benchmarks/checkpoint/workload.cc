@@ -6,24 +6,29 @@
 #include <cstring>
 
 namespace epochstore::bench {
-namespace {
 
-// `elements` lie within one row.
-void apply_overwrites(std::span<const Overwrite> overwrites, uint64_t row_length,
-                      uint64_t first_index, std::span<uint64_t> elements) {
+void Workload::fill_elements(uint64_t stream, uint32_t array, uint64_t first_index,
+                             std::span<uint64_t> elements) const {
+  if (!options_.payload) return fill_payload(stream, first_index, elements);
+  const Shape& shape = arrays_[array].shape;
+  options_.payload->fill_elements(stream, shape.size() > 1 ? shape.back() : 0, first_index,
+                                  elements);
+}
+
+void Workload::apply_overwrites(std::span<const Overwrite> overwrites, uint32_t array,
+                                uint64_t first_index, std::span<uint64_t> elements) const {
   if (overwrites.empty()) return;
+  const uint64_t row_length = arrays_[array].shape.back();
   const uint64_t row = first_index / row_length;
   const uint64_t first_column = first_index % row_length;
   for (const Overwrite& overwrite : overwrites) {
     const uint64_t begin = std::max(first_column, overwrite.columns.begin);
     const uint64_t end = std::min(first_column + elements.size(), overwrite.columns.end);
     if (!overwrite.rows.contains(row) || begin >= end) continue;
-    fill_payload(overwrite.stream, row * row_length + begin,
-                 elements.subspan(begin - first_column, end - begin));
+    fill_elements(overwrite.stream, array, row * row_length + begin,
+                  elements.subspan(begin - first_column, end - begin));
   }
 }
-
-}  // namespace
 
 Workload::Workload(const WorkloadOptions& options, const KeySpace::Options& key_options)
     : options_(options), key_space_([&] {
@@ -83,12 +88,12 @@ std::vector<ArrayAccess> Workload::list_restart_reads(uint32_t step, uint32_t ra
 void Workload::fill_written_elements(EpochNumber epoch, const ArrayAccess& write,
                                      const Shape& shape, std::span<uint64_t> elements) const {
   const uint64_t stream = get_stream(epoch, write.array, write.variant);
-  if (const auto* list = std::get_if<IndexList>(&write.selection)) {
+  if (const auto* list = std::get_if<IndexList>(&write.selection); list && !options_.payload) {
     gather_payload(stream, list->indexes, elements);
     return;
   }
   visit_runs(write.selection, shape, [&](uint64_t first_index, uint64_t length) {
-    fill_payload(stream, first_index, elements.first(length));
+    fill_elements(stream, write.array, first_index, elements.first(length));
     elements = elements.subspan(length);
   });
 }
@@ -105,7 +110,7 @@ std::optional<Mismatch> Workload::find_mismatch(History history, const ArrayAcce
       const std::span expected(buffer.data(), std::min(length - begin, buffer.size()));
       const std::span actual = elements.subspan(offset, expected.size());
       fill_expected_row(history, read.array, first_index + begin, expected);
-      apply_overwrites(overwrites, shape.back(), first_index + begin, expected);
+      apply_overwrites(overwrites, read.array, first_index + begin, expected);
       if (std::memcmp(actual.data(), expected.data(), actual.size_bytes()) != 0) {
         const auto position = std::ranges::mismatch(expected, actual).in1;
         mismatch = Mismatch{offset + (position - expected.begin()), *position};
@@ -122,7 +127,7 @@ uint64_t Workload::count_visible_bytes(std::span<const uint32_t> steps) const {
 
 void Workload::fill_expected_row(History history, uint32_t array, uint64_t first_index,
                                  std::span<uint64_t> elements) const {
-  fill_payload(get_stream(history.back(), array), first_index, elements);
+  fill_elements(get_stream(history.back(), array), array, first_index, elements);
 }
 
 uint64_t Workload::count_visible_elements(std::span<const uint32_t> steps) const {

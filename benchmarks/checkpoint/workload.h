@@ -10,6 +10,7 @@
 #include "benchmarks/checkpoint/geometry.h"
 #include "benchmarks/checkpoint/key_space.h"
 #include "benchmarks/checkpoint/payload.h"
+#include "benchmarks/checkpoint/sampled_payload.h"
 
 namespace epochstore::bench {
 
@@ -28,6 +29,7 @@ struct WorkloadOptions {
   uint32_t series_step_count = 0;  // Of a read of `append`. 0: all steps.
   // Whether the store resolves overlapping writes by rank. If not, they carry equal bytes.
   bool has_rank_order = true;
+  std::shared_ptr<const SampledPayload> payload;  // Of the arrays. Null: random bits.
 };
 
 struct ArrayDefinition {
@@ -103,6 +105,12 @@ class Workload {
                            const std::vector<Range>& ranges, uint32_t variant = 0);
 
  private:
+  // `elements` lie within one row, in both.
+  void fill_elements(uint64_t stream, uint32_t array, uint64_t first_index,
+                     std::span<uint64_t> elements) const;
+  void apply_overwrites(std::span<const Overwrite> overwrites, uint32_t array, uint64_t first_index,
+                        std::span<uint64_t> elements) const;
+
   WorkloadOptions options_;
   KeySpace key_space_;
   std::vector<ArrayDefinition> arrays_;

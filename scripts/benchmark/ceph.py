@@ -1,4 +1,4 @@
-"""A disposable Ceph cluster on loopback: one monitor and BlueStore OSDs on files."""
+"""A disposable Ceph cluster on this machine: one monitor and BlueStore OSDs on files."""
 
 import json
 import os
@@ -7,17 +7,18 @@ import socket
 import subprocess
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+
+from runner import Host
 
 MEBIBYTE = 1 << 20
 PLACEMENT_GROUP_COUNT = 256
 TIMEOUT_SECONDS = 180
 
 SETTINGS = {
-    "public_addr": "127.0.0.1",
     "ms_bind_msgr1": "false",
     **{f"auth_{party}_required": "none" for party in ("cluster", "service", "client")},
     **{f"ms_mon_{party}_mode": "crc" for party in ("cluster", "service", "client")},
@@ -67,11 +68,20 @@ def prepare_block_file(path: Path, byte_count: int) -> None:
 
 
 class CephCluster:
-    """Every start formats the cluster anew, so that no run inherits another's garbage."""
+    """Every start formats the cluster anew, so that no run inherits another's garbage.
+
+    `hosts` are those of the OSDs, followed by the monitor's. Without them, all use loopback.
+    """
 
     def __init__(
-        self, directory: Path, osd_count: int, osd_bytes: int, settings: dict[str, str]
+        self,
+        directory: Path,
+        osd_count: int,
+        osd_bytes: int,
+        settings: dict[str, str],
+        hosts: Sequence[Host] = (),
     ) -> None:
+        self.hosts = hosts or [Host(None, "127.0.0.1")] * (osd_count + 1)
         self.settings = {**SETTINGS, **settings}
         self.block_files = [directory / f"block.{osd}" for osd in range(osd_count)]
         self.osd_bytes = osd_bytes
@@ -104,9 +114,10 @@ class CephCluster:
             raise RuntimeError(f"{' '.join(command)} failed: {result.stderr}")
         return result.stdout
 
-    def start_daemon(self, role: str, name: str) -> None:
+    def start_daemon(self, role: str, name: str, host: Host) -> None:
+        options = ["-c", self.config_path, "--foreground", "--public-addr", host.address]
         daemon = subprocess.Popen(
-            [f"ceph-{role}", "-c", self.config_path, "--foreground", "-i", name],
+            host.make_command(f"ceph-{role}", *options, "-i", name),
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
@@ -114,7 +125,7 @@ class CephCluster:
         (self.state_directory / f"{role}.{name}.pid").write_text(str(daemon.pid))
 
     def start_monitor(self) -> None:
-        address = f"[v2:127.0.0.1:{find_free_port()}]"
+        address = f"[v2:{self.hosts[-1].address}:{find_free_port()}]"
         cluster_id = uuid.uuid4()
         settings = {
             **self.settings,
@@ -132,9 +143,9 @@ class CephCluster:
             "monmaptool", "--create", "--fsid", cluster_id, "--addv", "a", address, monitor_map
         )
         self.run_tool("ceph-mon", "-i", "a", "--mkfs", "--monmap", monitor_map)
-        self.start_daemon("mon", "a")
+        self.start_daemon("mon", "a", self.hosts[-1])
         (self.state_directory / "mgr.a").mkdir()
-        self.start_daemon("mgr", "a")
+        self.start_daemon("mgr", "a", self.hosts[-1])
 
     def start_osd(self, osd: int) -> None:
         prepare_block_file(self.block_files[osd], self.osd_bytes)
@@ -144,7 +155,7 @@ class CephCluster:
         osd_id = uuid.uuid4()
         self.run_tool("ceph", "osd", "new", osd_id, osd)
         self.run_tool("ceph-osd", "-i", osd, "--mkfs", "--osd-uuid", osd_id)
-        self.start_daemon("osd", str(osd))
+        self.start_daemon("osd", str(osd), self.hosts[osd])
 
     def wait_for_status(self, section: str, field: str, expected: object) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -156,10 +167,22 @@ class CephCluster:
                 raise TimeoutError(f"Ceph's {field} is {actual}, expected {expected}")
             time.sleep(0.2)
 
+    def balance_placement_groups(self) -> None:
+        """Does at once what Ceph's balancer would: the fullest OSD sets the checkpoint time."""
+        map_path, commands_path = self.state_directory / "osdmap", self.state_directory / "upmap"
+        self.run_tool("ceph", "osd", "set-require-min-compat-client", "luminous")
+        self.run_tool("ceph", "osd", "getmap", "-o", map_path)
+        options = "--upmap-pool bench --upmap-deviation 1 --upmap-max 1000"
+        self.run_tool("osdmaptool", map_path, "--upmap", commands_path, *options.split())
+        commands = map(str.split, commands_path.read_text().splitlines())
+        with ThreadPoolExecutor(len(self.block_files)) as executor:
+            list(executor.map(lambda command: self.run_tool(*command), commands))
+
     def create_pool(self) -> None:
         self.wait_for_status("osdmap", "num_up_osds", len(self.block_files))
         self.run_tool("ceph", "osd", "set", "noscrub")
         self.run_tool("ceph", "osd", "pool", "create", "bench", PLACEMENT_GROUP_COUNT)
+        self.balance_placement_groups()
         # The manager's own pool has one more placement group.
         clean = [{"state_name": "active+clean", "count": PLACEMENT_GROUP_COUNT + 1}]
         self.wait_for_status("pgmap", "pgs_by_state", clean)

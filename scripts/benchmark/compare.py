@@ -52,7 +52,7 @@ COLUMNS = [
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--patterns", default="tiles,blocks,interleaved,scatter,keys")
-    parser.add_argument("--systems", default="roofline,epochstore,ceph")
+    parser.add_argument("--systems", default="roofline,epochstore,ceph,ceph-rank-objects")
     parser.add_argument("--baseline", type=Path, help="another version's epochstore-bench")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument(
@@ -87,11 +87,13 @@ def run_system(
     workload = f"{WORKLOAD} --pattern {pattern}"
     if system == "ceph":
         workload += " " + CEPH_OPTIONS.get(pattern, "")
+    if system == "ceph-rank-objects":
+        workload += " --rank-objects"
     # Versions that predate this option need --seconds 0.
     if arguments.seconds:
         workload += f" --min-checkpoint-seconds {arguments.seconds}"
     options = merge_options(workload.split(), options)
-    if system == "ceph":
+    if system.startswith("ceph"):
         with ceph.run_daemons():
             paths = ["--config", ceph.config_path, "--pid-directory", ceph.state_directory]
             return run_benchmark(BINARY_DIRECTORY / "epochstore-bench-rados", *paths, *options)
@@ -128,6 +130,8 @@ def run_repeat(
             roofline = measure_roofline(arguments)
             table.add_report("roofline", roofline)
         for system in systems:
+            if system == "ceph-rank-objects" and pattern != "tiles":
+                continue
             report = run_system(system, pattern, arguments, options, ceph)
             add_derived_fields(report, roofline)
             table.add_report(f"{pattern} {system}", report)

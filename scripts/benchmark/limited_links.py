@@ -15,14 +15,15 @@ import tempfile
 import time
 import tomllib
 from pathlib import Path
-from typing import NamedTuple
 
-from runner import BINARY_DIRECTORY, Column, Report, ResultTable, merge_options
+from ceph import CephCluster
+from runner import BINARY_DIRECTORY, Column, Host, Report, ResultTable, merge_options
 
 COORDINATOR_COUNT = 5
 COPY_COUNT = 3
 BYTES_PER_MEGABIT = 125_000
 QUEUE_BYTES = {"deep": 2_000_000, "shallow": 100_000}
+MIN_OSD_BYTES = 1 << 30
 SINK_PORT = 7950
 RENDEZVOUS_PORT = 7900
 HEALTH_TIMEOUT_SECONDS = 120
@@ -32,6 +33,7 @@ COLUMNS = [
     Column("% of roofline", "link_roofline_share.median", 100),
     Column("worst %", "link_roofline_share.min", 100),
     Column("% of nominal", "nominal_link_share", 100),
+    Column("compression", "compression_ratio"),
     Column("commit s", "commit_seconds.median"),
     Column("blocked s", "blocked_seconds"),
     Column("read p99 s", "read_p99_seconds"),
@@ -42,11 +44,6 @@ COLUMNS = [
 ]
 
 
-class Host(NamedTuple):
-    namespace: str
-    address: str
-
-
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(
         description=__doc__,
@@ -54,6 +51,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
+    add("--system", choices=["epochstore", "ceph"], default="epochstore", help="the store")
     add("--servers", type=int, default=12, help=f"at least {COORDINATOR_COUNT}")
     add("--groups", type=int, help="replica groups; None: that of cluster init")
     add("--client-hosts", type=int, default=3, help="hosts that share the processes")
@@ -79,6 +77,13 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 def run_commands(*commands: str) -> None:
     for command in commands:
         subprocess.run(command.split(), check=True)
+
+
+def wait_for_report(process: subprocess.Popen[bytes]) -> Report:
+    report: Report = json.loads(process.communicate()[0] or "{}")
+    if process.returncode != 0:
+        report.setdefault("error", f"exit code {process.returncode}")
+    return report
 
 
 class Testbed:
@@ -119,8 +124,7 @@ class Testbed:
         return Host(name, f"{subnet}.2")
 
     def make_command(self, host: Host, executable: str, *words: object) -> list[str]:
-        path = self.arguments.bin_directory / executable
-        return ["ip", "netns", "exec", host.namespace, str(path), *map(str, words)]
+        return host.make_command(self.arguments.bin_directory / executable, *words)
 
     def run_cli(self, host: Host, *words: object) -> subprocess.CompletedProcess[str]:
         command = self.make_command(host, "epochstore", *words)
@@ -169,12 +173,21 @@ class Testbed:
             for index, host in enumerate(clients)
         )
         processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
-        report: Report = json.loads(processes[0].communicate()[0] or "{}")
-        if processes[0].returncode != 0:
-            report.setdefault("error", f"exit code {processes[0].returncode}")
+        report = wait_for_report(processes[0])
         metrics = self.run_cli(clients[0], "metrics", f"--config={self.config_path}")
         (self.log_directory / "metrics.txt").write_text(metrics.stdout + metrics.stderr)
         return report
+
+    def run_ceph_benchmark(self, ceph: CephCluster, client: Host, options: list[str]) -> Report:
+        # In tmpfs, sparse files cost no time, and only the memory that is used.
+        for path in ceph.block_files:
+            with path.open("wb") as block_file:
+                block_file.truncate(ceph.osd_bytes)
+        options = [*options, "--json", f"--config={ceph.config_path}"]
+        options += [f"--pid-directory={ceph.state_directory}"]
+        command = self.make_command(client, "epochstore-bench-rados", *options)
+        with ceph.run_daemons():
+            return wait_for_report(subprocess.Popen(command, stdout=subprocess.PIPE))
 
 
 def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[str]) -> Report:
@@ -183,10 +196,6 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
     coordinators = [testbed.add_host(arguments.coordinator_mbit) for _ in range(COORDINATOR_COUNT)]
     servers = [testbed.add_host(factor * arguments.server_mbit) for factor in factors]
     clients = [testbed.add_host(arguments.client_mbit) for _ in range(arguments.client_hosts)]
-    for index, host in enumerate(servers):
-        listen_option = f"--listen={host.address}:{SINK_PORT}"
-        testbed.start_service(host, f"sink-{index}", "epochstore-bench", "link-sink", listen_option)
-    testbed.start_cluster(coordinators, servers)
 
     server_bytes_per_second = arguments.server_mbit * BYTES_PER_MEGABIT / COPY_COUNT
     epoch_bytes = int(arguments.nominal_seconds * len(servers) * server_bytes_per_second)
@@ -194,7 +203,21 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
     defaults = f"--writers {50 * len(servers)} --writer-processes {50 * len(servers)}"
     defaults += f" --readers {3 * len(servers) // 4} --reads-per-second 2"
     defaults += f" --epochs 3 --epoch-bytes {epoch_bytes}"
-    report = testbed.run_benchmark(clients, merge_options(defaults.split(), benchmark_options))
+    options = merge_options(defaults.split(), benchmark_options)
+    if arguments.system == "ceph":
+        # Three epochs exist at a time, and as much again covers clones and late deletions.
+        osd_bytes = MIN_OSD_BYTES + 6 * COPY_COUNT * epoch_bytes // len(servers)
+        hosts = [*servers, coordinators[0]]
+        ceph = CephCluster(testbed.directory, len(servers), osd_bytes, {}, hosts)
+        report = testbed.run_ceph_benchmark(ceph, clients[0], options)
+    else:
+        for index, host in enumerate(servers):
+            listen_option = f"--listen={host.address}:{SINK_PORT}"
+            testbed.start_service(
+                host, f"sink-{index}", "epochstore-bench", "link-sink", listen_option
+            )
+        testbed.start_cluster(coordinators, servers)
+        report = testbed.run_benchmark(clients, options)
     if write_rate := report.get("write_bytes_per_second"):
         report["nominal_link_share"] = write_rate / (sum(factors) * server_bytes_per_second)
     return report

@@ -20,6 +20,15 @@ STANDARD_SHAPE = "--writers 2000 --writer-processes 50 --readers 30"
 MIN_BOOTSTRAP_REPORT_COUNT = 5
 
 
+class Host(NamedTuple):
+    namespace: str | None  # None: this process's network namespace.
+    address: str
+
+    def make_command(self, *words: object) -> list[str]:
+        prefix = ["ip", "netns", "exec", self.namespace] if self.namespace else []
+        return [*prefix, *map(str, words)]
+
+
 class Column(NamedTuple):
     heading: str
     path: str  # Of the field in a report, with dots between the names.

@@ -2,10 +2,12 @@
 
 import itertools
 import json
+import math
 import os
 import signal
 import socket
 import statistics
+import struct
 import subprocess
 import sys
 import tempfile
@@ -39,6 +41,14 @@ def find_free_address():
 
 def format_options(options):
     return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
+def save_smooth_planes(path):
+    shape = (20, 40, 50)
+    header = f"{{'descr': '<f8', 'fortran_order': False, 'shape': {shape}, }}\n".encode()
+    values = [max(0, math.sin(index / 300)) for index in range(math.prod(shape))]
+    prefix = b"\x93NUMPY\x01\x00" + struct.pack("<H", len(header))
+    path.write_bytes(prefix + header + struct.pack(f"<{len(values)}d", *values))
 
 
 class BenchTestCase(unittest.TestCase):
@@ -86,6 +96,18 @@ class PatternTest(BenchTestCase):
         self.assertGreaterEqual(sum(seconds), 2)
         self.assertLess(sum(seconds[:-1]), 2)
 
+    def test_sampled_payload_is_compressed_and_verified(self):
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        process = self.start_checkpoint(payload_directory=directory)
+        self.assertIn("has no .npy array", process.communicate(timeout=600)[1])
+        save_smooth_planes(directory / "planes.npy")
+        for pattern in ("tiles", "scatter", "partial"):
+            with self.subTest(pattern):
+                report = self.run_verified_checkpoint(pattern=pattern, payload_directory=directory)
+                self.assertGreater(report["compression_ratio"], 1.3)
+        process = self.start_checkpoint("--corrupt-write", payload_directory=directory)
+        self.assertGreater(self.wait_for_report(process, 1)["violation_count"], 0)
+
     def test_patterns(self):
         for pattern in ("tiles", "blocks", "interleaved", "scatter", "keys", "partial", "append"):
             with self.subTest(pattern):
@@ -96,6 +118,7 @@ class PatternTest(BenchTestCase):
                 self.assertGreaterEqual(report["write_amplification"], 0.95)
                 self.assertGreaterEqual(report["space_amplification"], 0.95)
                 self.assertGreater(report["server_cpu_seconds_per_gb"], 0)
+                self.assertEqual(report["compression_ratio"], 1)
 
 
 class FaultTest(BenchTestCase):

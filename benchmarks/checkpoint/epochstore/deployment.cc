@@ -1,5 +1,7 @@
 #include "benchmarks/checkpoint/epochstore/deployment.h"
 
+#include <thread>
+
 #include "benchmarks/checkpoint/clock.h"
 #include "benchmarks/checkpoint/epochstore/fault_injector.h"
 #include "benchmarks/checkpoint/epochstore/session.h"
@@ -78,7 +80,8 @@ class StoreDeployment final : public Deployment {
   Status end_fault() override { return injector_ ? injector_->end_fault() : Status(); }
 
   Status finish_checkpoints(Json& report, double start_time) override {
-    return injector_ ? injector_->finish(report, start_time) : Status();
+    if (injector_) RETURN_IF_ERROR(injector_->finish(report, start_time));
+    return add_compression_ratio(report);
   }
 
   // Killing every server empties its caches, and shows that the data is in its files.
@@ -109,6 +112,24 @@ class StoreDeployment final : public Deployment {
 
  private:
   static constexpr cluster::NodeId kRestartTarget{cluster::Role::kServer, 0};
+
+  // Servers report an epoch's bytes shortly after its commit.
+  Status add_compression_ratio(Json& report) {
+    wire::Message request;
+    request.mutable_get_container()->set_container(container_id_);
+    request.mutable_get_container()->set_include_usage(true);
+    for (const double deadline = get_time() + options_.timeout_seconds; get_time() < deadline;) {
+      const auto response = admin_->call_leader(request, timeout_);
+      RETURN_IF_ERROR(response);
+      if (const wire::ContainerInfo& info = response->container_info(); info.stored_bytes() != 0) {
+        report["compression_ratio"] =
+            static_cast<double>(info.logical_bytes()) / static_cast<double>(info.stored_bytes());
+        return {};
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    return {ErrorCode::kTimeout, "no server reported the container's stored_bytes"};
+  }
 
   Status start_local_cluster(const std::filesystem::path& directory) {
     auto cluster = LocalCluster::create({.directory = directory, .stop_with_parent = true},

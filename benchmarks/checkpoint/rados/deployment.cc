@@ -6,7 +6,7 @@
 #include <future>
 #include <mutex>
 
-#include "benchmarks/checkpoint/rados/pool.h"
+#include "benchmarks/checkpoint/rados/rank_objects.h"
 #include "common/error.h"
 
 namespace epochstore::bench {
@@ -35,8 +35,11 @@ double read_cpu_seconds(const std::filesystem::path& process_directory) {
 
 class RadosDeployment final : public Deployment {
  public:
-  RadosDeployment(const CheckpointOptions& options, std::filesystem::path pid_directory)
-      : options_(options), pid_directory_(std::move(pid_directory)) {}
+  RadosDeployment(const CheckpointOptions& options, std::filesystem::path pid_directory,
+                  bool has_rank_objects)
+      : options_(options),
+        pid_directory_(std::move(pid_directory)),
+        has_rank_objects_(has_rank_objects) {}
 
   Status create_container(const std::string& name) override {
     auto pool = Pool::connect(options_.config_path, name, options_.timeout_seconds);
@@ -69,27 +72,34 @@ class RadosDeployment final : public Deployment {
   }
 
   Result<Commit> complete_epoch(EpochNumber epoch) override {
-    uint64_t snapshot_id = 0;
-    RETURN_IF_ERROR(check_rados_result(
-        pool_->create_context().selfmanaged_snap_create(&snapshot_id), "create a snapshot"));
-    snapshot_ids_.push_back(snapshot_id);
-    if (snapshot_ids_.size() > kRetainCount) {
-      // Outside the checkpoint time.
-      removal_ = std::async(std::launch::async, [this, id = snapshot_ids_.front()] {
-        return pool_->create_context().selfmanaged_snap_remove(id);
-      });
-      snapshot_ids_.pop_front();
-    }
     Commit commit;
     commit.set_epoch(epoch);
-    commit.set_snapshot_id(snapshot_id);
+    if (!has_rank_objects_) {
+      uint64_t snapshot_id = 0;
+      RETURN_IF_ERROR(check_rados_result(
+          pool_->create_context().selfmanaged_snap_create(&snapshot_id), "create a snapshot"));
+      commit.set_snapshot_id(snapshot_id);
+    }
+    commits_.push_back(commit);
+    if (commits_.size() > kRetainCount) {
+      // Outside the checkpoint time.
+      removals_.push_back(std::async(
+          std::launch::async, [this, oldest = commits_.front()] { return remove_epoch(oldest); }));
+      commits_.pop_front();
+    }
     return commit;
   }
 
   Status finish_checkpoints(Json& report, double /*start_time*/) override {
     // BlueStore's files are preallocated, so their size says nothing.
     report["space_amplification"] = report["peak_space_amplification"] = nullptr;
-    return check_rados_result(removal_.valid() ? removal_.get() : 0, "remove a snapshot");
+    for (std::future<Status>& removal : removals_) RETURN_IF_ERROR(removal.get());
+    const Result<double> ratio =
+        has_rank_objects_ ? measure_compression_ratio(*pool_, options_, commits_.back().epoch())
+                          : 1.0;
+    RETURN_IF_ERROR(ratio);
+    report["compression_ratio"] = *ratio;
+    return {};
   }
 
   // All OSDs stay up.
@@ -106,19 +116,27 @@ class RadosDeployment final : public Deployment {
   }
 
  private:
+  Status remove_epoch(const Commit& commit) const {
+    if (has_rank_objects_) return remove_rank_objects(*pool_, options_, commit.epoch());
+    return check_rados_result(pool_->create_context().selfmanaged_snap_remove(commit.snapshot_id()),
+                              "remove a snapshot");
+  }
+
   const CheckpointOptions& options_;
   const std::filesystem::path pid_directory_;
+  const bool has_rank_objects_;
   std::unique_ptr<Pool> pool_;
   std::vector<std::filesystem::path> process_directories_;
-  std::deque<uint64_t> snapshot_ids_;
-  std::future<int> removal_;
+  std::deque<Commit> commits_;
+  std::vector<std::future<Status>> removals_;
 };
 
 }  // namespace
 
 std::unique_ptr<Deployment> create_rados_deployment(const CheckpointOptions& options,
-                                                    std::filesystem::path pid_directory) {
-  return std::make_unique<RadosDeployment>(options, std::move(pid_directory));
+                                                    std::filesystem::path pid_directory,
+                                                    bool has_rank_objects) {
+  return std::make_unique<RadosDeployment>(options, std::move(pid_directory), has_rank_objects);
 }
 
 }  // namespace epochstore::bench

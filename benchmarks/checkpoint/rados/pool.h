@@ -32,6 +32,7 @@ Result<std::unique_ptr<Session>> connect_rados_session(const CheckpointOptions& 
                                                        const std::string& container_name);
 // `pid_directory` holds osd.<id>.pid for each OSD of this host.
 std::unique_ptr<Deployment> create_rados_deployment(const CheckpointOptions& options,
-                                                    std::filesystem::path pid_directory);
+                                                    std::filesystem::path pid_directory,
+                                                    bool has_rank_objects);
 
 }  // namespace epochstore::bench

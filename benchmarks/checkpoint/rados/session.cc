@@ -1,11 +1,9 @@
 // One vectored operation per rank, call and object, with many operations in flight.
 #include <algorithm>
-#include <deque>
 #include <list>
 
-#include "benchmarks/checkpoint/clock.h"
 #include "benchmarks/checkpoint/rados/layout.h"
-#include "benchmarks/checkpoint/rados/pool.h"
+#include "benchmarks/checkpoint/rados/operation_queue.h"
 #include "common/error.h"
 
 namespace epochstore::bench {
@@ -13,11 +11,7 @@ namespace {
 
 using Piece = ObjectLayout::Piece;
 
-constexpr uint32_t kCopyCount = 3;
 constexpr uint64_t kKeysPerObject = 128;
-// Per process. The byte limit equals the default write buffer of an EpochStore client.
-constexpr size_t kMaxPendingOperationCount = 32;
-constexpr size_t kMaxPendingBytes = size_t{128} << 20;
 // Messages with more sub-operations overflow 16-bit counts in the OSD protocol.
 constexpr size_t kMaxExtentCount = 1024;
 
@@ -32,38 +26,6 @@ std::vector<ObjectLayout> create_layouts(const std::vector<ArrayDefinition>& arr
   for (const ArrayDefinition& array : arrays) layouts.emplace_back(array, chunk_bytes);
   return layouts;
 }
-
-// Asynchronous operations, which complete before this object is destroyed.
-class OperationQueue {
- public:
-  OperationQueue() = default;
-  OperationQueue(const OperationQueue&) = delete;
-  ~OperationQueue() { std::ignore = wait_until_below(0, 0); }
-
-  librados::AioCompletion* add_operation(size_t byte_count) {
-    pending_bytes_ += byte_count;
-    return pending_.emplace_back(librados::Rados::aio_create_completion(), byte_count).first;
-  }
-
-  // An absent object is not an error: it holds only fill values, or no keys.
-  Status wait_until_below(size_t max_count, size_t max_bytes) {
-    Status status;
-    while (pending_.size() > max_count || pending_bytes_ > max_bytes) {
-      const auto [completion, byte_count] = pending_.front();
-      completion->wait_for_complete();
-      const int result = completion->get_return_value();
-      if (result < 0 && result != -ENOENT) status = check_rados_result(result, "RADOS operation");
-      completion->release();
-      pending_bytes_ -= byte_count;
-      pending_.pop_front();
-    }
-    return status;
-  }
-
- private:
-  std::deque<std::pair<librados::AioCompletion*, size_t>> pending_;
-  size_t pending_bytes_ = 0;
-};
 
 class RadosWriter final : public EpochWriter {
  public:
@@ -110,11 +72,7 @@ class RadosWriter final : public EpochWriter {
     return {};
   }
 
-  // A healthy pool acknowledges a write once all three copies are durable.
-  Result<Decision> wait_for_decision() override {
-    RETURN_IF_ERROR(queue_.wait_until_below(0, 0));
-    return Decision{kCopyCount, get_time(), get_time()};
-  }
+  Result<Decision> wait_for_decision() override { return queue_.wait_for_writes(); }
 
  private:
   // Consumes the adjacent pieces at the front of `pieces`, and returns their size.
