@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/inbound_connection.h"
+#include "server/space_wait.h"
 #include "server/write_credit.h"
 #include "server/write_relay.h"
 
@@ -41,6 +42,7 @@ class WriteService {
   Status append_batch(const Principal& principal, const Batch& batch);
 
   ServerContext& context_;
+  SpaceWait space_wait_;
   WriteRelay relay_;
   size_t relaying_bytes_ = 0;
   uint64_t batch_count_ = 0;

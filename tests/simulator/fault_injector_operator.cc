@@ -82,7 +82,10 @@ Task<> FaultInjector::change_retention() {
   for (const uint32_t count : {retain_count + 4, retain_count}) {
     update.mutable_settings()->set_retain_count(count);
     update.set_token(random_.generate());
-    if (const Response response = co_await administrator_.call_leader(request); !response.is_ok()) {
+    const Response response = co_await administrator_.call_leader(request);
+    const bool is_refused_increase = count > retain_count && environment_.has_filled_disks &&
+                                     response.status().code() == ErrorCode::kNoSpace;
+    if (!response.is_ok() && !is_refused_increase) {
       environment_.history.report_violation("update_container: {}", response.status().to_string());
     }
     co_await wait_for_fault_duration();
