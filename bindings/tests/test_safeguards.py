@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 from harness import EXECUTABLE, list_pins, make_python_command, run_command, wait_until
 
@@ -15,6 +16,7 @@ def small_container(output_directory, monkeypatch):
     """Its servers have 14 MiB each, after their reserve."""
     options = ["--servers", 3, "--coordinators", 1, "--group-count", 16]
     options += ["--set", f"server_capacity_bytes={16 << 20}", "--set", f"segment_bytes={1 << 20}"]
+    options += ["--set", "lag_timeout_ms=1500"]
     monkeypatch.setenv("EPOCHSTORE_CONFIG", str(output_directory / "cluster.toml"))
     try:
         run_command(EXECUTABLE, "cluster", "up", "--directory", output_directory, *options)
@@ -37,9 +39,14 @@ def wait_for_available_bytes(byte_count):
     )
 
 
+def generate_bytes(seed, byte_count):
+    """They do not compress."""
+    return np.frombuffer(np.random.default_rng(seed).bytes(byte_count), "uint8")
+
+
 def commit_array(container, name, byte_count):
     with container.open_epoch(container.get_next_epoch(), independent=True) as epoch:
-        epoch.require_array(name, byte_count, "uint8")[:] = epoch.number
+        epoch.require_array(name, byte_count, "uint8")[:] = generate_bytes(epoch.number, byte_count)
 
 
 def test_held_epochs_leave_room_for_checkpoints(small_container):
@@ -57,7 +64,7 @@ def test_held_epochs_leave_room_for_checkpoints(small_container):
     assert all("epoch 1 by pin" in message for message in refusals)
     assert "held_epoch_limit" in [problem["kind"] for problem in get_status()["problem_details"]]
     for snapshot in snapshots:
-        assert (snapshot.open_array("state")[:] == snapshot.epoch).all()
+        assert (snapshot.open_array("state")[:] == generate_bytes(snapshot.epoch, 2 << 20)).all()
         snapshot.release()
     small_container.create_named_snapshot("last")
 
@@ -73,7 +80,7 @@ def test_full_cluster_names_the_remedy_and_commits_deletions(small_container):
     assert "delete objects" in run_command(EXECUTABLE, "epoch", "show", "ocean", number)
     wait_until(lambda: "no room" in run_command(EXECUTABLE, "cluster", "status"))
     with small_container.acquire_snapshot() as snapshot:
-        assert snapshot.open_array("output0")[-1] == 1
+        assert (snapshot.open_array("output0")[:] == generate_bytes(1, 4 << 20)).all()
     with small_container.open_epoch(number + 1, independent=True) as epoch:
         for name in names:
             epoch.delete_object(name)
