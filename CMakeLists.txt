@@ -28,7 +28,7 @@ if(EPOCHSTORE_BUILD_TESTS)
 endif()
 
 if(EPOCHSTORE_CLIENT_ONLY)
-  foreach(module IN ITEMS common runtime protocol config client)
+  foreach(module IN ITEMS common runtime protocol config client agent)
     add_subdirectory(src/${module})
   endforeach()
 else()

@@ -4,7 +4,7 @@ include(CMakePackageConfigHelpers)
 set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/epochstore)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/epochstore)
 
-install(TARGETS epochstore epochstore-bench)
+install(TARGETS epochstore epochstore-agent epochstore-bench)
 install(TARGETS epochstore_shared EXPORT epochstore)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/epochstore TYPE INCLUDE)
 install(FILES ${PROJECT_SOURCE_DIR}/bindings/c/epochstore_mpi.h DESTINATION ${header_directory})

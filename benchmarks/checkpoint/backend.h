@@ -63,6 +63,8 @@ class Session {
                                                           bool is_independent) = 0;
   // Returns the newest committed epoch, which is at least `known_commit`.
   virtual Result<std::unique_ptr<SnapshotReader>> acquire_snapshot(const Commit& known_commit) = 0;
+  // Of the process that works for all sessions of this host, if there is one.
+  virtual double get_agent_cpu_seconds() { return 0; }
 };
 
 // Sums over the nodes of one role. Counters include processes that have exited, up to their last

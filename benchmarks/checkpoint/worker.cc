@@ -57,6 +57,10 @@ Status run_worker(const CheckpointOptions& options, const Backend& backend,
     Arrival result;
     const Status status = run_phase(context, role, release, result);
     if (!status.is_ok()) result.set_error(status.to_string());
+    // The first worker of each host accounts for its agent.
+    if (worker_index == options.host_index && context.session) {
+      result.set_cpu_seconds(context.session->get_agent_cpu_seconds());
+    }
     RETURN_IF_ERROR(send_arrival(socket, std::move(result)));
   }
 }
@@ -107,7 +111,8 @@ Result<std::vector<EpochNumber>> Progress::get_history(EpochNumber epoch,
 Status send_arrival(const ScopedDescriptor& socket, Arrival arrival) {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
-  arrival.set_cpu_seconds(convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime));
+  arrival.set_cpu_seconds(arrival.cpu_seconds() + convert_to_seconds(usage.ru_utime) +
+                          convert_to_seconds(usage.ru_stime));
   arrival.set_peak_resident_bytes(usage.ru_maxrss * 1024);
   arrival.set_send_time(get_time());
   return send_message(socket, arrival);

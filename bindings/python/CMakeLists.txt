@@ -20,6 +20,7 @@ set_target_properties(python_core PROPERTIES OUTPUT_NAME _core INSTALL_RPATH $OR
 if(SKBUILD)
   install(TARGETS python_core LIBRARY DESTINATION epochstore COMPONENT python)
   install(TARGETS epochstore_shared LIBRARY DESTINATION epochstore COMPONENT python NAMELINK_SKIP)
+  install(TARGETS epochstore-agent RUNTIME DESTINATION epochstore COMPONENT python)
   return()
 endif()
 

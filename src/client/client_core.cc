@@ -222,6 +222,14 @@ Task<Status> wait_until_cleaned_up(Context& context, Duration timeout) {
                        timeout / std::chrono::milliseconds(1));
 }
 
+Task<Result<Metrics::Values>> collect_metrics(Context& context) {
+  Metrics::Values agent_values;
+  if (context.has_agent()) agent_values = co_await context.agent->get_metrics();
+  Metrics::Values values = context.runtime.get_metrics().get_values();
+  for (const auto& [name, value] : agent_values) values["agent_" + name] = value;
+  co_return values;
+}
+
 // Runs on the caller's side. Every epoch has a rank 0, so the first one to commit after an upgrade
 // contains the migrated attributes.
 Task<Status> migrate_if_needed(Context& context, ContainerState& container, RankWriter& writer) {
@@ -340,6 +348,10 @@ Task<Status> ClientCore::connect(Duration timeout) {
 
 Task<Status> ClientCore::wait_for_cleanup(Duration timeout) {
   return context_->dispatcher.call(wait_until_cleaned_up(*context_, timeout));
+}
+
+Task<Result<Metrics::Values>> ClientCore::get_metrics() {
+  return context_->dispatcher.call(collect_metrics(*context_));
 }
 
 Task<Result<ContainerClient>> ClientCore::create_container(std::string name,

@@ -75,6 +75,7 @@ class ClientCore {
   Task<Status> connect(Duration timeout);
   // Waits up to `timeout` for the pin releases and aborts of destroyed handles.
   Task<Status> wait_for_cleanup(Duration timeout);
+  Task<Result<Metrics::Values>> get_metrics();
 
   Task<Result<ContainerClient>> create_container(std::string name, ContainerOptions options = {});
   Task<Result<ContainerClient>> open_container(std::string name);

@@ -27,15 +27,29 @@ Context::Context(Runtime& event_loop, ClusterDefinition cluster_definition,
       write_buffer(runtime, dispatcher, options.write_buffer_bytes,
                    [this](std::vector<OutgoingBatch> batches) {
                      for (const auto& batch : batches) EpochTracker::handle_batch_submitted(batch);
-                     sender.send_batches(std::move(batches));
+                     send_batches(std::move(batches));
                    }),
+      on_batch_done(std::bind_front(&EpochTracker::handle_batch_done, &epochs)),
       sender(runtime, cluster.settings, options, monitor,
              [this](const OutgoingBatch& batch, const Status& status) {
-               epochs.handle_batch_done(batch, status);
+               on_batch_done(batch, status);
              }),
       epochs(runtime, options, monitor, write_buffer, cleanup),
       read_links(runtime, cluster.settings, monitor),
       reads(runtime, cluster.settings, options, monitor, read_links),
-      cleanup(runtime) {}
+      cleanup(runtime) {
+  if (options.make_agent_link) agent = options.make_agent_link(*this);
+  read_links.set_agent(agent.get());
+  // Now, so that an agent starts while this client loads the cluster map.
+  if (agent) agent->try_attach();
+}
+
+void Context::send_batches(std::vector<OutgoingBatch> batches) {
+  if (has_agent()) {
+    agent->send_batches(std::move(batches));
+  } else {
+    sender.send_batches(std::move(batches));
+  }
+}
 
 }  // namespace epochstore::client

@@ -15,6 +15,7 @@ inline constexpr size_t kDiskBlockBytes = 4096;
 class Buffer {
  public:
   Buffer() = default;
+  Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
 
   // The contents are uninitialized.
   static Buffer allocate(size_t size);
@@ -33,10 +34,6 @@ class Buffer {
   bool try_extend(const Buffer& next);
 
  private:
-  friend class BufferPool;
-
-  Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
-
   std::shared_ptr<char> data_;
   size_t size_ = 0;
 };

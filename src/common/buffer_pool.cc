@@ -38,12 +38,19 @@ class BufferPool::Arena {
  public:
   explicit Arena(size_t capacity_bytes)
       : capacity_bytes_(round_up(capacity_bytes, kHugePageBytes)) {}
+  explicit Arena(Buffer shared_memory)
+      : capacity_bytes_(shared_memory.size()),
+        shared_memory_(std::move(shared_memory)),
+        mapping_(shared_memory_.data()),
+        base_(shared_memory_.data()) {
+    add_free_extent(0, capacity_bytes_);
+  }
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
   ~Arena() {
     if (base_ == nullptr) return;
     ASAN_UNPOISON_MEMORY_REGION(base_, touched_end_);
-    munmap(mapping_, capacity_bytes_ + kHugePageBytes);
+    if (shared_memory_.empty()) munmap(mapping_, capacity_bytes_ + kHugePageBytes);
   }
 
   // Returns null if no free extent has `size` bytes.
@@ -114,6 +121,17 @@ class BufferPool::Arena {
     }
   }
 
+  void release_shared_memory() {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [offset, size] : extents_by_offset_)
+      madvise(base_ + offset, size, MADV_REMOVE);
+  }
+
+  size_t get_allocated_bytes() {
+    const std::scoped_lock lock(mutex_);
+    return base_ != nullptr ? capacity_bytes_ - free_bytes_ : 0;
+  }
+
  private:
   // After a failure, such as a limit on address space, the arena stays empty.
   void map_memory() {
@@ -132,14 +150,17 @@ class BufferPool::Arena {
   void add_free_extent(size_t offset, size_t size) {
     extents_by_offset_.emplace(offset, size);
     extents_by_size_.emplace(size, offset);
+    free_bytes_ += size;
   }
 
   void remove_free_extent(size_t offset, size_t size) {
     extents_by_offset_.erase(offset);
     extents_by_size_.erase({size, offset});
+    free_bytes_ -= size;
   }
 
   const size_t capacity_bytes_;
+  const Buffer shared_memory_;  // If it is empty, the arena maps its own.
   std::mutex mutex_;
   void* mapping_ = nullptr;
   char* base_ = nullptr;  // The first huge page boundary in `mapping_`.
@@ -147,12 +168,16 @@ class BufferPool::Arena {
   // The free extents: from offset to size, and as pairs of size and offset.
   std::pmr::map<size_t, size_t> extents_by_offset_{&node_memory_};
   std::pmr::set<std::pair<size_t, size_t>> extents_by_size_{&node_memory_};
+  size_t free_bytes_ = 0;
   size_t touched_end_ = 0;   // Of all allocations.
   size_t recent_end_ = 0;    // Of the allocations since release_idle_memory().
   size_t resident_end_ = 0;  // The pages below it need no prefault.
 };
 
 BufferPool::BufferPool(size_t capacity_bytes) : arena_(std::make_shared<Arena>(capacity_bytes)) {}
+
+BufferPool::BufferPool(Buffer shared_memory)
+    : arena_(std::make_shared<Arena>(std::move(shared_memory))) {}
 
 Buffer BufferPool::allocate(size_t size) {
   return size < kMinPooledBytes ? Buffer::allocate(size) : allocate_aligned(size);
@@ -178,5 +203,9 @@ Buffer BufferPool::wrap_extent(char* address, size_t extent_bytes, size_t size) 
 }
 
 void BufferPool::release_idle_memory() { arena_->release_idle_memory(); }
+
+void BufferPool::release_shared_memory() { arena_->release_shared_memory(); }
+
+size_t BufferPool::get_allocated_bytes() const { return arena_->get_allocated_bytes(); }
 
 }  // namespace epochstore

@@ -15,6 +15,8 @@ class BufferPool {
   // `capacity_bytes` is address space, reserved at the first use. Requests that do not fit go to
   // the heap, so the pool limits nothing.
   explicit BufferPool(size_t capacity_bytes);
+  // Allocates from a shared mapping instead of huge pages.
+  explicit BufferPool(Buffer shared_memory);
 
   // The same contracts as the functions of Buffer.
   Buffer allocate(size_t size);
@@ -28,6 +30,9 @@ class BufferPool {
   // Returns to the kernel the free memory above all allocations made since the previous call,
   // except what take_page_to_prefault() would offer again.
   void release_idle_memory();
+  // For a pool in a shared mapping: returns all free memory to the kernel.
+  void release_shared_memory();
+  size_t get_allocated_bytes() const;
 
  private:
   class Arena;

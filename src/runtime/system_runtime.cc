@@ -98,6 +98,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   }
   void stop() override { loop_->stop(); }
   void post(Callback<> callback) override { loop_->post(std::move(callback)); }
+  EventLoop& get_event_loop() override { return *loop_; }
 
   void set_termination_handler(Callback<> callback) override {
     on_termination_ = std::move(callback);

@@ -10,6 +10,8 @@
 
 namespace epochstore {
 
+class EventLoop;
+
 struct SystemRuntimeOptions {
   Credentials credentials;
   std::string log_name;  // Prefix of the lines on standard error.
@@ -29,6 +31,8 @@ class SystemRuntime : public Runtime {
   virtual void stop() = 0;
   // Thread-safe; callbacks run on the loop in the order of the calls.
   virtual void post(Callback<> callback) = 0;
+  // For descriptors other than those of the network and the disk.
+  virtual EventLoop& get_event_loop() = 0;
   // Runs `callback` on the loop at each SIGTERM or SIGINT.
   virtual void set_termination_handler(Callback<> callback) = 0;
 

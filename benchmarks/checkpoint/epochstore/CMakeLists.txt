@@ -1,3 +1,3 @@
 epochstore_add_module(bench_backend DEPENDS epochstore_bench epochstore_client)
-epochstore_add_executable(epochstore-bench epochstore_bench_backend)
+epochstore_add_executable(epochstore-bench epochstore_bench_backend epochstore_agent)
 add_dependencies(epochstore-bench epochstore)

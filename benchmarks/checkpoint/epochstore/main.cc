@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "agent/agent.h"
 #include "benchmarks/checkpoint/driver.h"
 #include "benchmarks/checkpoint/epochstore/deployment.h"
 #include "benchmarks/checkpoint/link_roofline.h"
@@ -73,5 +74,6 @@ int run_main(int argument_count, char** arguments) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): CLI11 throws only for an invalid option definition.
 int main(int argument_count, char** arguments) {
+  epochstore::agent::embed_agent({arguments, static_cast<size_t>(argument_count)});
   return epochstore::bench::run_main(argument_count, arguments);
 }

@@ -152,8 +152,8 @@ class StoreReader final : public SnapshotReader {
 
 class StoreSession final : public Session {
  public:
-  StoreSession(const CheckpointOptions& options, Container container)
-      : options_(options), container_(std::move(container)) {}
+  StoreSession(const CheckpointOptions& options, Client client, Container container)
+      : options_(options), client_(std::move(client)), container_(std::move(container)) {}
 
   Result<std::unique_ptr<EpochWriter>> open_epoch(EpochNumber epoch, Range ranks,
                                                   std::vector<ArrayDefinition> arrays,
@@ -178,8 +178,14 @@ class StoreSession final : public Session {
     return {std::make_unique<StoreReader>(*std::move(snapshot))};
   }
 
+  double get_agent_cpu_seconds() override {
+    auto metrics = client_.get_metrics();
+    return metrics.is_ok() ? (*metrics)["agent_process_cpu_seconds_total"] : 0;
+  }
+
  private:
   const CheckpointOptions& options_;
+  Client client_;
   Container container_;
 };
 
@@ -194,7 +200,7 @@ Result<std::unique_ptr<Session>> connect_session(const CheckpointOptions& option
   RETURN_IF_ERROR(client);
   auto container = client->open_container(container_name);
   RETURN_IF_ERROR(container);
-  return {std::make_unique<StoreSession>(options, *std::move(container))};
+  return {std::make_unique<StoreSession>(options, *std::move(client), *std::move(container))};
 }
 
 }  // namespace epochstore::bench

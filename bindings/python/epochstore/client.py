@@ -181,6 +181,10 @@ class Client:
         """Pins prevent it; so do named snapshots and open epochs, unless `force` is set."""
         self._handle.delete_container(name, force)
 
+    def get_metrics(self) -> dict[str, float]:
+        """Returns this client's counters and gauges, and with the prefix `agent_` its agent's."""
+        return self._handle.get_metrics()
+
     def __reduce__(self) -> tuple[Any, ...]:
         return _restore_client, (self.config_path, self._options, self._default_run_id)
 

@@ -2,6 +2,7 @@
 // classes wrap it in Python; _core.pyi has the signatures.
 
 #include <nanobind/nanobind.h>
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
@@ -483,6 +484,8 @@ void bind_client(nb::module_& module) {
            })
       .def("list_containers",
            [](const Client& self) { return call_blocking([&] { return self.list_containers(); }); })
+      .def("get_metrics",
+           [](const Client& self) { return call_blocking([&] { return self.get_metrics(); }); })
       .def("delete_container", [](const Client& self, std::string_view name, bool force) {
         call_blocking([&] { return self.delete_container(name, force); });
       });

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/agent/agent_client.h"
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
 #include "config/config.h"
@@ -81,13 +82,18 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
 
 class Client::State::Loop : public client::Dispatcher {
  public:
-  Loop(std::unique_ptr<SystemRuntime> runtime, const Config& config, const ClientOptions& options)
+  Loop(std::unique_ptr<SystemRuntime> runtime, const Config& config, const ClientOptions& options,
+       const client::AgentOptions& agent_options)
       : runtime_(std::move(runtime)),
         options_(options),
         direct_dispatcher_(*runtime_),
         core_(*runtime_, config.get_cluster_definition(),
               client::CoreOptions{options.write_buffer_bytes, options.unreachable_timeout,
-                                  client::get_process_identity(), is_proven_dead},
+                                  client::get_process_identity(), is_proven_dead,
+                                  [&](client::Context& context) {
+                                    return make_agent_client(*runtime_, context, config,
+                                                             agent_options);
+                                  }},
               this) {}
 
   client::ClientCore& get_core() { return core_; }
@@ -110,8 +116,6 @@ class Client::State::Loop : public client::Dispatcher {
     if (!status.is_ok()) runtime_->log(LogLevel::kWarning, "{}", status.message());
     runtime_->stop();
   }
-
-  Task<Result<Metrics::Values>> get_metrics() { co_return runtime_->get_metrics().get_values(); }
 
   void post(Callback<> callback) override { runtime_->post(std::move(callback)); }
 
@@ -152,6 +156,8 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   RETURN_IF_ERROR(validate_options(options));
   const Result<Config> config = load_config(config_path);
   RETURN_IF_ERROR(config);
+  const Result<client::AgentOptions> agent_options = client::read_agent_options();
+  RETURN_IF_ERROR(agent_options);
   auto runtime =
       SystemRuntime::create({.credentials = config->credentials, .log_name = "epochstore"});
   RETURN_IF_ERROR(runtime);
@@ -159,7 +165,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   auto state = std::make_shared<State>();
   state->fork_count_ = get_fork_count();
   state->cluster_id_ = config->credentials.cluster_id;
-  state->loop_ = std::make_shared<Loop>(*std::move(runtime), *config, options);
+  state->loop_ = std::make_shared<Loop>(*std::move(runtime), *config, options, *agent_options);
   state->thread_ = std::make_unique<Thread>([loop = state->loop_] { loop->run_until_shutdown(); });
   RETURN_IF_ERROR(state->run(state->get_core().connect(options.connect_timeout)));
   return state;
@@ -182,7 +188,7 @@ Client::State::~State() {
 client::ClientCore& Client::State::get_core() const { return loop_->get_core(); }
 
 Task<Result<Metrics::Values>> Client::State::get_metrics() const {
-  return loop_->call(loop_->get_metrics());
+  return get_core().get_metrics();
 }
 
 bool Client::State::is_forked() const { return fork_count_ != get_fork_count(); }

@@ -21,6 +21,15 @@ ReadTarget make_catalog_target(const CatalogVersion& version) {
           kCatalogObject};
 }
 
+Task<CatalogListing> list_catalog(Context& context, CatalogVersion version) {
+  if (context.has_agent()) co_return co_await context.agent->get_listing(version);
+  context.runtime.get_metrics().increment("client_catalog_listings_total");
+  auto page =
+      co_await list_key_page(context, make_catalog_target(version), list_all_groups(context),
+                             {.limit = kMaxListedObjectCount, .include_values = true});
+  co_return page.is_ok() ? std::make_shared<Page<KeyValuePair>>(*std::move(page)) : nullptr;
+}
+
 }  // namespace
 
 struct CatalogLister::Request {
@@ -54,11 +63,7 @@ Task<Result<CatalogListing>> CatalogLister::get_listing(CatalogVersion version) 
 }
 
 Task<> CatalogLister::run_request(Request& request) {
-  context_.runtime.get_metrics().increment("client_catalog_listings_total");
-  auto page = co_await list_key_page(context_, make_catalog_target(request.version),
-                                     list_all_groups(context_),
-                                     {.limit = kMaxListedObjectCount, .include_values = true});
-  if (page.is_ok()) request.listing = std::make_shared<Page<KeyValuePair>>(*std::move(page));
+  request.listing = co_await list_catalog(context_, request.version);
   // A waiter can destroy the request, and with it this task.
   request.timer = context_.runtime.start_timer({}, [&request] { request.end_wait(); });
 }

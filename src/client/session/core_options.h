@@ -9,6 +9,9 @@
 
 namespace epochstore::client {
 
+class AgentLink;
+struct Context;
+
 // See ClientOptions.
 struct CoreOptions {
   size_t write_buffer_bytes = size_t{128} << 20;
@@ -16,6 +19,9 @@ struct CoreOptions {
   wire::ProcessIdentity process;  // A `client_id` of 0 is replaced by a random one.
   // Whether a pin's holder has certainly exited. If empty, the client prunes no pins.
   std::function<bool(const wire::ProcessIdentity&)> is_proven_dead;
+  // Called by the core's constructor. If it is empty or returns null, the client always connects to
+  // the servers directly.
+  std::function<std::shared_ptr<AgentLink>(Context&)> make_agent_link;
 };
 
 }  // namespace epochstore::client

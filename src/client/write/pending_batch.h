@@ -20,6 +20,7 @@ struct OutgoingBatch {
   GroupId group;
   Buffer bytes;
   std::shared_ptr<BufferCharge> charge;
+  uint64_t id = 0;  // In an agent: the number that the batch's process gave it.
 };
 
 // kRelayed: the batch's relay is to pass it on.

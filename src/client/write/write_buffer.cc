@@ -12,6 +12,8 @@ constexpr size_t kBatchOverheadBytes = 256;
 // Batches wait for this many bytes or this long, so that small writes share frames and wake-ups.
 constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
+// Other processes free space in a host's budget without a notification.
+constexpr Duration kBudgetPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -21,6 +23,16 @@ WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, size_t capaci
       dispatcher_(dispatcher),
       capacity_bytes_(capacity_bytes),
       on_batches_(std::move(on_batches)) {}
+
+void WriteBuffer::set_shared_pool(BufferPool* pool) {
+  const std::scoped_lock lock(mutex_);
+  shared_pool_ = pool;
+}
+
+Buffer WriteBuffer::allocate_batches(size_t size) {
+  const std::scoped_lock lock(mutex_);
+  return (shared_pool_ != nullptr ? *shared_pool_ : runtime_.get_buffer_pool()).allocate(size);
+}
 
 void WriteBuffer::submit_batches(std::span<OutgoingBatch> batches, size_t allocated_bytes) {
   const size_t charged_bytes = allocated_bytes + batches.size() * kBatchOverheadBytes;
@@ -56,9 +68,10 @@ void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   if (--batch.charge->batch_count != 0) return;
   batch_bytes_ -= batch.charge->byte_count;
   // The margin lets a woken writer add many records before it waits again.
-  if (batch_bytes_ == 0 || staged_bytes_ + batch_bytes_ <= capacity_bytes_ - capacity_bytes_ / 8) {
-    wake_waiters();
-  }
+  const bool has_space = host_budget_ != nullptr ? !is_full()
+                                                 : staged_bytes_ + batch_bytes_ <=
+                                                       capacity_bytes_ - capacity_bytes_ / 8;
+  if (has_space || batch_bytes_ == 0) wake_waiters();
 }
 
 void WriteBuffer::wake_waiters() {
@@ -70,7 +83,9 @@ Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
   runtime_.get_metrics().increment("client_write_buffer_waits_total");
   forward_batches();
   while (is_full() && batch_bytes_ != 0 && !epoch.is_closed) {
-    has_waiters_ = true;
+    if (!std::exchange(has_waiters_, true) && host_budget_ != nullptr) {
+      budget_timer_ = runtime_.start_timer(kBudgetPollInterval, [this] { wake_waiters(); });
+    }
     co_await on_space_.wait();
   }
 }
@@ -87,7 +102,9 @@ void WriteBuffer::remove_rank(uint64_t ticket) {
 }
 
 void WriteBuffer::limit_staged_bytes() {
-  while (staged_bytes_ > capacity_bytes_ / 2) {
+  const size_t share_bytes =
+      host_budget_ != nullptr ? host_budget_->get_share_bytes() : capacity_bytes_;
+  while (staged_bytes_ > share_bytes / 2) {
     std::unique_lock lock(mutex_);
     if (staging_ranks_.empty()) return;
     const auto oldest = staging_ranks_.extract(staging_ranks_.begin());

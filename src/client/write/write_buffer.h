@@ -9,6 +9,7 @@
 
 #include "client/session/dispatcher.h"
 #include "client/write/batch_sender.h"
+#include "client/write/host_budget.h"
 
 namespace epochstore::client {
 
@@ -30,7 +31,13 @@ class WriteBuffer {
               Callback<std::vector<OutgoingBatch>> on_batches);
 
   // Thread-safe. Each thread can exceed the capacity by one record.
-  bool is_full() const { return staged_bytes_ + batch_bytes_ >= capacity_bytes_; }
+  bool is_full() const {
+    const size_t used_bytes = staged_bytes_ + batch_bytes_;
+    return host_budget_ != nullptr ? host_budget_->check_full(used_bytes)
+                                   : used_bytes >= capacity_bytes_;
+  }
+  // Unless `budget` is null, it replaces the capacity. No rank may be writing.
+  void set_host_budget(HostBudget* budget) { host_budget_ = budget; }
 
   // The remaining methods run on the loop.
   // Passes the submitted batches to `on_batches` without further delay.
@@ -39,11 +46,13 @@ class WriteBuffer {
   // Returns once there is space, or `epoch` is closed.
   Task<> wait_for_space(const EpochSession& epoch);
   void wake_waiters();
+  // Later batches are allocated from `pool`, or from the runtime's if it is null.
+  void set_shared_pool(BufferPool* pool);
 
  private:
   friend class RankBuffer;
 
-  Buffer allocate_batches(size_t size) { return runtime_.get_buffer_pool().allocate(size); }
+  Buffer allocate_batches(size_t size);
   // `batches` share one allocation of `allocated_bytes`.
   void submit_batches(std::span<OutgoingBatch> batches, size_t allocated_bytes);
   // Returns a ticket for remove_rank().
@@ -56,10 +65,12 @@ class WriteBuffer {
   Dispatcher& dispatcher_;
   const size_t capacity_bytes_;
   Callback<std::vector<OutgoingBatch>> on_batches_;
+  HostBudget* host_budget_ = nullptr;
   std::atomic<size_t> staged_bytes_ = 0;
   std::atomic<size_t> batch_bytes_ = 0;
 
-  std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next four fields.
+  std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next five fields.
+  BufferPool* shared_pool_ = nullptr;
   std::vector<OutgoingBatch> submitted_batches_;
   size_t submitted_bytes_ = 0;
   std::map<uint64_t, std::weak_ptr<RankBuffer>> staging_ranks_;
@@ -69,6 +80,7 @@ class WriteBuffer {
   Notifier on_space_;
   std::unique_ptr<Timer> forward_timer_;
   std::unique_ptr<Timer> wake_timer_;
+  std::unique_ptr<Timer> budget_timer_;
 };
 
 }  // namespace epochstore::client

@@ -1,0 +1,2 @@
+epochstore_add_module(agent DEPENDS epochstore_client)
+epochstore_add_executable(epochstore-agent epochstore_agent)

@@ -1,0 +1,205 @@
+#include "agent/process_session.h"
+
+#include <sodium.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "client/agent/local_socket.h"
+
+namespace epochstore::agent {
+namespace {
+
+// Address space for the responses to one process, whose read window is smaller.
+constexpr size_t kResponsePoolBytes = size_t{256} << 20;
+constexpr size_t kMaxUnreportedBytes = size_t{2} << 20;
+
+}  // namespace
+
+ProcessSession::~ProcessSession() {
+  for (const auto& [key, rank] : ranks_) rank->epoch->is_closed = true;
+  if (pidfd_.is_open()) runtime_.get_event_loop().remove_handler(pidfd_.get());
+  if (budget_slot_) host_.free_slot(*budget_slot_);
+}
+
+Status ProcessSession::open_channel(ScopedDescriptor socket, Callback<Status> on_close) {
+  const Result<pid_t> pid = client::authenticate_peer(socket.get());
+  RETURN_IF_ERROR(pid);
+  const auto on_message = [this](wire::AgentMessage& message, BufferList buffers) {
+    Status status = handle_message(message, std::move(buffers));
+    if (!status.is_ok()) channel_->close(std::move(status));
+  };
+  auto channel = client::LocalChannel::create(runtime_, std::move(socket), kResponsePoolBytes,
+                                              {on_message, std::move(on_close)},
+                                              host_.counter_descriptor.get());
+  RETURN_IF_ERROR(channel);
+  channel_ = *std::move(channel);
+  pidfd_ = ScopedDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, *pid, 0)));
+  if (pidfd_.is_open()) runtime_.get_event_loop().set_handler(pidfd_.get(), EPOLLIN, *this);
+  return {};
+}
+
+void ProcessSession::handle_events(uint32_t /*epoll_events*/) {
+  channel_->close({ErrorCode::kUnavailable, "the process has exited"});
+}
+
+Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList buffers) {
+  if (!budget_slot_) return handle_hello(message);
+  if (message.has_batches()) return accept_batches(message.batches(), std::move(buffers));
+  if (message.has_call()) {
+    tasks_.spawn(serve_call(std::move(*message.mutable_call())));
+  } else if (message.has_close_epoch()) {
+    const auto rank =
+        ranks_.find({message.close_epoch().container(), message.close_epoch().epoch()});
+    if (rank != ranks_.end()) rank->second->epoch->is_closed = true;
+  } else if (message.has_ping()) {
+    send_batch_results();
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "unexpected message type {}",
+                      static_cast<int>(message.body_case()));
+  }
+  return {};
+}
+
+Status ProcessSession::handle_hello(const wire::AgentMessage& message) {
+  const std::string& token = message.hello().token();
+  if (token.size() != host_.token.size() ||
+      ::sodium_memcmp(token.data(), host_.token.data(), token.size()) != 0) {
+    return {ErrorCode::kPermissionDenied, "the process does not hold the agent's credential"};
+  }
+  budget_slot_ = host_.allocate_slot();
+  if (!budget_slot_) return {ErrorCode::kLimitExceeded, "the agent serves too many processes"};
+  wire::AgentMessage response;
+  response.mutable_hello_response()->set_pid(static_cast<uint32_t>(::getpid()));
+  response.mutable_hello_response()->set_budget_slot(*budget_slot_);
+  channel_->send_message(std::move(response));
+  return {};
+}
+
+Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches,
+                                      BufferList buffers) {
+  const uint32_t group_count = context_.monitor.get_group_count();
+  if (buffers.empty() || std::cmp_not_equal(buffers.size(), batches.groups_size()) ||
+      std::ranges::max(batches.groups()) >= group_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} batches need one group below {} each",
+                      buffers.size(), group_count);
+  }
+  std::shared_ptr<client::RankSession>& rank = ranks_[{batches.container(), batches.epoch()}];
+  if (!rank) {
+    rank = std::make_shared<client::RankSession>(/*rank=*/0, id_, /*is_independent=*/false);
+    rank->epoch = std::make_shared<client::EpochSession>(
+        std::make_shared<client::ContainerState>(ContainerId(batches.container())),
+        batches.epoch());
+    rank->epoch->min_map_version = batches.min_map_version();
+    context_.monitor.observe_map_version(batches.min_map_version());
+  }
+  rank->pending_batch_count += buffers.size();
+  for (size_t index = 0; const uint32_t group : batches.groups()) {
+    on_batch_({.rank = rank,
+               .group = GroupId(group),
+               .bytes = std::move(buffers[index]),
+               .id = batches.first_id() + index});
+    ++index;
+  }
+  return {};
+}
+
+// Each report wakes the process, so it waits until half of the epoch's batches are delivered.
+void ProcessSession::handle_batch_done(const client::OutgoingBatch& batch, const Status& status) {
+  const client::EpochSession& epoch = *batch.rank->epoch;
+  const size_t pending_count = --batch.rank->pending_batch_count;
+  if (pending_count == 0) ranks_.erase({epoch.container->id.value, epoch.epoch});
+  if (status.is_ok()) {
+    delivered_ids_.push_back(batch.id);
+    delivered_bytes_ += batch.bytes.size();
+  } else {
+    wire::AgentMessage message;
+    message.mutable_batch_results()->add_ids(batch.id);
+    *message.mutable_batch_results()->mutable_error() = encode_error(status);
+    channel_->send_message(std::move(message));
+  }
+  if (!result_timer_ &&
+      (delivered_ids_.size() >= pending_count || delivered_bytes_ >= kMaxUnreportedBytes)) {
+    result_timer_ = runtime_.start_timer({}, [this] { send_batch_results(); });
+  }
+}
+
+void ProcessSession::send_batch_results() {
+  result_timer_.reset();
+  wire::AgentMessage message;
+  message.mutable_batch_results()->mutable_ids()->Add(delivered_ids_.begin(), delivered_ids_.end());
+  delivered_ids_.clear();
+  delivered_bytes_ = 0;
+  channel_->send_message(std::move(message));
+}
+
+void ProcessSession::set_bypassed_servers(const std::vector<uint32_t>& servers) {
+  if (!has_called_server_ || servers == bypassed_servers_) return;
+  bypassed_servers_ = servers;
+  wire::AgentMessage message;
+  message.mutable_bypassed_servers()->mutable_servers()->Add(servers.begin(), servers.end());
+  channel_->send_message(std::move(message));
+}
+
+Task<> ProcessSession::serve_call(wire::AgentMessage::Call call) {
+  Response response = Envelope();
+  if (call.has_server_request()) {
+    response = co_await call_server(call);
+  } else if (call.has_list_catalog()) {
+    response = co_await list_catalog(call.list_catalog());
+  } else {
+    response = get_metrics();
+  }
+  wire::AgentMessage message;
+  wire::AgentMessage::CallResult& result = *message.mutable_call_result();
+  result.set_id(call.id());
+  Buffer payload;
+  if (response.is_ok()) {
+    *result.mutable_response() = std::move(response->message);
+    payload = std::move(response->payload);
+  } else {
+    *result.mutable_response()->mutable_error() = encode_error(response.status());
+  }
+  channel_->send_message(std::move(message), {std::move(payload)});
+}
+
+Task<Response> ProcessSession::call_server(wire::AgentMessage::Call& call) {
+  if (std::cmp_greater_equal(call.server(), context_.monitor.get_map().servers_size())) {
+    context_.monitor.request_refresh();
+    co_return make_error(ErrorCode::kUnavailable, "server {} is not yet in the agent's cluster map",
+                         call.server());
+  }
+  has_called_server_ = true;
+  Completion<Response> completion;
+  context_.read_links.get_link(ServerId(call.server()))
+      .call(std::move(*call.mutable_server_request()), {},
+            static_cast<wire::Message::BodyCase>(call.expected_body()), completion.make_callback());
+  co_return co_await completion;
+}
+
+Task<Response> ProcessSession::list_catalog(const wire::AgentMessage::ListCatalog& request) {
+  const auto listing = co_await context_.catalogs.get_listing(
+      {ContainerId(request.container()), request.epoch(), request.open_epoch()});
+  CO_RETURN_IF_ERROR(listing);
+  if (!*listing) co_return Status(ErrorCode::kUnavailable, "the catalog could not be listed");
+  wire::CatalogPage page;
+  for (const auto& [name, value] : (*listing)->entries) {
+    wire::CatalogPage::Entry& entry = *page.add_entries();
+    entry.set_name(name);
+    entry.set_value(value);
+  }
+  if (const auto& next_name = (*listing)->next_start_key) page.set_next_name(*next_name);
+  co_return Envelope{.payload = Buffer::copy_from(page.SerializeAsString())};
+}
+
+Envelope ProcessSession::get_metrics() const {
+  Envelope response;
+  for (const auto& [name, value] : runtime_.get_metrics().get_values()) {
+    wire::NodeStatus::Metric& metric = *response.message.mutable_node_status()->add_metrics();
+    metric.set_name(name);
+    metric.set_value(value);
+  }
+  return response;
+}
+
+}  // namespace epochstore::agent

@@ -1,0 +1,43 @@
+#include "client/agent/shared_memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "common/error.h"
+
+namespace epochstore::client {
+
+Result<ScopedDescriptor> create_shared_memory(size_t byte_count) {
+  // ftruncate() would raise SIGXFSZ.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < byte_count) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "shared memory of {} bytes exceeds `ulimit -f` of {} bytes", byte_count,
+                      limit.rlim_cur);
+  }
+  ScopedDescriptor descriptor(::memfd_create("epochstore", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!descriptor.is_open() || ::ftruncate(descriptor.get(), static_cast<off_t>(byte_count)) != 0 ||
+      ::fcntl(descriptor.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
+    return make_system_error(errno, "create shared memory");
+  }
+  return descriptor;
+}
+
+Result<Buffer> map_shared_memory(int descriptor, bool is_writable) {
+  struct stat file_status{};
+  if (::fstat(descriptor, &file_status) != 0) return make_system_error(errno, "stat shared memory");
+  const auto size = static_cast<size_t>(file_status.st_size);
+  void* const address = ::mmap(nullptr, size, is_writable ? PROT_READ | PROT_WRITE : PROT_READ,
+                               MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) return make_system_error(errno, "map shared memory");
+  ::madvise(address, size, MADV_DONTFORK);
+  // A core dump would allocate every page.
+  ::madvise(address, size, MADV_DONTDUMP);
+  return Buffer({static_cast<char*>(address), [size](char* start) { ::munmap(start, size); }},
+                size);
+}
+
+}  // namespace epochstore::client
