@@ -303,6 +303,10 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   for (const auto& [id, live] : state.live_spaces) state.index_bytes += live.rewritten_bytes;
   for (const auto& [epoch, bytes] : retained_bytes)
     state.index_bytes -= std::min(state.index_bytes, bytes);
+  for (const SegmentUsage& usage : usages) {
+    const uint64_t size = usage.segment->get_size();
+    state.index_bytes += size - std::min(size, usage.segment->get_end_offset());  // Padding.
+  }
   const bool has_freed_segment = usages.size() < segment_count;
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;
