@@ -6,7 +6,7 @@ namespace {
 // Competing senders share the window in this many grants, so that a late one idles no link.
 constexpr size_t kGrantsPerWindow = 6;
 // Smaller frames cost more CPU per byte.
-constexpr size_t kMinGrantBytes = size_t{32} << 10;
+constexpr size_t kMinGrantBytes = size_t{16} << 10;
 // A grant that takes this many times its expected latency is held up by its sender or by a
 // retransmission timeout, and not by this link.
 constexpr size_t kOverdueLatencyFactor = 3;
@@ -38,9 +38,12 @@ bool WriteCredit::consume_credit(uint64_t connection_id, size_t byte_count) {
   if (window_ != nullptr) {
     const Time now = context_.runtime.get_time();
     const auto grant = find_oldest_grant(connection_id);
-    window_->record_delivery(
-        now, byte_count,
-        grant == grants_.end() ? Duration::zero() : now - grant->second.grant_time);
+    const Time start_time = grant == grants_.end() ? now : grant->second.grant_time;
+    window_->record_delivery(now, byte_count, now - start_time);
+    if (grant != grants_.end() && grant->second.connection->channel->poll_packet_loss()) {
+      context_.increment_metric("write_credit_lossy_grants_total");
+      window_->record_loss(now, start_time);
+    }
   }
   return subtract_credit(connection_id, byte_count) == 0;
 }
