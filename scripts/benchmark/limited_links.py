@@ -172,7 +172,11 @@ class Testbed:
             )
             for index, host in enumerate(clients)
         )
-        processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
+        # Thousands of clients must not starve the nodes, which stand for separate machines.
+        processes = [
+            subprocess.Popen(["nice", "-n", "19", *command], stdout=subprocess.PIPE)
+            for command in commands
+        ]
         report = wait_for_report(processes[0])
         metrics = self.run_cli(clients[0], "metrics", f"--config={self.config_path}")
         (self.log_directory / "metrics.txt").write_text(metrics.stdout + metrics.stderr)

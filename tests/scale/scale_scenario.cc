@@ -182,7 +182,8 @@ class ScaleScenario {
     const ArraySpec spec{DataType::kUint8, {ranks_.size() * byte_count}, {byte_count}};
     const auto array = co_await writer.require_array("temperature", spec);
     CO_RETURN_IF_ERROR(array);
-    const std::string bytes(byte_count, static_cast<char>(epoch_));
+    std::string bytes(byte_count, 0);
+    for (char& byte : bytes) byte = static_cast<char>(simulation_.get_random().generate());
     const Selection selection = Hyperslab{{rank * byte_count}, {byte_count}};
     const MemoryView source{bytes.data(), bytes.size()};
     co_return co_await writer.write(**array, selection, source);
