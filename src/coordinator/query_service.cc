@@ -109,7 +109,7 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
       monitor_.get_space().describe_usage(*response.mutable_container_info());
     }
     if (request.get_container().has_process()) {
-      pins_.add_pins_to_check(requester.principal, request.get_container().process(), container,
+      pins_.add_pins_to_check(requester.principal, request.get_container(), container,
                               *response.mutable_container_info());
     }
   }

@@ -43,13 +43,16 @@ void PinMonitor::record_pin(uint64_t container, uint64_t pin) {
   if (queued_count_ >= rebuild_count_) rebuild_queues();
 }
 
-void PinMonitor::add_pins_to_check(const Principal& principal, const wire::ProcessIdentity& process,
+void PinMonitor::add_pins_to_check(const Principal& principal,
+                                   const wire::GetContainerRequest& request,
                                    const Container& container, wire::ContainerInfo& info) {
   const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
-  CheckQueue* queue = find_or_null(queues_, make_host_key(container.get_id(), credential, process));
+  CheckQueue* queue =
+      find_or_null(queues_, make_host_key(container.get_id(), credential, request.process()));
   const Duration now = context_.get_time();
-  while (queue && !queue->empty() && queue->begin()->first <= now &&
-         info.pins_to_check_size() < kMaxCheckCount) {
+  for (size_t count = queue ? queue->size() : 0;
+       count > 0 && info.pins_to_check_size() < kMaxCheckCount; --count) {
+    if (request.container() == 0 && queue->begin()->first > now) return;
     const uint64_t id = queue->extract(queue->begin()).mapped();
     const stored::Pin* pin = find_or_null(container.get_retention().get_pins(), id);
     if (!pin) continue;

@@ -18,8 +18,9 @@ class PinMonitor {
   // Call after an AcquirePinRequest has applied.
   void record_pin(uint64_t container, uint64_t pin);
   // Fills `info.pins_to_check` for a client. A pin is listed at most once per second, however many
-  // clients start on its host.
-  void add_pins_to_check(const Principal& principal, const wire::ProcessIdentity& process,
+  // clients open the container by name on its host. A request by id follows a refused pin, and has
+  // no such limit.
+  void add_pins_to_check(const Principal& principal, const wire::GetContainerRequest& request,
                          const Container& container, wire::ContainerInfo& info);
   void handle_tick();
 
