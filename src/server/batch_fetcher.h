@@ -1,9 +1,7 @@
 #pragma once
 
-#include <span>
-
 #include "runtime/semaphore.h"
-#include "server/peer_client.h"
+#include "server/part_stream.h"
 
 namespace epochstore::server {
 
@@ -15,10 +13,12 @@ class BatchFetcher {
     Status store_status;   // The batches could not be appended.
   };
 
-  BatchFetcher(ServerContext& context, PeerClient& peers)
-      : context_(context), peers_(peers), fetches_(context.runtime, kMaxConcurrentFetchCount) {}
+  BatchFetcher(ServerContext& context, FetchScheduler& scheduler)
+      : context_(context),
+        scheduler_(scheduler),
+        fetches_(context.runtime, kMaxConcurrentFetchCount) {}
 
-  // Calls for one replica and epoch share `mutex`: they list their sources concurrently, so a
+  // Calls for one replica and epoch share `mutex`: they probe their sources concurrently, so a
   // silent one delays no other, and fetch in turn, so no batch is fetched twice.
   Task<Outcome> fetch_missing_batches(ReplicaId replica, EpochNumber epoch, ServerId source,
                                       Semaphore& mutex);
@@ -26,15 +26,11 @@ class BatchFetcher {
  private:
   static constexpr size_t kMaxConcurrentFetchCount = 16;
 
-  Task<Result<std::vector<BatchKey>>> list_batches(ReplicaId replica, EpochNumber epoch,
-                                                   ServerId source);
-  // Returns the batches of a non-empty prefix of `keys`.
-  Task<Result<std::vector<Batch>>> fetch_batches(ReplicaId replica, EpochNumber epoch,
-                                                 ServerId source, std::span<const BatchKey> keys);
+  Task<Outcome> receive_batches(ReplicaId replica, EpochNumber epoch, PartStream& stream);
   bool is_sealed(ReplicaId replica, EpochNumber epoch) const;
 
   ServerContext& context_;
-  PeerClient& peers_;
+  FetchScheduler& scheduler_;
   Semaphore fetches_;
 };
 

@@ -1,7 +1,6 @@
 #include "server/catch_up.h"
 
 #include <algorithm>
-#include <deque>
 #include <tuple>
 
 #include "server/transfer_requests.h"
@@ -12,17 +11,9 @@ namespace {
 constexpr size_t kMaxBackgroundTransferCount = 4;
 // The other slots are reserved for urgent transfers.
 constexpr size_t kMaxTransferCount = 8;
-constexpr size_t kPipelineDepth = 3;
-// While clients write, background transfers move one part at a time and then pause for this
-// multiple of its duration. Unlike a byte rate, that needs no estimate of the disk's bandwidth.
-constexpr uint64_t kThrottlePauseFactor = 15;
-constexpr int64_t kMaxPauseHalvingCount = 3;  // The writers keep half of the time.
-// The pauses for the first parts of a transfer follow its end, when it no longer keeps segments
-// alive on both servers.
-constexpr uint64_t kBurstPartCount = 16;
-// A replica that is still behind after this many transfers gains nothing on the commits at the
-// throttled rate.
-constexpr uint32_t kMaxThrottledTransferCount = 2;
+// A replica that is still behind after this many transfers gains nothing on the commits with the
+// share of background transfers.
+constexpr uint32_t kTransferCountBeforeUrgency = 2;
 // A failed salvage has read every copy, and is followed by this multiple of its duration.
 constexpr int kSalvagePauseFactor = 4;
 
@@ -49,29 +40,7 @@ void CatchUp::cancel_transfer(ReplicaId replica) {
   context_.missing_data.erase(replica);
 }
 
-bool CatchUp::have_clients_written() const {
-  return context_.client_write_bytes - client_write_bytes_at_tick_ >=
-         context_.limits.part_bytes / 32;
-}
-
-bool CatchUp::is_throttled() const {
-  return have_clients_written() || context_.runtime.get_time() < throttle_end_time_;
-}
-
-// Writers that never pause must not keep groups at two copies for long, so the factor halves for
-// each rebuild_delay in which transfers have been throttled without a break.
-uint64_t CatchUp::get_pause_factor() const {
-  const int64_t period_count = (context_.runtime.get_time() - throttle_start_time_) /
-                               std::max<Duration>(context_.settings.rebuild_delay, Duration(1));
-  return kThrottlePauseFactor >> std::min<int64_t>(period_count, kMaxPauseHalvingCount);
-}
-
 void CatchUp::handle_tick() {
-  if (jobs_.empty() || !is_throttled()) throttle_start_time_ = context_.runtime.get_time();
-  if (have_clients_written()) {
-    throttle_end_time_ = context_.runtime.get_time() + 3 * context_.settings.heartbeat_interval;
-  }
-  client_write_bytes_at_tick_ = context_.client_write_bytes;
   if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
   observe_seals();
   needs_ranking_ = true;
@@ -100,20 +69,6 @@ void CatchUp::schedule_start() {
     start_timer_.reset();
     start_transfers();
   });
-}
-
-void CatchUp::pause_transfers(Duration duration) {
-  if (duration == Duration::zero()) return;
-  pause_timer_ = context_.runtime.start_timer(duration, [this] {
-    pause_timer_.reset();
-    start_transfers();
-  });
-}
-
-bool CatchUp::is_pause_due() const {
-  return pause_timer_ || std::ranges::any_of(running_jobs_, [&](const auto& entry) {
-           return jobs_.at(entry.first).deferred_pause != Duration::zero();
-         });
 }
 
 void CatchUp::rank_jobs() {
@@ -150,10 +105,10 @@ void CatchUp::start_transfers() {
     if (running_jobs_.size() >= (is_urgent_job ? kMaxTransferCount : kMaxBackgroundTransferCount)) {
       return;
     }
-    // Throttled transfers share one rate. Each keeps segments alive on both servers while it runs,
-    // so large ones run one after another.
-    if (!is_urgent_job && is_throttled() &&
-        (is_pause_due() || estimate_running_bytes() >= context_.limits.part_bytes)) {
+    // A transfer keeps segments alive on both servers, so large ones that would only divide the
+    // share which the writers leave run one after another.
+    if (!is_urgent_job && context_.credit_transit_bytes != 0 &&
+        estimate_running_bytes() >= context_.limits.part_bytes) {
       return;
     }
     tasks_.spawn(run_job(replica));
@@ -175,7 +130,7 @@ void CatchUp::observe_seals() {
 bool CatchUp::is_urgent(ReplicaId replica) const {
   const auto count = finished_transfer_counts_.find(replica);
   return (count != finished_transfer_counts_.end() &&
-          count->second >= kMaxThrottledTransferCount) ||
+          count->second >= kTransferCountBeforeUrgency) ||
          is_blocking_commit(replica);
 }
 
@@ -275,7 +230,6 @@ Task<> CatchUp::run_job(ReplicaId replica) {
     if (is_salvage_due(replica)) status = co_await salvage_replica(replica);
   }
 
-  pause_transfers(std::exchange(job.deferred_pause, {}));
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
@@ -328,46 +282,23 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
 
 Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
                                     storage::Import& target) {
-  Runtime& runtime = context_.runtime;
-  std::deque<Completion<Response>> calls;
-  uint64_t next_part_index = 0;
-  const size_t max_part_bytes = context_.limits.part_bytes;
-  size_t expected_bytes = running_jobs_.at(replica).value_or(max_part_bytes);
+  PartStream stream(scheduler_, {source, PeerClient::FailurePolicy::kTolerateStall,
+                                 [this, replica] { return jobs_.at(replica).is_urgent; },
+                                 [transfer_id](uint64_t part_index, size_t max_bytes) {
+                                   return make_part_request(transfer_id, part_index, max_bytes);
+                                 }});
   while (context_.cluster.is_assigned(replica)) {
-    std::optional<Semaphore::Permit> throttle;
-    const auto should_throttle = [&] { return is_throttled() && !is_urgent(replica); };
-    if (should_throttle()) throttle.emplace(co_await throttle_.acquire_permit(expected_bytes));
-    const Time start_time = runtime.get_time();
-    while (calls.size() < (throttle ? 1 : kPipelineDepth)) {
-      calls.push_back(peers_.call_peer(source, make_part_request(transfer_id, next_part_index++),
-                                       PeerClient::FailurePolicy::kTolerateStall));
-    }
-    const Result<size_t> part_bytes = co_await add_part(replica, std::move(calls.front()), target);
-    calls.pop_front();
+    Response response = co_await stream.read_part();
+    const Result<size_t> part_bytes = co_await add_part(replica, std::move(response), target);
     CO_RETURN_IF_ERROR(part_bytes);
     if (*part_bytes == 0) co_return Status();
-    expected_bytes = 2 * *part_bytes;
-    if (throttle && should_throttle()) {
-      context_.increment_metric("throttled_transfer_parts_total");
-      // A small part's duration is mostly latency, which takes no bandwidth from the writers.
-      const uint64_t max_factor = get_pause_factor();
-      const uint64_t factor = std::min((max_factor + 1) * *part_bytes / max_part_bytes, max_factor);
-      const Duration pause = std::min<Duration>(factor * (runtime.get_time() - start_time),
-                                                context_.settings.suspect_timeout);
-      if (next_part_index <= kBurstPartCount) {
-        jobs_.at(replica).deferred_pause += pause;
-      } else {
-        co_await runtime.sleep_for(pause);
-      }
-    }
   }
   co_return make_removed_error(replica);
 }
 
 // Returns the size of the part, which is 0 if the transfer has ended.
-Task<Result<size_t>> CatchUp::add_part(ReplicaId replica, Completion<Response> call,
+Task<Result<size_t>> CatchUp::add_part(ReplicaId replica, Response response,
                                        storage::Import& target) {
-  Response response = co_await call;
   CO_RETURN_IF_ERROR(response);
   if (response->message.read_transfer_response().is_last()) co_return size_t{0};
   const size_t part_bytes = response->payload.size();

@@ -4,8 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/semaphore.h"
-#include "server/peer_client.h"
+#include "server/part_stream.h"
 #include "server/salvager.h"
 
 namespace epochstore::server {
@@ -16,11 +15,8 @@ class CatchUp {
  public:
   // `on_finish` runs after each attempt and must not call back. A failed transfer is repeated
   // until it is cancelled.
-  CatchUp(ServerContext& context, PeerClient& peers, Callback<ReplicaId> on_finish)
-      : context_(context),
-        peers_(peers),
-        on_finish_(std::move(on_finish)),
-        throttle_(context.runtime, context.limits.part_bytes) {}
+  CatchUp(ServerContext& context, FetchScheduler& scheduler, Callback<ReplicaId> on_finish)
+      : context_(context), scheduler_(scheduler), on_finish_(std::move(on_finish)) {}
 
   // Both have no effect on a running transfer.
   void request_transfer(ReplicaId replica, EpochNumber min_through_epoch);
@@ -40,7 +36,6 @@ class CatchUp {
     bool is_urgent = false;  // When the job was last ranked.
     uint32_t failure_count = 0;
     Time retry_time;
-    Duration deferred_pause{};
     std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
     bool has_damaged_source = false;
   };
@@ -50,18 +45,12 @@ class CatchUp {
   };
 
   void schedule_start();
-  // Throttled transfers do not start for `duration`.
-  void pause_transfers(Duration duration);
-  bool is_pause_due() const;
   void rank_jobs();
   void start_transfers();
-  bool have_clients_written() const;  // Since the last tick.
-  bool is_throttled() const;
-  uint64_t get_pause_factor() const;
   uint64_t estimate_job_bytes() const;
   uint64_t estimate_running_bytes() const;
   void observe_seals();
-  // An urgent transfer goes first and is not throttled.
+  // An urgent transfer goes first and has a larger share of the link.
   bool is_urgent(ReplicaId replica) const;
   bool is_blocking_commit(ReplicaId replica) const;
   size_t count_healthy_peers(GroupId group) const;
@@ -74,13 +63,13 @@ class CatchUp {
   Task<Status> copy_replica(ReplicaId replica, ServerId source);
   Task<Status> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
                              storage::Import& target);
-  Task<Result<size_t>> add_part(ReplicaId replica, Completion<Response> call,
-                                storage::Import& target);
+  Task<Result<size_t>> add_part(ReplicaId replica, Response response, storage::Import& target);
   Task<Status> install_transfer(ReplicaId replica, const wire::OpenTransferResponse& transfer,
                                 storage::Import& target);
 
   ServerContext& context_;
-  PeerClient& peers_;
+  FetchScheduler& scheduler_;
+  PeerClient& peers_ = scheduler_.get_peers();
   Callback<ReplicaId> on_finish_;
   Salvager salvager_{context_, peers_};
   std::map<ReplicaId, Job> jobs_;
@@ -93,12 +82,7 @@ class CatchUp {
   uint64_t transferred_bytes_ = 0;
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;
-  uint64_t client_write_bytes_at_tick_ = 0;
-  Time throttle_start_time_ = context_.runtime.get_time();
-  Time throttle_end_time_;
-  Semaphore throttle_;  // Of the bytes in flight.
   std::unique_ptr<Timer> start_timer_;
-  std::unique_ptr<Timer> pause_timer_;
   TaskScope tasks_;
 };
 

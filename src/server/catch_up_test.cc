@@ -1,6 +1,5 @@
 #include <rapidcheck.h>
 
-#include "server/batch_keys.h"
 #include "server_fixture/server_fixture.h"
 #include "storage/store.h"
 
@@ -46,21 +45,6 @@ class CatchUpTest : public ServerFixture {
       auto& disk_options = get_node(server).get_disk().get_options();
       disk_options.min_latency = disk_options.max_latency = latency;
     }
-  }
-
-  void throttle_transfers(uint32_t server, EpochNumber open_epoch) {
-    write_to_servers({server}, make_put(open_epoch, "key", std::string(2000, 'x')));
-  }
-
-  // Returns the time until server 2 ends its next full transfer.
-  Duration measure_throttled_transfer(Duration write_interval) {
-    const Time start_time = get_node(2).get_time();
-    const double initial_count = get_metric(2, "full_transfers_total");
-    while (get_metric(2, "full_transfers_total") == initial_count) {
-      throttle_transfers(2, 2);
-      simulation.run_for(write_interval);
-    }
-    return get_node(2).get_time() - start_time;
   }
 
   static constexpr size_t kKeyCount = 60;
@@ -243,13 +227,11 @@ class WaitingReplicaTest : public CatchUpTest {
     commit_epoch(epoch);
   }
 
-  int count_pending_batches(EpochNumber epoch) {
+  uint64_t count_pending_batches(EpochNumber epoch) {
     wire::Message request;
-    request.mutable_list_batches()->set_container(kContainer.value);
-    request.mutable_list_batches()->set_epoch(epoch);
-    return static_cast<int>(
-        decode_batch_keys(call_server(2, request)->message.list_batches_response().batches())
-            .size());
+    request.mutable_count_batches()->set_container(kContainer.value);
+    request.mutable_count_batches()->set_epoch(epoch);
+    return call_server(2, request)->message.count_batches_response().batch_count();
   }
 };
 
@@ -272,84 +254,6 @@ TEST_F(WaitingReplicaTest, KeepsEpochsThatAnEarlierProcessMayHaveCertified) {
   commit_with_flushed_batches(3);
   simulation.run_for(kTimeout);
   EXPECT_EQ(count_pending_batches(2), 1);
-}
-
-TEST_F(CatchUpTest, YieldsToClientWritesUnlessACommitWaits) {
-  commit_large_epoch(1, kMembers);
-  set_members({0, 1, 2, 3});
-  set_disk_latency(kMembers, 10ms);
-  const auto rebuild_during_writes = [&] {
-    crash_server(3);
-    get_node(3).get_disk().restore_image({});
-    start_server(3);
-    const double initial_count = get_metric(3, "full_transfers_total");
-    while (get_metric(3, "full_transfers_total") == initial_count) {
-      throttle_transfers(3, 3);
-      simulation.run_for(50ms);
-    }
-    return std::exchange(get_node(3).get_metrics().get_series("throttled_transfer_parts_total"), 0);
-  };
-  EXPECT_GT(rebuild_during_writes(), 0);
-  for (const uint32_t server : {1, 2}) coordinator.state.add_suspected_servers(server);
-  seal_epoch(2);
-  EXPECT_EQ(rebuild_during_writes(), 0);
-}
-
-TEST_F(CatchUpTest, ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled) {
-  set_disk_latency({0, 1}, 20ms);
-  const auto count_transfers = [&] {
-    return get_metric(2, "full_transfers_total") + get_metric(2, "incremental_transfers_total");
-  };
-  const auto write_epoch = [&](EpochNumber epoch) {
-    for (size_t index = 0; index < kKeyCount; ++index) {
-      write_to_servers({0, 1}, make_put(epoch, std::to_string(index), make_value(index)));
-    }
-  };
-  for (EpochNumber epoch = 1; epoch <= 4; ++epoch) write_epoch(epoch);
-  commit_put(1, "key", "value", {0, 1});
-  std::vector<bool> was_throttled;
-  // Each transfer misses the epoch that commits while it runs.
-  for (EpochNumber epoch = 2; epoch <= 4; ++epoch) {
-    const double initial_count = count_transfers();
-    const double initial_bytes = get_metric(2, "transferred_bytes_total");
-    bool has_committed = false;
-    while (count_transfers() == initial_count) {
-      throttle_transfers(2, 9);
-      simulation.run_for(5ms);
-      if (has_committed || get_metric(2, "transferred_bytes_total") == initial_bytes) continue;
-      commit_epoch(epoch);
-      has_committed = true;
-    }
-    Metrics& metrics = get_node(2).get_metrics();
-    was_throttled.push_back(std::exchange(metrics.get_series("throttled_transfer_parts_total"), 0) >
-                            0);
-  }
-  EXPECT_EQ(was_throttled, std::vector({true, true, false}));
-}
-
-TEST_F(CatchUpTest, ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites) {
-  commit_large_epoch(1, kMembers);
-  set_disk_latency(kMembers, 20ms);
-  const auto measure_rebuild = [&](std::chrono::milliseconds rebuild_delay) {
-    settings.rebuild_delay = rebuild_delay;
-    crash_server(2);
-    get_node(2).get_disk().restore_image({});
-    start_server(2);
-    return measure_throttled_transfer(20ms);
-  };
-  EXPECT_LT(2 * measure_rebuild(200ms), measure_rebuild(300s));
-}
-
-// A running transfer keeps old segments alive, so a short one must not contain its own pauses.
-TEST_F(CatchUpTest, ShortTransfersPauseBetweenGroups) {
-  for (size_t index = 0; index < 16; ++index) {
-    write_to_servers({0, 1}, make_put(1, std::to_string(index), make_value(index), index % 2));
-  }
-  set_disk_latency({0, 1}, 20ms);
-  throttle_transfers(2, 2);
-  commit_epoch(1);
-  const Duration first_duration = measure_throttled_transfer(5ms);
-  EXPECT_LT(3 * first_duration, measure_throttled_transfer(5ms));
 }
 
 // Any server that answers gives the value of the last commit, and all of them converge.

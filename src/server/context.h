@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/rpc/delivery_window.h"
 #include "protocol/schema/replication_service.pb.h"
 #include "protocol/settings.h"
 #include "runtime/runtime.h"
@@ -19,12 +20,14 @@ struct Limits {
         write_bytes(std::clamp<size_t>(settings.server_memory_bytes / 32, 4096, size_t{256} << 20)),
         read_bytes(std::max<size_t>(settings.server_memory_bytes / 8, 4096)),
         part_bytes(std::clamp<size_t>(settings.server_memory_bytes / 256, 4096, size_t{4} << 20)),
+        page_range_count(part_bytes / 2048),
         peer_timeout(6 * settings.lag_timeout) {}
 
-  size_t store_bytes;  // Indexes and caches.
-  size_t write_bytes;  // Unused credit plus bytes not yet on disk; bounds the flush at seal.
-  size_t read_bytes;   // Responses being assembled.
-  size_t part_bytes;   // One response of a repair or a transfer.
+  size_t store_bytes;       // Indexes and caches.
+  size_t write_bytes;       // Unused credit plus bytes not yet on disk; bounds the flush at seal.
+  size_t read_bytes;        // Responses being assembled.
+  size_t part_bytes;        // One response of a repair or a transfer.
+  size_t page_range_count;  // One request of a repair.
   // For a call to a peer that still answers pings, and for idle peer connections and transfers.
   Duration peer_timeout;
 };
@@ -51,6 +54,8 @@ struct ServerContext {
   // Notified when the store's buffered bytes fell, and every heartbeat_interval.
   Notifier store_drained;
   std::map<ReplicaId, MissingData> missing_data;
+  DeliveryWindow inbound_window;    // Shared by write credit and fetches from peers.
+  size_t credit_transit_bytes = 0;  // The part of it that write credit takes.
   uint64_t progress_counter = 0;
   uint64_t client_write_bytes = 0;  // Since the process started.
 

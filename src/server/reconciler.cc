@@ -4,10 +4,11 @@
 
 namespace epochstore::server {
 
-Reconciler::Reconciler(ServerContext& context, PeerClient& peers, Callback<ContainerId> on_change)
+Reconciler::Reconciler(ServerContext& context, FetchScheduler& fetches,
+                       Callback<ContainerId> on_change)
     : context_(context),
       on_change_(std::move(on_change)),
-      catch_up_(context, peers, [this](ReplicaId replica) { handle_transfer_end(replica); }) {}
+      catch_up_(context, fetches, [this](ReplicaId replica) { handle_transfer_end(replica); }) {}
 
 void Reconciler::reconcile_container(ContainerId id) {
   const ContainerState* container = context_.cluster.find_container(id);

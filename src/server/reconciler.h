@@ -12,7 +12,7 @@ namespace epochstore::server {
 class Reconciler {
  public:
   // `on_change` runs after a flush or a transfer ended, and must schedule another pass.
-  Reconciler(ServerContext& context, PeerClient& peers, Callback<ContainerId> on_change);
+  Reconciler(ServerContext& context, FetchScheduler& fetches, Callback<ContainerId> on_change);
 
   void reconcile_container(ContainerId id);
   // Drops the replicas of deleted containers, and of groups from which this server was removed.

@@ -1,6 +1,5 @@
 #include "server/replication_service.h"
 
-#include "server/batch_keys.h"
 #include "server/salvager.h"
 #include "server/transfer_requests.h"
 
@@ -14,30 +13,6 @@ Status make_unknown_transfer_error(uint64_t transfer_id) {
 }
 
 }  // namespace
-
-Result<Reply> ReplicationService::handle_list_batches(
-    const wire::ListBatchesRequest& request) const {
-  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
-  Reply reply;
-  encode_batch_keys(context_.store.list_batches(replica, request.epoch()),
-                    *reply.message.mutable_list_batches_response()->mutable_batches());
-  return reply;
-}
-
-Task<Result<Reply>> ReplicationService::handle_fetch_batches(
-    const wire::FetchBatchesRequest& request) {
-  if (request.batches().empty()) co_return Status(ErrorCode::kInvalidArgument, "batches is empty");
-  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
-  const auto permit = co_await repair_reads_.acquire_permit();
-  Result<BufferList> batches = co_await context_.store.read_batches(
-      replica, request.epoch(), decode_batch_keys(request.batches()), context_.limits.part_bytes);
-  CO_RETURN_IF_ERROR(batches);
-  Reply reply;
-  reply.message.mutable_fetch_batches_response()->set_batch_count(
-      static_cast<uint32_t>(batches->size()));
-  reply.payload = *std::move(batches);
-  co_return reply;
-}
 
 Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
     const wire::OpenTransferRequest& request) {
@@ -112,7 +87,9 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
                          request.part_index(), transfer->next_part_index);
   }
   ++transfer->next_part_index;
-  Result<Buffer> part = co_await transfer->source->read_part(context_.limits.part_bytes);
+  const size_t max_bytes = request.max_bytes() != 0 ? request.max_bytes() : SIZE_MAX;
+  Result<Buffer> part =
+      co_await transfer->source->read_part(std::min(max_bytes, context_.limits.part_bytes));
   if (!part.is_ok() || part->empty()) transfers_.erase(id);
   CO_RETURN_IF_ERROR(part);
   response.set_is_last(part->empty());

@@ -7,16 +7,12 @@
 
 namespace epochstore::server {
 
-// The source side of repairs and transfers. The caller has checked for Access::kCluster.
+// The source side of transfers. The caller has checked for Access::kCluster.
 class ReplicationService {
  public:
   explicit ReplicationService(ServerContext& context)
-      : context_(context),
-        repair_reads_(context.runtime, kMaxConcurrentReadCount),
-        transfer_reads_(context.runtime, kMaxConcurrentReadCount) {}
+      : context_(context), transfer_reads_(context.runtime, kMaxConcurrentReadCount) {}
 
-  Result<Reply> handle_list_batches(const wire::ListBatchesRequest& request) const;
-  Task<Result<Reply>> handle_fetch_batches(const wire::FetchBatchesRequest& request);
   Result<Reply> handle_open_transfer(const InboundConnection& connection,
                                      const wire::OpenTransferRequest& request);
   Task<Result<Reply>> handle_read_transfer(const InboundConnection& connection,
@@ -45,8 +41,6 @@ class ReplicationService {
   Result<std::unique_ptr<storage::Export>> open_export(const wire::OpenTransferRequest& request);
 
   ServerContext& context_;
-  // Separate, so that a repair, which blocks a commit, never queues behind a rebuild.
-  Semaphore repair_reads_;
   Semaphore transfer_reads_;
   std::map<uint64_t, std::shared_ptr<Transfer>> transfers_;
 };

@@ -26,6 +26,7 @@ void RequestRouter::stop_listening() {
 
 void RequestRouter::handle_tick() {
   writes_.expire_credit();
+  repairs_.expire_repairs();
   replication_.expire_transfers();
 }
 
@@ -46,6 +47,7 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
 void RequestRouter::close_connection(uint64_t connection_id) {
   connections_.extract(connection_id).mapped()->channel.reset();
   writes_.remove_connection(connection_id);
+  repairs_.remove_connection(connection_id);
   replication_.remove_connection(connection_id);
 }
 
@@ -101,10 +103,10 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
       co_return co_await reads_.handle_list(connection, message.list());
     case wire::Message::kVerify:
       co_return co_await reads_.handle_verify(connection, message.verify());
-    case wire::Message::kListBatches:
-      co_return replication_.handle_list_batches(message.list_batches());
+    case wire::Message::kCountBatches:
+      co_return repairs_.handle_count_batches(message.count_batches());
     case wire::Message::kFetchBatches:
-      co_return co_await replication_.handle_fetch_batches(message.fetch_batches());
+      co_return co_await repairs_.handle_fetch_batches(connection, message.fetch_batches());
     case wire::Message::kOpenTransfer:
       co_return replication_.handle_open_transfer(connection, message.open_transfer());
     case wire::Message::kReadTransfer:

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "server/read_service.h"
+#include "server/repair_service.h"
 #include "server/replication_service.h"
 #include "server/write_service.h"
 
@@ -44,6 +45,7 @@ class RequestRouter {
   std::function<wire::NodeStatus()> get_node_status_;
   WriteService writes_;
   ReadService reads_;
+  RepairService repairs_{context_};
   ReplicationService replication_;
   PingPacer ping_pacer_;
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;

@@ -15,10 +15,11 @@ namespace epochstore::server {
 class Sealer {
  public:
   // `on_report` runs when a report changed, and must not call back.
-  Sealer(ServerContext& context, PeerClient& peers, const CatchUp& catch_up, Callback<> on_report)
+  Sealer(ServerContext& context, FetchScheduler& fetches, const CatchUp& catch_up,
+         Callback<> on_report)
       : context_(context),
         catch_up_(catch_up),
-        fetcher_(context, peers),
+        fetcher_(context, fetches),
         on_report_(std::move(on_report)) {}
 
   // Called after the container's directive, the map or the container's replicas changed.

@@ -22,8 +22,8 @@ class ServerCore {
         disk_(disk),
         context_{runtime, store, options_.cluster.settings, options_.id},
         peers_(context_),
-        reconciler_(context_, peers_, [this](ContainerId id) { schedule_update(id); }),
-        sealer_(context_, peers_, reconciler_.get_catch_up(), [this] { schedule_report(); }),
+        reconciler_(context_, fetches_, [this](ContainerId id) { schedule_update(id); }),
+        sealer_(context_, fetches_, reconciler_.get_catch_up(), [this] { schedule_report(); }),
         router_(context_, peers_, [this] { return get_node_status(); }) {}
 
   Status start_serving() {
@@ -190,6 +190,7 @@ class ServerCore {
   std::unique_ptr<Timer> update_timer_;
   std::unique_ptr<Timer> tick_timer_;
   PeerClient peers_;
+  FetchScheduler fetches_{context_, peers_};
   Reconciler reconciler_;
   Sealer sealer_;
   RequestRouter router_;

@@ -74,7 +74,8 @@ class WriteCredit {
   std::map<uint64_t, uint64_t> queue_;  // From ticket to connection id.
   uint64_t next_ticket_ = 0;
   size_t granted_bytes_ = 0;
-  size_t transit_bytes_ = 0;  // The granted bytes that count against the window.
+  // The granted bytes that count against the window. Credit without a window adds none.
+  size_t& transit_bytes_ = context_.credit_transit_bytes;
   std::unique_ptr<Timer> overdue_timer_;
   Duration backlog_time_{};  // Until the queue was last empty.
   Time backlog_start_time_;

@@ -27,8 +27,8 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection,
   }
   response.set_map_version(context_.cluster.get_map().version());
   writer_connections_.insert(connection.id);
-  response.set_max_uncredited_bytes(static_cast<uint32_t>(
-      std::min(kUncreditedWriteBytes, window_.get_bytes() / writer_connections_.size())));
+  response.set_max_uncredited_bytes(static_cast<uint32_t>(std::min(
+      kUncreditedWriteBytes, context_.inbound_window.get_bytes() / writer_connections_.size())));
   co_return reply;
 }
 

@@ -17,7 +17,8 @@ class WriteService {
       : context_(context),
         relay_(context, peers),
         store_credit_(
-            context, [&context] { return context.store.get_buffered_bytes(); }, &window_),
+            context, [&context] { return context.store.get_buffered_bytes(); },
+            &context.inbound_window),
         relay_credit_(context, [this] { return relaying_bytes_; }) {}
 
   Task<Result<Reply>> handle_write(InboundConnection& connection, const wire::WriteRequest& request,
@@ -46,7 +47,6 @@ class WriteService {
   WriteRelay relay_;
   size_t relaying_bytes_ = 0;
   uint64_t batch_count_ = 0;
-  DeliveryWindow window_;
   std::set<uint64_t> writer_connections_;  // They share the bytes that need no credit.
   // With one budget for both, two servers that relay to each other could deadlock.
   WriteCredit store_credit_;

@@ -74,12 +74,16 @@ class SegmentStore final : public Store {
     return pending_.list_epochs(container);
   }
   bool has_batch(const BatchHeader& header) const override { return pending_.has_batch(header); }
-  std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const override {
-    return pending_.list_batches(replica, epoch);
+  size_t count_batches(ReplicaId replica, EpochNumber epoch) const override {
+    return pending_.count_batches(replica, epoch);
   }
-  Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
-                                        std::vector<BatchKey> keys, size_t max_bytes) override {
-    return pending_.read_batches(replica, epoch, std::move(keys), max_bytes);
+  BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
+                              size_t max_range_count) const override {
+    return pending_.list_batches(replica, epoch, cursor, max_range_count);
+  }
+  Task<Result<std::unique_ptr<BatchExport>>> open_batch_export(ReplicaId replica,
+                                                               EpochNumber epoch) override {
+    return pending_.open_export(replica, epoch);
   }
   std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const override {

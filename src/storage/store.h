@@ -15,6 +15,7 @@
 #include "protocol/data/digest.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
+#include "storage/batch_export.h"
 
 namespace epochstore::storage {
 
@@ -189,12 +190,12 @@ class Store {
       ContainerId container) const = 0;
   // Whether the batch is pending, durable or not.
   virtual bool has_batch(const BatchHeader& header) const = 0;
-  // Sorted. Covers pending batches, durable or not.
-  virtual std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const = 0;
-  // Returns the encodings of a non-empty prefix of `keys`, of about `max_bytes`. It reads
-  // least if `keys` ascend by sequence.
-  virtual Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
-                                                std::vector<BatchKey> keys, size_t max_bytes) = 0;
+  // These three cover pending batches, durable or not. The last makes them durable.
+  virtual size_t count_batches(ReplicaId replica, EpochNumber epoch) const = 0;
+  virtual BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
+                                      size_t max_range_count) const = 0;
+  virtual Task<Result<std::unique_ptr<BatchExport>>> open_batch_export(ReplicaId replica,
+                                                                       EpochNumber epoch) = 0;
   // The catalog records of the durable pending batches, by object name. Needs no disk access.
   virtual std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const = 0;

@@ -209,21 +209,14 @@ class Scenario {
     if (open_epochs_.empty()) return;
     const auto& [epoch, open] = random_.pick_element(open_epochs_);
     if (random_.generate_bool(0.1)) server.store->discard_epoch(get_id(group), epoch);
-    std::vector<BatchKey> keys = server.store->list_batches(get_id(group), epoch);
-    EXPECT_TRUE(std::ranges::is_sorted(keys));
+    const auto encodings = server.store.export_batches(get_id(group), epoch);
+    if (!encodings.is_ok()) return check_write_status(encodings.status());
     Digest digest;
-    while (!keys.empty()) {
-      const Result<BufferList> encodings =
-          simulation_.run_task(server.store->read_batches(get_id(group), epoch, keys, 30'000));
-      if (!encodings.is_ok()) return check_write_status(encodings.status());
-      ASSERT_FALSE(encodings->empty());
-      for (const Buffer& encoding : *encodings) {
-        const auto batch = std::ranges::find(open.batches[group], keys.front(),
-                                             [](const Batch& other) { return other.header.key; });
-        ASSERT_TRUE(batch != open.batches[group].end() && batch->bytes.view() == encoding.view());
-        digest.add_hash(batch->hash);
-        keys.erase(keys.begin());
-      }
+    for (const auto& [key, encoding] : *encodings) {
+      const auto batch = std::ranges::find(open.batches[group], key,
+                                           [](const Batch& other) { return other.header.key; });
+      ASSERT_TRUE(batch != open.batches[group].end() && batch->bytes.view() == encoding.view());
+      digest.add_hash(batch->hash);
     }
     if (simulation_.run_task(server.store->flush_epoch(kContainer, epoch)).is_ok()) {
       EXPECT_EQ(server.store->get_durable_digest(get_id(group), epoch), digest);
@@ -283,7 +276,7 @@ class Scenario {
       EXPECT_GE(get_installed(server, group), durable_epochs[group]);
     }
     for (const auto& [id, digest] : durable_digests) {
-      const size_t batch_count = server.store->list_batches(get_id(id.first), id.second).size();
+      const size_t batch_count = server.store->count_batches(get_id(id.first), id.second);
       EXPECT_GE(batch_count, digest.batch_count) << "a crash lost durable batches";
     }
     check_replica(server, static_cast<uint32_t>(random_.generate_below(kGroupCount)));

@@ -88,7 +88,7 @@ TEST_F(StoreTest, FailedSyncForgetsBatches) {
   store_.get_disk().get_options() = {};
   std::ignore = simulation_.run_task(store_->flush_epoch(kContainer, 1));
   EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());
-  EXPECT_TRUE(store_->list_batches(kReplica, 1).empty());
+  EXPECT_EQ(store_->count_batches(kReplica, 1), 0U);
   commit_value(1, "value");
 }
 
@@ -142,7 +142,7 @@ TEST_F(StoreTest, CorruptPendingBatchIsForgotten) {
   ASSERT_TRUE(store_->append_batch(batch).is_ok());
   ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
   store_.flip_bit_in("pending value");
-  const auto read = simulation_.run_task(store_->read_batches(kReplica, 1, {batch.header.key}, 1));
+  const auto read = store_.export_batches(kReplica, 1);
   EXPECT_EQ(read.status().code(), ErrorCode::kCorruption);
   EXPECT_EQ(store_->get_durable_digest(kReplica, 1), Digest());
   commit_value(1, "pending value");

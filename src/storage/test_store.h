@@ -117,6 +117,20 @@ class TestStore {
     return make_error(ErrorCode::kConflict, "install_epoch() refused epoch {}", epoch);
   }
 
+  Result<std::map<BatchKey, Buffer>> export_batches(ReplicaId replica, EpochNumber epoch) {
+    const auto source = simulation_.run_task(store_->open_batch_export(replica, epoch));
+    RETURN_IF_ERROR(source);
+    std::map<BatchKey, Buffer> encodings;
+    while (!(*source)->is_finished()) {
+      const Result<BufferList> part = simulation_.run_task((*source)->read_part(30'000));
+      RETURN_IF_ERROR(part);
+      for (const Buffer& encoding : *part) {
+        EXPECT_TRUE(encodings.emplace(decode_batch(encoding)->header.key, encoding).second);
+      }
+    }
+    return encodings;
+  }
+
   Status copy_parts(Export& source, Import& target, size_t part_bytes) {
     while (true) {
       const Result<Buffer> part = simulation_.run_task(source.read_part(part_bytes));

@@ -66,22 +66,31 @@ void BatchKeySet::erase_key(const BatchKey& key) {
   if (position < last) ranges_.emplace(position + 1, last);
 }
 
-std::vector<BatchKey> BatchKeySet::list_keys() const {
-  std::vector<BatchKey> keys;
-  keys.reserve(key_count_);
-  const auto add_keys = [&](Position begin, Position end) {
-    const RankSessionId& sender = sessions_.get_values()[begin >> 32];
-    for (Position position = begin; position != end; ++position) {
-      keys.push_back({sender.rank, sender.session, static_cast<uint32_t>(position)});
+// The cursor is a Position. A prefix is listed again if it has absorbed the cursor's range.
+BatchRangePage BatchKeySet::list_ranges(uint64_t cursor, size_t max_count) const {
+  BatchRangePage page;
+  const auto add_range = [&](Position first, Position last) {
+    if (last < cursor) return;
+    if (page.ranges.size() >= max_count) {
+      page.next_cursor = first;
+      return;
     }
+    const RankSessionId& sender = sessions_.get_values()[first >> 32];
+    page.ranges.push_back(
+        {{sender.rank, sender.session, static_cast<uint32_t>(first)}, static_cast<uint32_t>(last)});
   };
-  for (uint32_t index = 0; index < prefix_counts_.size(); ++index) {
-    if (prefix_counts_[index] == 0) continue;
-    add_keys(get_position(index, 0), get_position(index, prefix_counts_[index]));
+  auto range = ranges_.upper_bound(cursor);
+  if (range != ranges_.begin()) --range;
+  for (auto index = static_cast<uint32_t>(cursor >> 32);
+       index < prefix_counts_.size() && !page.next_cursor; ++index) {
+    if (prefix_counts_[index] != 0) {
+      add_range(get_position(index, 0), get_position(index, prefix_counts_[index] - 1));
+    }
+    for (; range != ranges_.end() && range->first >> 32 <= index && !page.next_cursor; ++range) {
+      add_range(range->first, range->second);
+    }
   }
-  for (const auto& [first, last] : ranges_) add_keys(first, last + 1);
-  std::ranges::sort(keys);
-  return keys;
+  return page;
 }
 
 }  // namespace epochstore::storage

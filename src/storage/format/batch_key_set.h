@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/interner.h"
-#include "protocol/data/batch.h"
+#include "storage/batch_export.h"
 
 namespace epochstore::storage {
 
@@ -31,12 +31,13 @@ class BatchKeySet {
   explicit BatchKeySet(SessionTable& sessions) : sessions_(sessions) {}
 
   bool is_empty() const { return key_count_ == 0; }
+  size_t get_key_count() const { return key_count_; }
   bool contains_key(const BatchKey& key) const;
   // `key` is not in the set. Returns the index of its session.
   uint32_t insert_key(const BatchKey& key);
   void erase_key(const BatchKey& key);
-  // Sorted.
-  std::vector<BatchKey> list_keys() const;
+  // Returns up to `max_count` ranges.
+  BatchRangePage list_ranges(uint64_t cursor, size_t max_count) const;
 
  private:
   // The session's index in the high half, and the sequence in the low half.

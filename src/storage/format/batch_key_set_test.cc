@@ -24,7 +24,17 @@ RC_GTEST_PROP(BatchKeySetTest, MatchesStandardSet, ()) {
     } else if (models[index].insert(key).second) {
       sets[index].insert_key(key);
     }
-    RC_ASSERT(std::ranges::equal(sets[index].list_keys(), models[index]));
+    std::multiset<BatchKey> listed_keys;
+    for (BatchRangePage page{.next_cursor = 0}; page.next_cursor;) {
+      page = sets[index].list_ranges(*page.next_cursor, 1 + step % 3);
+      RC_ASSERT(page.ranges.size() <= 1U + step % 3);
+      for (const auto& [first, last_sequence] : page.ranges) {
+        for (uint64_t sequence = first.sequence; sequence <= last_sequence; ++sequence) {
+          listed_keys.insert({first.rank, first.session, static_cast<uint32_t>(sequence)});
+        }
+      }
+    }
+    RC_ASSERT(std::ranges::equal(listed_keys, models[index]));
     RC_ASSERT(sets[index].is_empty() == models[index].empty());
   }
 }

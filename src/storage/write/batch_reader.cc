@@ -174,49 +174,6 @@ class SectionReader {
   const BatchSection& section_;
 };
 
-struct BatchLocation {
-  size_t source_index = SIZE_MAX;  // SIZE_MAX: no source has the batch.
-  size_t batch_index = 0;
-};
-using BatchLocations = std::map<BatchKey, BatchLocation>;
-
-// Returns whether `section` has a batch that had no location yet.
-bool locate_batches(const BatchSection& section, size_t source_index, BatchLocations& locations) {
-  bool has_new_location = false;
-  for (size_t index = 0; index < section.batches.size(); ++index) {
-    const auto location = locations.find(section.batches[index].key);
-    if (location == locations.end() || location->second.source_index != SIZE_MAX) continue;
-    location->second = {source_index, index};
-    has_new_location = true;
-  }
-  return has_new_location;
-}
-
-struct SourceRead {
-  std::vector<size_t> batch_indexes;
-  std::vector<size_t> key_indexes;
-};
-
-// Returns the reads of a prefix of `keys`, by source index.
-std::map<size_t, SourceRead> plan_reads(std::span<const BatchSource> sources,
-                                        const BatchLocations& locations,
-                                        std::span<const BatchKey> keys, size_t max_bytes) {
-  std::map<size_t, SourceRead> reads;
-  size_t memory_bytes = 0;
-  for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
-    const auto [source_index, batch_index] = locations.at(keys[key_index]);
-    if (source_index == SIZE_MAX) break;
-    const StoredBatch& batch = sources[source_index].section->batches[batch_index];
-    memory_bytes += batch.packed_entry_count == 0
-                        ? std::max<size_t>(batch.size, kDiskBlockBytes)
-                        : batch.size + batch.packed_entry_count * sizeof(Entry);
-    if (key_index != 0 && memory_bytes > max_bytes) break;
-    reads[source_index].batch_indexes.push_back(batch_index);
-    reads[source_index].key_indexes.push_back(key_index);
-  }
-  return reads;
-}
-
 }  // namespace
 
 Task<Result<BatchTable>> load_batch_table(StoreContext& context, const Segment& segment,
@@ -240,38 +197,6 @@ Task<Result<std::vector<Batch>>> read_stored_batches(StoreContext& context, Segm
                                                      std::span<const size_t> batch_indexes) {
   SectionReader section_reader(context, reader, segment, group, section);
   co_return co_await section_reader.read_batches(batch_indexes);
-}
-
-Task<Result<BufferList>> read_batches_by_key(StoreContext& context, SegmentReader& reader,
-                                             GroupId group, std::vector<BatchSource> sources,
-                                             std::span<const BatchKey> keys, size_t max_bytes,
-                                             std::function<void(const BatchSource&)> on_damage) {
-  BatchLocations locations;
-  for (const BatchKey& key : keys) locations[key];
-  for (size_t index = 0; index < sources.size(); ++index) {
-    BatchSource& source = sources[index];
-    if (!source.section) {
-      Result<BatchTable> table = co_await load_batch_table(context, *source.segment, group);
-      if (table.status().code() == ErrorCode::kCorruption) on_damage(source);
-      CO_RETURN_IF_ERROR(table);
-      source.section = std::make_shared<BatchSection>(std::move((*table)[group]));
-    }
-    if (!locate_batches(*source.section, index, locations)) source.section.reset();
-  }
-
-  BufferList encodings;
-  for (const auto& [source_index, read] : plan_reads(sources, locations, keys, max_bytes)) {
-    const BatchSource& source = sources[source_index];
-    const Result<std::vector<Batch>> batches = co_await read_stored_batches(
-        context, reader, *source.segment, group, *source.section, read.batch_indexes);
-    if (batches.status().code() == ErrorCode::kCorruption) on_damage(source);
-    CO_RETURN_IF_ERROR(batches);
-    encodings.resize(std::max(encodings.size(), read.key_indexes.back() + 1));
-    for (size_t index = 0; index < batches->size(); ++index) {
-      encodings[read.key_indexes[index]] = (*batches)[index].bytes;
-    }
-  }
-  co_return encodings;
 }
 
 }  // namespace epochstore::storage

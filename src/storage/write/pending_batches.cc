@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 #include "protocol/space_remedy.h"
-#include "storage/write/batch_reader.h"
+#include "storage/write/pending_export.h"
 
 namespace epochstore::storage {
 namespace {
@@ -20,16 +20,13 @@ constexpr auto kPackedSegmentDelay = std::chrono::seconds(2);
 // These bound the memory of packing, and by how much a segment exceeds its limits.
 constexpr size_t kMaxPackBytes = size_t{1} << 20;
 constexpr size_t kMaxPackRecordCount = 8192;
+constexpr size_t kRangesPerSlice = 4096;
 
 }  // namespace
 
 void PendingBatches::Part::set_summary(BatchSection& stored_section) {
   digest = stored_section.digest;
   catalog_updates = std::move(stored_section.catalog_updates);
-  for (const StoredBatch& batch : stored_section.batches) {
-    min_sequence = std::min(min_sequence, batch.key.sequence);
-    max_sequence = std::max(max_sequence, batch.key.sequence);
-  }
 }
 
 const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
@@ -331,35 +328,44 @@ std::set<ReplicaId> PendingBatches::list_replicas() const {
   return replicas;
 }
 
-std::vector<BatchKey> PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch) const {
+size_t PendingBatches::count_batches(ReplicaId replica, EpochNumber epoch) const {
   const Group* const group = find_group(replica, epoch);
-  return group != nullptr ? group->keys.list_keys() : std::vector<BatchKey>();
+  return group != nullptr ? group->keys.get_key_count() : 0;
 }
 
-Task<Result<BufferList>> PendingBatches::read_batches(ReplicaId replica, EpochNumber epoch,
-                                                      std::vector<BatchKey> keys,
-                                                      size_t max_bytes) {
-  CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
-  std::vector<BatchSource> sources;
-  if (const Group* const group = find_group(replica, epoch); group != nullptr && !keys.empty()) {
-    const auto [min_key, max_key] = std::ranges::minmax(keys, {}, &BatchKey::sequence);
-    for (const auto& [id, part] : group->parts) {
-      if (part.segment->is_durable && part.min_sequence <= max_key.sequence &&
-          part.max_sequence >= min_key.sequence) {
-        sources.push_back({part.segment, part.section});
-      }
+BatchRangePage PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
+                                            size_t max_count) const {
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr ? group->keys.list_ranges(cursor, max_count) : BatchRangePage();
+}
+
+Task<Result<std::unique_ptr<BatchExport>>> PendingBatches::open_export(ReplicaId replica,
+                                                                       EpochNumber epoch) {
+  BatchRangeSet keys;
+  for (BatchRangePage page{.next_cursor = 0}; page.next_cursor;) {
+    page = list_batches(replica, epoch, *page.next_cursor, kRangesPerSlice);
+    for (const BatchRange& range : page.ranges) keys.insert_range(range);
+    if (page.next_cursor) co_await context_.runtime.sleep_for({});
+  }
+  // A target is a source too, and must not end its open segment for each of its complete groups.
+  if (get_durable_digest(replica, epoch).batch_count != count_batches(replica, epoch)) {
+    CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
+  }
+  PendingExport::Handlers handlers;
+  handlers.find_next_source = [this, replica, epoch](uint64_t id) -> std::optional<BatchSource> {
+    const Group* const group = find_group(replica, epoch);
+    if (group == nullptr) return std::nullopt;
+    for (auto entry = group->parts.upper_bound(id); entry != group->parts.end(); ++entry) {
+      const Part& part = entry->second;
+      if (part.segment->is_durable) return BatchSource{part.segment, part.section};
     }
-  }
-  Result<BufferList> encodings = co_await read_batches_by_key(
-      context_, reader_, replica.group, std::move(sources), keys, max_bytes,
-      [this, replica](const BatchSource& source) {
-        forget_part(replica.group, *source.segment, source.section.get());
-      });
-  if (encodings.is_ok() && encodings->empty()) {
-    co_return make_error(ErrorCode::kUnavailable, "group {} has no such batch of epoch {}",
-                         replica.group, epoch);
-  }
-  co_return encodings;
+    return std::nullopt;
+  };
+  handlers.on_damage = [this, replica](const BatchSource& source) {
+    forget_part(replica.group, *source.segment, source.section.get());
+  };
+  co_return std::unique_ptr<BatchExport>(std::make_unique<PendingExport>(
+      context_, reader_, replica.group, std::move(keys), std::move(handlers)));
 }
 
 std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_updates(

@@ -30,9 +30,10 @@ class PendingBatches {
   std::map<EpochNumber, std::vector<GroupId>> list_epochs(ContainerId container) const;
   std::set<ReplicaId> list_replicas() const;
   bool has_batch(const BatchHeader& header) const;
-  std::vector<BatchKey> list_batches(ReplicaId replica, EpochNumber epoch) const;
-  Task<Result<BufferList>> read_batches(ReplicaId replica, EpochNumber epoch,
-                                        std::vector<BatchKey> keys, size_t max_bytes);
+  size_t count_batches(ReplicaId replica, EpochNumber epoch) const;
+  BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
+                              size_t max_count) const;
+  Task<Result<std::unique_ptr<BatchExport>>> open_export(ReplicaId replica, EpochNumber epoch);
   std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(ReplicaId replica,
                                                                         EpochNumber epoch) const;
 
@@ -49,8 +50,6 @@ class PendingBatches {
     std::shared_ptr<Segment> segment;
     Digest digest;
     CatalogUpdateList catalog_updates;
-    uint32_t min_sequence = UINT32_MAX;
-    uint32_t max_sequence = 0;
     std::shared_ptr<const BatchSection> section;  // Only if the segment has no batch table.
 
     void set_summary(BatchSection& stored_section);

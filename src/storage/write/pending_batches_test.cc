@@ -48,15 +48,11 @@ class PendingBatchesTest : public ::testing::Test {
 
   void expect_durable_batches(const std::vector<Batch>& batches) {
     EXPECT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
-    std::vector<BatchKey> keys;
-    keys.reserve(batches.size());
-    for (const Batch& batch : batches) keys.push_back(batch.header.key);
-    const auto encodings =
-        simulation_.run_task(store_->read_batches(kReplica, kEpoch, keys, SIZE_MAX));
+    const auto encodings = store_.export_batches(kReplica, kEpoch);
     ASSERT_TRUE(encodings.is_ok()) << encodings.status().to_string();
     ASSERT_EQ(encodings->size(), batches.size());
-    for (size_t index = 0; index < batches.size(); ++index) {
-      ASSERT_EQ((*encodings)[index].view(), batches[index].bytes.view()) << index;
+    for (const Batch& batch : batches) {
+      ASSERT_EQ(encodings->at(batch.header.key).view(), batch.bytes.view());
     }
   }
 
@@ -74,11 +70,7 @@ class PendingBatchesTest : public ::testing::Test {
     flip_bit_in(reader.get_record().payload);
   }
 
-  ErrorCode try_read_batch(const Batch& batch) {
-    return simulation_.run_task(store_->read_batches(kReplica, kEpoch, {batch.header.key}, 1))
-        .status()
-        .code();
-  }
+  ErrorCode try_export_batches() { return store_.export_batches(kReplica, kEpoch).status().code(); }
 
   simulation::Simulation simulation_{1};
   TestStore store_{simulation_, "server"};
@@ -105,18 +97,59 @@ TEST_F(PendingBatchesTest, RecoversPackedAndVerbatimBatchesOfFlushedSegments) {
 }
 
 TEST_F(PendingBatchesTest, ReadIgnoresSegmentThatOpensDuringItsFlush) {
-  // The range of these sequences overlaps even the empty range of an unfinished segment.
   const std::vector<Batch> batches{make_put_batch({0, 1, 0}, 1, 9000),
                                    make_put_batch({0, 1, UINT32_MAX}, 1, 9000)};
   for (const Batch& batch : batches) ASSERT_TRUE(store_->append_batch(batch).is_ok());
-  std::optional<Status> read_status;
+  std::unique_ptr<BatchExport> source;
   TaskScope tasks;
-  tasks.spawn(store_->read_batches(kReplica, kEpoch, store_->list_batches(kReplica, kEpoch), 1),
-              [&](const Result<BufferList>& encodings) { read_status = encodings.status(); });
+  tasks.spawn(store_->open_batch_export(kReplica, kEpoch),
+              [&](auto result) { source = *std::move(result); });
   ASSERT_TRUE(store_->append_batch(make_put_batch({1, 1, 0}, 1, 9000)).is_ok());
-  ASSERT_TRUE(simulation_.run_until([&] { return read_status.has_value(); }, 10s));
-  EXPECT_TRUE(read_status->is_ok()) << read_status->to_string();
+  ASSERT_TRUE(simulation_.run_until([&] { return source != nullptr; }, 10s));
+  EXPECT_EQ(simulation_.run_task(source->read_part(SIZE_MAX))->size(), batches.size());
+  EXPECT_TRUE(source->is_finished());
   EXPECT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
+}
+
+TEST_F(PendingBatchesTest, ExportReturnsTheDifferenceWithReadsLinearInTheSegmentCount) {
+  constexpr uint32_t kSegmentCount = 300;
+  constexpr uint32_t kRankCount = 4;
+  std::set<BatchKey> expected_keys;
+  for (uint32_t sequence = 0; sequence < kSegmentCount; ++sequence) {
+    for (const Batch& batch : append_batches(kRankCount, sequence, 1, 9000)) {
+      expected_keys.insert(batch.header.key);
+    }
+    ASSERT_TRUE(flush_epoch().is_ok());
+  }
+  const auto source = *simulation_.run_task(store_->open_batch_export(kReplica, kEpoch));
+  const auto generate_below = [&](uint32_t limit) {
+    return static_cast<uint32_t>(simulation_.get_random().generate_below(limit));
+  };
+  for (int index = 0; index < 60; ++index) {
+    const BatchKey first_key{generate_below(kRankCount + 1), 1, generate_below(kSegmentCount)};
+    const BatchRange range{first_key, first_key.sequence + generate_below(40)};
+    source->exclude_range(range);
+    expected_keys.erase(expected_keys.lower_bound(first_key),
+                        expected_keys.upper_bound(range.get_last_key()));
+  }
+  const uint64_t max_read_count =
+      store_.get_disk().get_read_count() + kSegmentCount + expected_keys.size();
+  while (!source->is_finished()) {
+    const BufferList encodings = *simulation_.run_task(source->read_part(10'000));
+    ASSERT_LE(encodings.size(), 2U);
+    for (const Buffer& encoding : encodings) {
+      ASSERT_EQ(expected_keys.erase(decode_batch(encoding)->header.key), 1U);
+    }
+  }
+  EXPECT_TRUE(expected_keys.empty());
+  EXPECT_LE(store_.get_disk().get_read_count(), max_read_count);
+}
+
+TEST_F(PendingBatchesTest, ExportFailsIfItsBatchesAreDiscarded) {
+  append_batches(2, 0, 1, 9000);
+  const auto source = *simulation_.run_task(store_->open_batch_export(kReplica, kEpoch));
+  store_->discard_epoch(kReplica, kEpoch);
+  EXPECT_EQ(simulation_.run_task(source->read_part(1)).status().code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(PendingBatchesTest, ReindexedBatchesSurviveSecondCrashOnFullDisk) {
@@ -137,7 +170,7 @@ TEST_F(PendingBatchesTest, BatchesSurviveProcessCrashSoonAfterWritesEnd) {
   simulation_.run_for(1s);
   crash_and_restart(CrashKind::kProcess);
   // The last partial disk block was not written.
-  const size_t recovered_count = store_->list_batches(kReplica, kEpoch).size();
+  const size_t recovered_count = store_->count_batches(kReplica, kEpoch);
   ASSERT_GE(recovered_count, 10U);
   batches.resize(recovered_count);
   std::ranges::move(append_batches(1000, 1, 1, 300), std::back_inserter(batches));
@@ -173,7 +206,7 @@ TEST_F(PendingBatchesTest, RestartRejectsUnlistedSegmentWithTornPayload) {
   store_.crash_node();
   flip_bit_in_payload(batches[50]);
   store_.restart_node();
-  EXPECT_TRUE(store_->list_batches(kReplica, kEpoch).empty());
+  EXPECT_EQ(store_->count_batches(kReplica, kEpoch), 0U);
 }
 
 TEST_F(PendingBatchesTest, DamagedPayloadLosesOnlyBatchesOfItsSegment) {
@@ -182,7 +215,7 @@ TEST_F(PendingBatchesTest, DamagedPayloadLosesOnlyBatchesOfItsSegment) {
   const std::vector<Batch> second_batches = append_batches(10, 1, 2, 300);
   ASSERT_TRUE(flush_epoch().is_ok());
   flip_bit_in_payload(first_batches[3]);
-  EXPECT_EQ(try_read_batch(first_batches[3]), ErrorCode::kCorruption);
+  EXPECT_EQ(try_export_batches(), ErrorCode::kCorruption);
   EXPECT_FALSE(store_->has_batch(first_batches[0].header));
   expect_durable_batches(second_batches);
 }
@@ -193,8 +226,8 @@ TEST_F(PendingBatchesTest, DamagedBatchTableLosesAllBatchesOfTheGroup) {
   std::string encoded_sum;
   append_fixed(encoded_sum, compute_digest(batches).sum.high);
   flip_bit_in(encoded_sum);
-  EXPECT_EQ(try_read_batch(batches[3]), ErrorCode::kCorruption);
-  EXPECT_TRUE(store_->list_batches(kReplica, kEpoch).empty());
+  EXPECT_EQ(try_export_batches(), ErrorCode::kCorruption);
+  EXPECT_EQ(store_->count_batches(kReplica, kEpoch), 0U);
   EXPECT_TRUE(store_.commit_batches(kReplica, kEpoch, batches).is_ok());
 }
 

@@ -1,0 +1,110 @@
+#include "server_fixture/server_fixture.h"
+#include "simulated_runtime/simulated_link.h"
+
+namespace epochstore::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Server 2 has a limited link and misses epoch 1.
+class PartStreamTest : public ServerFixture {
+ protected:
+  static constexpr size_t kValueBytes = 50'000;
+
+  void write_missed_epoch(uint64_t link_bytes_per_second) {
+    settings.server_memory_bytes = Settings().server_memory_bytes;
+    for (const uint32_t server : kMembers) crash_server(server);
+    get_node(2).attach_link(std::make_shared<simulation::SimulatedLink>(
+        simulation::LinkOptions{link_bytes_per_second, link_bytes_per_second}));
+    for (const uint32_t server : kMembers) start_server(server);
+    while (value_.size() < kValueBytes) append_fixed(value_, simulation.get_random().generate());
+    for (uint32_t index = 0; index < 2 * link_bytes_per_second / kValueBytes; ++index) {
+      write_to_servers({0, 1}, make_put(1, std::to_string(index), value_));
+    }
+  }
+
+  // Uses all the credit that server 2 grants.
+  Task<> write_continuously() {
+    const auto channel = connect_client(2);
+    const Batch batch = make_put(9, "key", value_);
+    while (true) {
+      wire::Message request;
+      request.mutable_write_credit()->set_byte_count(batch.bytes.size());
+      EXPECT_TRUE((co_await start_call(*channel, request)).is_ok());
+      EXPECT_TRUE((co_await start_call(*channel, make_write(), {batch.bytes})).is_ok());
+    }
+  }
+
+  // Returns the fraction of the link's rate at which server 2 receives epoch 1.
+  double measure_link_share(size_t writer_count, absl::FunctionRef<bool()> wait_for_epoch) {
+    TaskScope writers;
+    while (writers.get_task_count() < writer_count) writers.spawn(write_continuously());
+    simulation.run_for(1s);
+    const Time start_time = get_node(2).get_time();
+    EXPECT_TRUE(wait_for_epoch());
+    const double share = 2.0s / (get_node(2).get_time() - start_time);
+    RecordProperty("link_share", std::to_string(share));
+    EXPECT_EQ(get_metric(2, "peer_call_timeouts_total"), 0);
+    return share;
+  }
+
+  bool transfer_epoch() {
+    commit_epoch(1);
+    return wait_for_install(2, 1);
+  }
+
+  bool repair_epoch() {
+    seal_epoch(1);
+    order_repair(0, {0, 1}, 1);
+    return wait_for_certificate(2, 1);
+  }
+
+  std::string value_;
+};
+
+TEST_F(PartStreamTest, TransferFillsAnIdleLink) {
+  write_missed_epoch(25'000'000);
+  EXPECT_GT(measure_link_share(0, [&] { return transfer_epoch(); }), 0.8);
+  EXPECT_TRUE(read_value(2, 1, "7") == value_);
+}
+
+TEST_F(PartStreamTest, RepairFillsAnIdleLink) {
+  write_missed_epoch(25'000'000);
+  EXPECT_GT(measure_link_share(0, [&] { return repair_epoch(); }), 0.8);
+}
+
+TEST_F(PartStreamTest, TransferKeepsASmallShareOfASaturatedLink) {
+  write_missed_epoch(12'500'000);
+  const double share = measure_link_share(32, [&] { return transfer_epoch(); });
+  EXPECT_GT(share, 0.08);
+  EXPECT_LT(share, 0.25);
+}
+
+TEST_F(PartStreamTest, RepairKeepsALargeShareOfASaturatedLink) {
+  write_missed_epoch(12'500'000);
+  EXPECT_GT(measure_link_share(32, [&] { return repair_epoch(); }), 0.25);
+}
+
+TEST_F(PartStreamTest, TransferThatBlocksACommitKeepsALargeShareOfASaturatedLink) {
+  write_missed_epoch(25'000'000);
+  const auto transfer_before_commit = [&] {
+    coordinator.state.add_suspected_servers(1);
+    commit_epoch(1);
+    seal_epoch(2);
+    return wait_for_install(2, 1);
+  };
+  EXPECT_GT(measure_link_share(32, transfer_before_commit), 0.25);
+}
+
+TEST_F(PartStreamTest, RepairListsThePresentBatchesInPages) {
+  for (uint32_t index = 0; index < 200; ++index) {
+    write_to_servers(index % 2 == 0 ? kMembers : ServerList{0, 1},
+                     make_put(1, std::to_string(index), "value"));
+  }
+  ASSERT_TRUE(repair_epoch());
+  EXPECT_EQ(get_metric(2, "repaired_batches_total"), 100);
+  EXPECT_GT(get_metric(2, "repair_continuation_pages_total"), 10);
+}
+
+}  // namespace
+}  // namespace epochstore::server
