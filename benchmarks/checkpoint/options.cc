@@ -179,8 +179,6 @@ void add_cluster_options(CLI::App& command, CheckpointOptions& options) {
   command.add_option("--directory", options.directory, "Parent of its temporary data directory");
   command.add_flag("--no-compression", options.should_disable_compression,
                    "Turn the arrays' compression off");
-  command.add_option("--write-buffer-bytes", options.write_buffer_bytes,
-                     "Of each writer process; 0: the default");
   command.add_flag("--keep-data", options.should_keep_data, "Keep its data and logs");
   command
       .add_option_function<std::string>(

@@ -47,7 +47,6 @@ struct CheckpointOptions {
   uint64_t chunk_bytes = 0;
   std::filesystem::path payload_directory;
   bool should_disable_compression = false;
-  uint64_t write_buffer_bytes = 0;
   double timeout_seconds = 600;
   bool should_print_json = false;
 

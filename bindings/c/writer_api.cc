@@ -14,6 +14,18 @@ Status store_writer(Result<Writer> result, const char* name, std::map<std::strin
   return {};
 }
 
+Status require_array(epochstore_epoch* epoch, const char* name, const epochstore_array_spec* spec,
+                     std::optional<bool> compression, epochstore_array_writer** writer) {
+  RETURN_IF_NULL(epoch);
+  RETURN_IF_NULL(name);
+  RETURN_IF_NULL(spec);
+  RETURN_IF_NULL(writer);
+  Result<ArraySpec> converted = to_array_spec(*spec);
+  RETURN_IF_ERROR(converted);
+  converted->compression = compression;
+  return store_writer(epoch->epoch.require_array(name, *converted), name, epoch->arrays, writer);
+}
+
 }  // namespace
 
 epochstore_status epochstore_open_epoch(const epochstore_container* container, uint64_t number,
@@ -85,15 +97,15 @@ void epochstore_close_epoch(epochstore_epoch* epoch) { delete epoch; }
 epochstore_status epochstore_require_array(epochstore_epoch* epoch, const char* name,
                                            const epochstore_array_spec* spec,
                                            epochstore_array_writer** writer) {
-  return run_call([&]() -> Status {
-    RETURN_IF_NULL(epoch);
-    RETURN_IF_NULL(name);
-    RETURN_IF_NULL(spec);
-    RETURN_IF_NULL(writer);
-    const Result<ArraySpec> converted = to_array_spec(*spec);
-    RETURN_IF_ERROR(converted);
-    return store_writer(epoch->epoch.require_array(name, *converted), name, epoch->arrays, writer);
-  });
+  return run_call([&] { return require_array(epoch, name, spec, std::nullopt, writer); });
+}
+
+epochstore_status epochstore_require_array_with_compression(epochstore_epoch* epoch,
+                                                            const char* name,
+                                                            const epochstore_array_spec* spec,
+                                                            bool compression,
+                                                            epochstore_array_writer** writer) {
+  return run_call([&] { return require_array(epoch, name, spec, compression, writer); });
 }
 
 epochstore_status epochstore_open_array_writer(epochstore_epoch* epoch, const char* name,

@@ -316,6 +316,16 @@ module epochstore_interface
       type(c_ptr), intent(inout) :: writer
     end function
 
+    integer(c_int32_t) function c_require_array_with_compression(epoch, name, spec, compression, &
+        writer) bind(c, name='epochstore_require_array_with_compression')
+      import
+      type(c_ptr), value :: epoch
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_array_spec), intent(in) :: spec
+      logical(c_bool), value :: compression
+      type(c_ptr), intent(inout) :: writer
+    end function
+
     integer(c_int32_t) function c_open_array_writer(epoch, name, writer) &
         bind(c, name='epochstore_open_array_writer')
       import

@@ -152,7 +152,7 @@ contains
 
   !> Creates the array, or opens it if it exists with the same specification.
   subroutine require_array(self, name, data_type, shape, array, chunk_shape, fill_value, &
-      dimension_names, status)
+      dimension_names, status, compression)
     class(epochstore_epoch), intent(in) :: self
     character(*), intent(in) :: name
     integer, intent(in) :: data_type
@@ -162,6 +162,7 @@ contains
     class(*), intent(in), optional, target :: fill_value
     character(*), intent(in), optional :: dimension_names(:)
     integer, intent(out), optional :: status
+    logical, intent(in), optional :: compression
     ! The extra element keeps c_loc valid for a scalar, which has no dimensions.
     integer(c_int64_t), target :: row_major_shape(size(shape) + 1)
     integer(c_int64_t), target :: row_major_chunk_shape(size(shape) + 1)
@@ -186,7 +187,10 @@ contains
       if (code == epochstore_ok) call convert_names(dimension_names, joined_names, name_pointers)
       spec%dimension_names = c_loc(name_pointers)
     end if
-    if (code == epochstore_ok) then
+    if (code == epochstore_ok .and. present(compression)) then
+      code = c_require_array_with_compression(self%handle, to_c_string(name), spec, &
+        logical(compression, c_bool), array%handle)
+    else if (code == epochstore_ok) then
       code = c_require_array(self%handle, to_c_string(name), spec, array%handle)
     end if
     call finish_call(code, status)

@@ -40,6 +40,10 @@ static void write_array(epochstore_epoch* epoch) {
   epochstore_array_spec spec = {EPOCHSTORE_INT32, 0, 2, shape, NULL, &fill_value, names};
   epochstore_array_writer* array = NULL;
   CHECK_OK(epochstore_require_array(epoch, "array", &spec, &array));
+  CHECK_OK(epochstore_require_array_with_compression(epoch, "array", &spec, true, &array));
+  epochstore_array_writer* uncompressed = NULL;
+  CHECK(epochstore_require_array_with_compression(epoch, "array", &spec, false, &uncompressed) ==
+        EPOCHSTORE_CONFLICT);
   const int32_t transposed[3][2] = {{1, 4}, {2, 5}, {3, 6}};
   const int64_t strides[] = {4, 8};
   CHECK_OK(epochstore_write_array(array, NULL, transposed, sizeof(transposed), strides));

@@ -159,6 +159,9 @@ contains
     call epoch%require_array('text', epochstore_int8, [1_int64], array, fill_value='abc', &
       status=status)
     call check_error(epochstore_invalid_argument, 'fill_value has an unsupported type')
+    call epoch%require_array('field', epochstore_float64, [integer(int64) :: 4, 3, 2], array, &
+      compression=.false., status=status)
+    call check_error(epochstore_conflict, 'uncompressed')
     call unopened%write(values, status=status)
     call check_error(epochstore_invalid_argument, 'writer is NULL')
   end subroutine

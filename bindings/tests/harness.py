@@ -76,6 +76,26 @@ def start_cluster(directory, executable=EXECUTABLE):
         run_command(executable, "cluster", "down", "--directory", directory)
 
 
+@contextlib.contextmanager
+def kill_server():
+    """Keeps one server of the local cluster of EPOCHSTORE_CONFIG down."""
+    nodes = json.loads(run_command(EXECUTABLE, "cluster", "status", "--json"))["nodes"]
+    os.kill(next(node["pid"] for node in nodes if node["name"] == "server-0"), signal.SIGKILL)
+    try:
+        yield
+    finally:
+        directory = Path(os.environ["EPOCHSTORE_CONFIG"]).parent
+        run_command(EXECUTABLE, "cluster", "up", "--directory", directory)
+        check_command = [EXECUTABLE, "cluster", "status", "--check"]
+        wait_until(lambda: subprocess.run(check_command, capture_output=True).returncode == 0)
+
+
+def get_compression_ratio(container):
+    """Returns 0 until a server has reported the container's size."""
+    usage = json.loads(run_command(EXECUTABLE, "container", "show", container.name, "--json"))
+    return usage["logical_bytes"] / max(usage["stored_bytes"], 1)
+
+
 def compile_program(compiler, source, package, prefix, output_directory, *options):
     """Builds `source` with the pkg-config flags of `package` as installed under `prefix`."""
     pkg_config_file = next(prefix.rglob(f"{package}.pc"))

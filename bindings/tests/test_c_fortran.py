@@ -6,7 +6,14 @@ from pathlib import Path
 
 import numpy as np
 import xarray
-from harness import REPOSITORY, compile_program, list_pins, run_command
+from harness import (
+    REPOSITORY,
+    compile_program,
+    get_compression_ratio,
+    kill_server,
+    list_pins,
+    run_command,
+)
 from numpy.testing import assert_array_equal
 
 TEST_DIRECTORY = Path(__file__).parent
@@ -114,7 +121,9 @@ def test_killed_mpi_model_restarts_bit_identically(client, install_prefix, outpu
     run_model(restarted, 4, 30, should_succeed=False)
     assert (restarted.get_committed_epoch(), restarted.get_next_epoch()) == (2, 4)
     run_model(reference, 1)
-    assert "Resuming after step 20" in run_model(restarted, 3)
+    assert get_compression_ratio(restarted) > 1.1
+    with kill_server():
+        assert "Resuming after step 20" in run_model(restarted, 3)
     assert list_pins(restarted) == []
 
     expected, actual = (xarray.load_dataset(c.acquire_snapshot()) for c in (reference, restarted))

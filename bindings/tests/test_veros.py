@@ -5,7 +5,14 @@ import sys
 import uuid
 from pathlib import Path
 
-from harness import REPOSITORY, TIMEOUT_SECONDS, run_command, start_process
+from harness import (
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    get_compression_ratio,
+    kill_server,
+    run_command,
+    start_process,
+)
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples/veros"
 
@@ -34,7 +41,9 @@ def test_killed_model_restarts_bit_identically_while_it_is_plotted(client, outpu
         run_model(restarted, output_directory, "--kill-step", 9, should_succeed=False)
         assert (restarted.get_committed_epoch(), restarted.get_next_epoch()) == (2, 4)
         run_model(reference, output_directory)
-        assert "Resuming after step 6" in run_model(restarted, output_directory)
+        assert get_compression_ratio(restarted) > 1.1
+        with kill_server():
+            assert "Resuming after step 6" in run_model(restarted, output_directory)
         _, error = plotter.communicate(timeout=TIMEOUT_SECONDS)
         assert plotter.returncode == 0, error
 

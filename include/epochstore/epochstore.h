@@ -273,6 +273,12 @@ void epochstore_close_epoch(epochstore_epoch* epoch);
 epochstore_status epochstore_require_array(epochstore_epoch* epoch, const char* name,
                                            const epochstore_array_spec* spec,
                                            epochstore_array_writer** writer);
+// Also turns the array's lossless compression off or on. Otherwise it is as stored, or on.
+epochstore_status epochstore_require_array_with_compression(epochstore_epoch* epoch,
+                                                            const char* name,
+                                                            const epochstore_array_spec* spec,
+                                                            bool compression,
+                                                            epochstore_array_writer** writer);
 epochstore_status epochstore_open_array_writer(epochstore_epoch* epoch, const char* name,
                                                epochstore_array_writer** writer);
 // The pointers in `spec` are valid until the array is resized, deleted or opened again.

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from runner import Host
 
+DEFAULT_MONITOR_PORT = 3300
 MEBIBYTE = 1 << 20
 PLACEMENT_GROUP_COUNT = 256
 TIMEOUT_SECONDS = 180
@@ -125,7 +126,8 @@ class CephCluster:
         (self.state_directory / f"{role}.{name}.pid").write_text(str(daemon.pid))
 
     def start_monitor(self) -> None:
-        address = f"[v2:{self.hosts[-1].address}:{find_free_port()}]"
+        port = DEFAULT_MONITOR_PORT if self.hosts[-1].namespace else find_free_port()
+        address = f"[v2:{self.hosts[-1].address}:{port}]"
         cluster_id = uuid.uuid4()
         settings = {
             **self.settings,

@@ -20,7 +20,6 @@ from runner import Report, ResultTable, merge_options
 PAYLOADS = ["random", "ocean", "restart"]
 SYSTEMS = {
     "epochstore": "",
-    "ceph-shared-arrays": "--system ceph",
     "ceph-rank-objects": "--system ceph --rank-objects",
     "ceph-blosc-lz4": "--system ceph --rank-objects --blosc lz4",
     "ceph-blosc-zstd": "--system ceph --rank-objects --blosc zstd",

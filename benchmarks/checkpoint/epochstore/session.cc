@@ -16,11 +16,11 @@ constexpr std::string_view kKeyValueName = "metadata";
 class StoreWriter final : public EpochWriter {
  public:
   StoreWriter(std::vector<Epoch> epochs, uint32_t first_rank, std::vector<ArrayDefinition> arrays,
-              uint64_t chunk_bytes)
+              const CheckpointOptions& options)
       : epochs_(std::move(epochs)),
         first_rank_(first_rank),
         arrays_(std::move(arrays)),
-        chunk_bytes_(chunk_bytes) {}
+        options_(options) {}
 
   // After a failed write, the ranks that have finished must still observe the abort; otherwise
   // their later epochs depend on this one. Dropping the other ranks ensures a decision.
@@ -95,14 +95,17 @@ class StoreWriter final : public EpochWriter {
       return writer;
     }
     ArraySpec spec{.shape = array.shape};
-    if (chunk_bytes_ != 0) spec.chunk_shape = choose_chunk_shape(array, chunk_bytes_);
+    if (options_.chunk_bytes != 0) {
+      spec.chunk_shape = choose_chunk_shape(array, options_.chunk_bytes);
+    }
+    if (options_.should_disable_compression) spec.compression = false;
     return epoch_->require_array(array.name, spec);
   }
 
   std::vector<Epoch> epochs_;
   const uint32_t first_rank_;
   const std::vector<ArrayDefinition> arrays_;
-  const uint64_t chunk_bytes_;
+  const CheckpointOptions& options_;
   Epoch* epoch_ = nullptr;
   std::vector<ArrayWriter> array_writers_;
   std::vector<Future<Result<CommitResult>>> commits_;
@@ -169,7 +172,7 @@ class StoreSession final : public Session {
     auto epochs = container_.open_epochs(epoch, rank_options);
     RETURN_IF_ERROR(epochs);
     return {std::make_unique<StoreWriter>(*std::move(epochs), ranks.begin, std::move(arrays),
-                                          options_.chunk_bytes)};
+                                          options_)};
   }
 
   Result<std::unique_ptr<SnapshotReader>> acquire_snapshot(const Commit& /*known*/) override {

@@ -15,12 +15,15 @@ class ArrayDescription:
     """The specification of a stored array, under NumPy's names where NumPy has one."""
 
     def __init__(self, name: str, spec: "ArraySpec") -> None:
-        data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names = spec
+        data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names, compression = (
+            spec
+        )
         self.name = name
         self.dtype: np.dtype[Any] = decode_dtype(data_type, element_bytes)
         self.chunk_shape = tuple(chunk_shape)
         self.fill_value: Any = np.frombuffer(fill_value, self.dtype)[0]
         self.dimension_names = tuple(dimension_names)
+        self.compression = compression
         self._shape = tuple(shape)
 
     @property

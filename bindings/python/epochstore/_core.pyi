@@ -7,8 +7,8 @@ from numpy.typing import NDArray
 
 # A hyperslab, or row-major element indexes.
 Selection: TypeAlias = BasicIndex | NDArray[np.uint64]
-# (data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names)
-ArraySpec: TypeAlias = tuple[int, int, list[int], list[int], bytes, list[str]]
+# (data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names, compression)
+ArraySpec: TypeAlias = tuple[int, int, list[int], list[int], bytes, list[str], bool]
 
 MAX_NAME_BYTES: int
 MAX_KEY_BYTES: int
@@ -54,6 +54,7 @@ class Epoch:
         chunk_shape: Sequence[int],
         fill_value: bytes,
         dimension_names: Sequence[str],
+        compression: bool | None,
         /,
     ) -> ArrayWriter: ...
     def open_array(self, name: str, /) -> ArrayWriter: ...

@@ -243,13 +243,16 @@ class Epoch:
         chunk_shape: ShapeLike | None = None,
         fill_value: Any = None,
         dimension_names: Sequence[str] | None = None,
+        compression: bool | None = None,
     ) -> ArrayWriter:
         """Creates the array, or opens it if it exists with the same specification.
 
         An omitted `chunk_shape` or `fill_value` is the stored one; for a new array it is an
         automatic chunk shape, or 0. For xarray and NetCDF, a nonzero `fill_value` marks missing
-        values.
+        values. An omitted `compression`, which is lossless, is the stored one, or on.
         """
+        if not isinstance(compression, bool | None):
+            raise TypeError(f"compression is {compression!r}; expected True, False or None")
         data_type, native_dtype = encode_dtype(f"array {name!r}", dtype)
         if fill_value is not None:
             fill_value = cast_scalar(f"fill_value of array {name!r}", fill_value, native_dtype)
@@ -262,6 +265,7 @@ class Epoch:
                 () if chunk_shape is None else encode_shape("chunk_shape", chunk_shape),
                 b"" if fill_value is None else fill_value.tobytes(),
                 () if dimension_names is None else dimension_names,
+                compression,
             )
             return ArrayWriter(self, name, handle)
 

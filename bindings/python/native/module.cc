@@ -86,7 +86,8 @@ MutableMemoryView map_buffer(nb::handle index, const Py_buffer& buffer) {
 
 nb::tuple to_tuple(const ArraySpec& spec) {
   return nb::make_tuple(static_cast<int>(spec.data_type), spec.element_bytes, spec.shape,
-                        spec.chunk_shape, to_bytes(spec.fill_value), spec.dimension_names);
+                        spec.chunk_shape, to_bytes(spec.fill_value), spec.dimension_names,
+                        spec.compression.value_or(true));
 }
 
 ListOptions make_list_options(const nb::bytes& prefix, const nb::bytes& start_key) {
@@ -178,18 +179,23 @@ void bind_epoch(nb::module_& module) {
       });
 
   nb::class_<Epoch>(module, "Epoch")
-      .def("require_array",
-           [](Epoch& self, std::string_view name, uint8_t data_type, uint32_t element_bytes,
-              const Shape& shape, const Shape& chunk_shape, const nb::bytes& fill_value,
-              const std::vector<std::string>& dimension_names) {
-             const ArraySpec spec{.data_type = static_cast<DataType>(data_type),
-                                  .shape = shape,
-                                  .chunk_shape = chunk_shape,
-                                  .fill_value = std::string(get_view(fill_value)),
-                                  .dimension_names = dimension_names,
-                                  .element_bytes = element_bytes};
-             return call_blocking([&] { return self.require_array(name, spec); });
-           })
+      .def(
+          "require_array",
+          [](Epoch& self, std::string_view name, uint8_t data_type, uint32_t element_bytes,
+             const Shape& shape, const Shape& chunk_shape, const nb::bytes& fill_value,
+             const std::vector<std::string>& dimension_names, std::optional<bool> compression) {
+            const ArraySpec spec{.data_type = static_cast<DataType>(data_type),
+                                 .shape = shape,
+                                 .chunk_shape = chunk_shape,
+                                 .fill_value = std::string(get_view(fill_value)),
+                                 .dimension_names = dimension_names,
+                                 .element_bytes = element_bytes,
+                                 .compression = compression};
+            return call_blocking([&] { return self.require_array(name, spec); });
+          },
+          nb::arg("name"), nb::arg("data_type"), nb::arg("element_bytes"), nb::arg("shape"),
+          nb::arg("chunk_shape"), nb::arg("fill_value"), nb::arg("dimension_names"),
+          nb::arg("compression").none())
       .def("open_array",
            [](Epoch& self, std::string_view name) {
              return call_blocking([&] { return self.open_array(name); });
