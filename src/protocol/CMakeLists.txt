@@ -1,3 +1,3 @@
 epochstore_generate_schemas(generated_sources)
-epochstore_add_module(protocol DEPENDS epochstore_runtime protobuf::libprotobuf external::lz4 blosc
+epochstore_add_module(protocol DEPENDS epochstore_runtime protobuf::libprotobuf external::lz4
                       TEST_DEPENDS epochstore_simulated_runtime GENERATED_SOURCES ${generated_sources})

@@ -1,6 +1,5 @@
 #include "protocol/compression/payload_codec.h"
 
-#include <blosc.h>
 #include <lz4.h>
 
 #include <array>
@@ -14,7 +13,6 @@ namespace epochstore {
 namespace {
 
 constexpr char kLz4Codec = 0x10;
-constexpr char kBloscCodec = 0x20;
 constexpr size_t kLayoutOffset = sizeof(uint32_t);
 
 using BlockBuffer = std::array<char, kCompressionBlockBytes>;
@@ -29,31 +27,16 @@ size_t encode_untyped_block(std::string_view block, char* output) {
   return element_size != 0 ? element_size : encode_elements(block, {.word_bytes = 4}, output);
 }
 
-size_t encode_with_blosc(std::string_view block, const ElementLayout& layout, char* output) {
-  if (block.size() < BLOSC_MAX_OVERHEAD + 2) return 0;
-  output[0] = kBloscCodec;
-  const int size = blosc_compress_ctx(/*clevel=*/5, BLOSC_SHUFFLE, layout.word_bytes, block.size(),
-                                      block.data(), output + 1, block.size() - 2, "lz4",
-                                      /*blocksize=*/0, /*numinternalthreads=*/1);
-  return size > 0 ? size + 1 : 0;
-}
-
 // Returns 0 unless the encoding is smaller than `block`.
 size_t encode_block(std::string_view block, const ElementLayout& layout, char* output) {
   return layout.word_bytes == 0 ? encode_untyped_block(block, output)
-                                : encode_with_blosc(block, layout, output);
+                                : encode_elements(block, layout, output);
 }
 
 bool decode_block(std::string_view encoded, std::span<char> output) {
   if (encoded.size() == output.size()) {
     write_bytes(output.data(), encoded);
     return true;
-  }
-  if (encoded.starts_with(kBloscCodec)) {
-    size_t size = 0;
-    return blosc_cbuffer_validate(encoded.data() + 1, encoded.size() - 1, &size) == 0 &&
-           blosc_decompress_ctx(encoded.data() + 1, output.data(), output.size(), 1) ==
-               std::ssize(output);
   }
   if (!encoded.starts_with(kLz4Codec)) return decode_elements(encoded, output);
   const auto size = static_cast<int>(output.size());
@@ -63,9 +46,7 @@ bool decode_block(std::string_view encoded, std::span<char> output) {
 
 bool is_valid_block(std::string_view encoded, size_t decoded_bytes) {
   if (encoded.size() == decoded_bytes) return true;
-  if (!encoded.starts_with(kLz4Codec) && !encoded.starts_with(kBloscCodec)) {
-    return is_valid_element_encoding(encoded, decoded_bytes);
-  }
+  if (!encoded.starts_with(kLz4Codec)) return is_valid_element_encoding(encoded, decoded_bytes);
   BlockBuffer decoded;
   return decode_block(encoded, {decoded.data(), decoded_bytes});
 }
