@@ -16,7 +16,6 @@ def small_container(output_directory, monkeypatch):
     """Its servers have 14 MiB each, after their reserve."""
     options = ["--servers", 3, "--coordinators", 1, "--group-count", 16]
     options += ["--set", f"server_capacity_bytes={16 << 20}", "--set", f"segment_bytes={1 << 20}"]
-    options += ["--set", "lag_timeout_ms=1500"]
     monkeypatch.setenv("EPOCHSTORE_CONFIG", str(output_directory / "cluster.toml"))
     try:
         run_command(EXECUTABLE, "cluster", "up", "--directory", output_directory, *options)

@@ -13,16 +13,17 @@ namespace epochstore::server {
 class SpaceWait {
  public:
   // Call for each batch that the store has refused.
-  bool should_retry(ContainerId container, EpochNumber epoch, Time now, Duration timeout) {
+  bool should_retry(ContainerId container, EpochNumber epoch, Time now) {
     const auto wait = waits_.find(container);
     if (wait != waits_.end() && epoch <= wait->second.epoch) return now < wait->second.deadline;
     std::erase_if(waits_,
                   [&](const auto& entry) { return entry.second.deadline + kRetention < now; });
-    waits_[container] = {epoch, now + timeout};
+    waits_[container] = {epoch, now + kTimeout};
     return true;
   }
 
  private:
+  static constexpr auto kTimeout = std::chrono::seconds(5);
   static constexpr auto kRetention = std::chrono::hours(1);
 
   struct Wait {

@@ -157,8 +157,7 @@ Status WriteService::append_batch(const Principal& principal, const Batch& batch
   Status status = context_.store.append_batch(batch);
   const bool expects_space =
       status.code() == ErrorCode::kNoSpace && context_.store.get_usage().has_background_work &&
-      space_wait_.should_retry(header.container, header.epoch, context_.runtime.get_time(),
-                               context_.settings.lag_timeout);
+      space_wait_.should_retry(header.container, header.epoch, context_.runtime.get_time());
   if (status.code() == ErrorCode::kIoError || expects_space) {
     return {ErrorCode::kUnavailable, status.message()};
   }
