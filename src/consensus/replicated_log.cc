@@ -20,6 +20,7 @@ constexpr auto kMinTickInterval = std::chrono::milliseconds(1);
 constexpr size_t kMaxOutboxMessageCount = 4096;
 // Compaction also starts after this many command bytes, or after the snapshot's size if larger.
 constexpr size_t kCompactionBytes = size_t{16} << 20;
+constexpr uint64_t kMaxSnapshotSizeFactor = 16;
 // A compaction would restart a snapshot transfer, so it waits until no part has been requested for
 // this many election timeouts, or until the log has this multiple of its usual size.
 constexpr int kTransferTimeoutFactor = 8;
@@ -405,8 +406,11 @@ class RaftLog final : public ReplicatedLog {
   void compact_log_if_due() {
     const uint64_t factor =
         runtime_.get_time() < transfer_end_time_ ? kMaxCompactionDelayFactor : 1;
+    // A snapshot's cost per entry must not grow with the size of the state.
+    const uint64_t size_factor =
+        std::clamp<uint64_t>(state_.snapshot.state().size() >> 20, 1, kMaxSnapshotSizeFactor);
     const bool is_due =
-        (applied_index_ - state_.snapshot.index()) / factor >=
+        (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
             std::max<uint64_t>(1, options_.snapshot_entry_count) ||
         applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot.state().size());
     if (!is_due || applied_index_ > core_->get_durable_index() ||

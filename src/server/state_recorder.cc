@@ -12,6 +12,7 @@ namespace {
 
 // The metadata keys; the last two are followed by a container id.
 constexpr char kClusterKey[] = "cluster";
+constexpr char kRevisionKey[] = "revision";  // The fields of the record that each commit changes.
 constexpr std::string_view kContainerPrefix = "container/";
 constexpr std::string_view kSnapshotsPrefix = "snapshots/";
 
@@ -30,6 +31,13 @@ bool load_message(const storage::Store& store, const std::string& key,
   if (value == nullptr) return false;
   EPOCHSTORE_CHECK(message.ParseFromString(*value));  // The store has verified its checksum.
   return true;
+}
+
+// `source` is a Directive or a ClusterRecord.
+void copy_revision(const auto& source, wire::ClusterRecord& target) {
+  *target.mutable_revision() = source.revision();
+  target.set_next_container(source.next_container());
+  target.set_next_credential(source.next_credential());
 }
 
 void add_replicas(const storage::Store& store, ContainerId container,
@@ -62,6 +70,9 @@ void add_replicas(const storage::Store& store, ContainerId container,
 StateRecorder::StateRecorder(storage::Store& store, const ClusterState& cluster, ServerId self)
     : store_(store), cluster_(cluster), self_(self) {
   load_message(store_, kClusterKey, record_);
+  if (wire::ClusterRecord newer; load_message(store_, kRevisionKey, newer)) {
+    copy_revision(newer, record_);
+  }
 }
 
 bool StateRecorder::has_state() const {
@@ -108,11 +119,14 @@ Status StateRecorder::find_contradiction(const wire::Directive& directive) const
 
 void StateRecorder::record_directive(const wire::Directive& directive) {
   if (!directive.is_complete() && directive.revision().number() == get_revision().number()) return;
-  *record_.mutable_revision() = directive.revision();
-  record_.set_next_container(directive.next_container());
-  record_.set_next_credential(directive.next_credential());
-  if (has_map_change(directive)) record_map();
-  store_.set_metadata(kClusterKey, record_.SerializeAsString());
+  copy_revision(directive, record_);
+  wire::ClusterRecord revision;
+  copy_revision(directive, revision);
+  store_.set_metadata(kRevisionKey, revision.SerializeAsString());
+  if (has_map_change(directive)) {
+    record_map();
+    store_.set_metadata(kClusterKey, record_.SerializeAsString());
+  }
 
   for (const wire::ContainerDirective& container : directive.containers()) {
     record_container(container);

@@ -1,7 +1,7 @@
 #include "storage/aggregation/aggregator.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/error.h"
 
@@ -104,20 +104,20 @@ std::vector<ReplicaId> Aggregator::list_replicas(ContainerId container) const {
 // Leaves out the segments of damaged replicas, which cannot be rewritten.
 std::vector<SegmentUsage> Aggregator::list_usages(ContainerId container,
                                                   const ContainerState& state) const {
-  boost::unordered_flat_map<const Segment*, bool> is_damaged;
-  for (const ReplicaId id : list_replicas(container)) {
-    const Replica& replica = table_.get_replica(id);
-    for (const auto& segment : replica.segments) {
-      is_damaged[segment.get()] |= replica.state.is_damaged;
-    }
+  boost::unordered_flat_set<const Segment*> skipped_segments;
+  const auto& replicas = table_.get_replicas();
+  for (auto replica = replicas.lower_bound({container, GroupId(0)});
+       replica != replicas.end() && replica->first.container == container; ++replica) {
+    if (!replica->second.state.is_damaged) continue;
+    for (const auto& segment : replica->second.segments) skipped_segments.insert(segment.get());
   }
   std::vector<SegmentUsage> usages;
-  for (const auto& [segment, should_skip] : is_damaged) {
-    if (should_skip) continue;
-    const auto live = state.live_spaces.find(segment->info.id());
-    usages.push_back({segment, live != state.live_spaces.end() ? &live->second : nullptr});
+  for (const auto& [id, installed] : table_.get_segments(container)) {
+    if (skipped_segments.contains(installed.segment)) continue;
+    const auto live = state.live_spaces.find(id);
+    usages.push_back(
+        {installed.segment, live != state.live_spaces.end() ? &live->second : nullptr});
   }
-  std::ranges::sort(usages, {}, [](const SegmentUsage& usage) { return usage.segment->info.id(); });
   return usages;
 }
 

@@ -71,6 +71,21 @@ const Replica& ReplicaTable::get_replica(ReplicaId id) const {
   return position != replicas_.end() ? position->second : kEmptyReplica;
 }
 
+const InstalledSegments& ReplicaTable::get_segments(ContainerId container) const {
+  static const InstalledSegments kNoSegments;
+  const auto position = segments_.find(container);
+  return position != segments_.end() ? position->second : kNoSegments;
+}
+
+void ReplicaTable::remove_reference(const Segment& segment) {
+  const ContainerId container(segment.info.container());
+  InstalledSegments& segments = segments_.at(container);
+  InstalledSegment& installed = segments.at(segment.info.id());
+  EPOCHSTORE_CHECK(installed.segment == &segment);
+  if (--installed.replica_count == 0) segments.erase(segment.info.id());
+  if (segments.empty()) segments_.erase(container);
+}
+
 Replica& ReplicaTable::change_replica(ReplicaId id) {
   if (on_replica_change_) on_replica_change_(id);
   Replica& replica = replicas_[id];
@@ -114,7 +129,10 @@ void ReplicaTable::add_segments(ReplicaId id, SegmentList segments) {
   disk::Manifest::Replica& change = changes_.replicas.at(id);
   for (std::shared_ptr<Segment>& segment : segments) {
     EPOCHSTORE_CHECK(segment->info.container() == id.container.value);
-    describe_segment(segment);
+    InstalledSegment& installed =
+        segments_[id.container].try_emplace(segment->info.id(), segment.get()).first->second;
+    EPOCHSTORE_CHECK(installed.segment == segment.get());  // Holes replace it in all replicas.
+    if (installed.replica_count++ == 0) describe_segment(segment);
     change.add_segments(segment->info.id());
     segment->was_installed = true;
     replica.segments.push_back(std::move(segment));
@@ -125,14 +143,16 @@ void ReplicaTable::remove_segments(ReplicaId id, const std::set<uint64_t>& segme
   Replica& replica = change_replica(id);
   disk::Manifest::Replica& change = changes_.replicas.at(id);
   std::erase_if(replica.segments, [&](const std::shared_ptr<Segment>& segment) {
-    const bool is_removed = segment_ids.contains(segment->info.id());
-    if (is_removed) change.add_removed_segments(segment->info.id());
-    return is_removed;
+    if (!segment_ids.contains(segment->info.id())) return false;
+    change.add_removed_segments(segment->info.id());
+    remove_reference(*segment);
+    return true;
   });
 }
 
 void ReplicaTable::clear_replica(ReplicaId id) {
   Replica& replica = change_replica(id);
+  for (const auto& segment : replica.segments) remove_reference(*segment);
   replica = {.state = replica.state, .generation = next_generation_++};
   replica.state.is_damaged = false;
   disk::Manifest::Replica& change = changes_.replicas.at(id);
@@ -188,7 +208,9 @@ void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
     change_replica(entry->first);
     predecessor = std::exchange(*position, successor);
   }
-  if (successor) changes_.segments[successor->info.id()] = successor->info;
+  if (!successor) return;
+  segments_.at(container).at(successor->info.id()).segment = successor.get();
+  changes_.segments[successor->info.id()] = successor->info;
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {

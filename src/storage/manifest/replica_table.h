@@ -16,6 +16,12 @@ struct Replica {
   uint64_t generation = 0;
 };
 
+struct InstalledSegment {
+  const Segment* segment = nullptr;
+  uint32_t replica_count = 0;
+};
+using InstalledSegments = std::map<uint64_t /*segment id*/, InstalledSegment>;
+
 // The installed state of all replicas, and the manifest file that makes it durable. It deletes a
 // released segment only after a manifest without it is durable.
 class ReplicaTable {
@@ -33,6 +39,8 @@ class ReplicaTable {
   const std::map<ReplicaId, Replica>& get_replicas() const { return replicas_; }
   // Returns an empty replica if there is none.
   const Replica& get_replica(ReplicaId id) const;
+  // Those that any replica of the container uses.
+  const InstalledSegments& get_segments(ContainerId container) const;
 
   // These create the replica if needed. All changes of one loop step become durable together.
   const Replica& create_replica(ReplicaId id);
@@ -72,6 +80,7 @@ class ReplicaTable {
   Replica& change_replica(ReplicaId id);
   // Adds the description of `segment` to the next manifest edit.
   void describe_segment(const std::shared_ptr<Segment>& segment);
+  void remove_reference(const Segment& segment);
   void start_persisting();
   Task<> run_persistence();
   Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
@@ -87,6 +96,7 @@ class ReplicaTable {
   Callback<ReplicaId> on_replica_change_;
   ManifestFile manifest_file_{context_};
   std::map<ReplicaId, Replica> replicas_;
+  std::map<ContainerId, InstalledSegments> segments_;
   Metadata metadata_;
   std::unique_ptr<Timer> metadata_timer_;  // Runs while no manifest write covers `metadata_`.
   // By id, those that the manifest lists as having pending batches.

@@ -6,6 +6,7 @@
 
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
+#include "protocol/data/region_slice.h"
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
@@ -32,6 +33,17 @@ EpochNumber find_newest_epoch(const SegmentList& segments, EpochNumber view_epoc
     newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), view_epoch));
   }
   return newest_epoch;
+}
+
+// Returns the memory of the overlay's run lists, or 0 if the reader's own estimate, which cannot
+// know how finely the chunk was written, is close enough.
+size_t estimate_excess_overlay_bytes(const KeyVersions& versions, size_t output_bytes) {
+  constexpr size_t kBytesPerRun = 48;
+  constexpr size_t kMaxUncountedBytes = size_t{64} << 10;
+  size_t run_count = 0;
+  for (const Entry& entry : versions.entries) run_count += estimate_run_count(entry.region);
+  const size_t byte_count = std::min(run_count, output_bytes) * kBytesPerRun;
+  return byte_count > std::max(kMaxUncountedBytes, 2 * output_bytes) ? byte_count : 0;
 }
 
 // The versions that one lookup searches.
@@ -139,6 +151,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                    CompressedRecords* compressed = nullptr) {
     const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
+    std::vector<Semaphore::Permit> permits;
+    if (const size_t byte_count = estimate_excess_overlay_bytes(newest_versions, output.size())) {
+      permits.push_back(co_await source_.reader.reserve_overlay_memory(0, byte_count));
+    }
     ChunkOverlay overlay(*object_versions, epoch_, runs);
     ChunkAssembler assembler;
     assembler.begin_region(runs);
@@ -152,6 +168,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     if (!overlay.is_complete()) {
       older_versions.sort_key = newest_versions.sort_key;
       CO_RETURN_IF_ERROR(co_await add_versions(older_scope_, older_versions));
+      if (const size_t byte_count = estimate_excess_overlay_bytes(older_versions, output.size())) {
+        permits.push_back(co_await source_.reader.reserve_overlay_memory(1, byte_count));
+      }
       overlay.add_versions(older_versions, add_part);
       if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
     }
@@ -234,8 +253,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     CO_RETURN_IF_ERROR(co_await add_versions(newest_scope_, versions));
     if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
       auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
-      if (copy_from_image(
-              co_await reader.load_value(image_key, size + identity.size(), std::move(builder)))) {
+      if (copy_from_image(co_await reader.load_value(
+              image_key, ChunkImage::get_memory_bytes(size) + identity.size(),
+              std::move(builder)))) {
         co_return RegionData{output};
       }
     }

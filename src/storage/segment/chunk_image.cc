@@ -8,15 +8,20 @@ namespace epochstore::storage {
 namespace {
 
 // Small, since a scattered read verifies a piece for each of its short runs.
-constexpr size_t kImagePieceBytes = 1024;
+constexpr size_t kImagePieceBytes = 128;
 
 }  // namespace
 
 ChunkImage::ChunkImage(std::string identity, Buffer data)
     : identity_(std::move(identity)), data_(std::move(data)) {
+  checksums_.reserve(data_.size() / kImagePieceBytes + 1);
   while (checksums_.size() * kImagePieceBytes < data_.size()) {
     checksums_.push_back(compute_checksum(checksums_.size()));
   }
+}
+
+size_t ChunkImage::get_memory_bytes(size_t data_bytes) {
+  return data_bytes + data_bytes / kImagePieceBytes * sizeof(uint32_t);
 }
 
 uint32_t ChunkImage::compute_checksum(size_t piece_index) const {

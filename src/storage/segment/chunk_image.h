@@ -15,6 +15,7 @@ class ChunkImage {
   // `identity` names everything that `data` depends on.
   ChunkImage(std::string identity, Buffer data);
 
+  static size_t get_memory_bytes(size_t data_bytes);
   const std::string& get_identity() const { return identity_; }
   // Returns false if `runs` exceed the image, or if a piece has changed in memory.
   bool copy_runs(const RunList& runs, char* output) const;

@@ -2,11 +2,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
 #include <span>
 
+#include "runtime/semaphore.h"
 #include "storage/segment/read_plan.h"
 
 namespace epochstore::storage {
@@ -44,6 +46,11 @@ class SegmentReader {
 
   // Starts to load the directory, and the blocks of a small index, unless that has begun before.
   void prefetch_index(std::shared_ptr<const Segment> segment);
+  // For run lists that are larger than their data. A read may hold one permit of each `stage`, 0 or
+  // 1, and acquires them in that order.
+  Completion<Semaphore::Permit> reserve_overlay_memory(size_t stage, size_t byte_count) {
+    return overlay_memory_.at(stage).acquire_permit(byte_count);
+  }
   // See SegmentCache::reserve_bytes().
   void reserve_cache_bytes(uint64_t byte_count) { cache_.reserve_bytes(byte_count); }
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
@@ -75,6 +82,9 @@ class SegmentReader {
   // Concurrent misses on one value share one read.
   std::map<CacheKey, std::vector<Callback<Result<CacheValue>>>> waiters_;
   size_t loading_bytes_ = 0;
+  std::array<Semaphore, 2> overlay_memory_{
+      {{context_.runtime, context_.options.memory_bytes / 16},
+       {context_.runtime, context_.options.memory_bytes / 16}}};
   TaskScope tasks_;
 };
 
