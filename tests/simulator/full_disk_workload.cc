@@ -50,6 +50,7 @@ Task<> hold_snapshots(
 // A reader pins each checkpoint until some are refused, and is then killed.
 Task<Status> leak_pins(TestEnvironment& environment, const ContainerClient& container) {
   constexpr int kRefusalCount = 3;
+  const auto interval = environment.random.pick_value<Duration>({0s, kSettlingTime});
   ClientProcess& reader = *environment.readers.front();
   const auto opened = co_await reader.open_container({container.get_id(), container.get_name()});
   CO_RETURN_IF_ERROR(opened);
@@ -63,7 +64,7 @@ Task<Status> leak_pins(TestEnvironment& environment, const ContainerClient& cont
       CO_RETURN_IF_ERROR(snapshot);
       snapshots.push_back(*snapshot);
     }
-    co_await environment.controller.sleep_for(kSettlingTime);
+    co_await environment.controller.sleep_for(interval);
   }
   reader.spawn(hold_snapshots(reader.get_node(), std::move(snapshots)));
   reader.restart(CrashKind::kProcess);
