@@ -55,3 +55,13 @@ Both defaults stay.
 The first comparison had one run per setting on a loaded machine. It showed a restart of `scatter` ten times slower with 4 MiB
 chunks; it is now two times, partly because readers share a chunk's overlay. It also blamed thread wake-ups for the slow
 restart of `tiles`. The first cause was that the servers read every byte 2.4 times from the disk.
+
+## A preallocated time axis
+
+A 240 × 512 × 1024 array that is filled one record per epoch got 240 × 32 × 32, as if the records were levels. Reading a
+record cost the servers 30 CPU s/GB, against 1.9 with 1 × 64 × 1024, and writing it 28 against 15.
+
+Splitting all short outer dimensions first would fix that, but by calculation about triples the records of `tiles`. A record
+axis is therefore recognized, by its name or else by a length that exceeds the usual level counts. The array now gets
+1 × 256 × 256, and costs 1.4 against 1.6 to read and 13 against 10 to write (one run each, on a loaded machine). An unnamed
+time axis of up to 150 records before two horizontal dimensions is still taken for levels.

@@ -186,3 +186,22 @@ also changed between them ([aggregation](aggregation.md)).
 | `keys` after | 285 (255-357) | 20.2 (16.1-22.5) | 393 (340-417) |
 | `scatter` before | 1,047 (1,044-1,126) | 5.9 (5.6-6.1) | 230 (175-230) |
 | `scatter` after | 1,161 (1,079-1,235) | 5.1 (4.8-5.4) | 201 (177-220) |
+
+## Scattered restarts and partial overwrites
+
+Server CPU in s/GB on a loaded 32-core machine, with six servers and cold caches.
+
+256 readers of scattered rows each take 1/256 of every chunk, too little for an image, so each repeated the whole overlay.
+
+| | 1 reader | 256 readers |
+|---|---|---|
+| before | 5.8 | 90 |
+| an image at a chunk's fourth read | 5.9; 22 in a disturbed run | 25; 29 |
+| and checksums over 128 bytes of an image, not 1 KiB (16 KiB before) | 14.5, disturbed | 17 |
+
+**Reads after 80 epochs of small overwrites were not improved.** Directly after the last commit they take 9 to 18 disk
+bytes per byte and 4 to 28 times the CPU of a fresh array. Part of that is the compaction that starts with the servers: it
+wrote 100 to 170 MB during the read of 75 MB. Once it has ended, they take 3.7 to 4.1 disk bytes per byte. A chunk's visible
+bytes are then still spread over about 26 extents, since compaction only pursues the space limit and never merges across a
+retained epoch. Removing that needs a copy of each fragmented chunk's newest state, at a cost in both write and space
+amplification; it was not built.

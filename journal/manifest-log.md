@@ -1,0 +1,41 @@
+# The manifest as a log of edits
+
+CPU figures come from a shared 32-core machine under load and vary by a third. Byte counts repeat.
+
+## Problem
+
+Every change rewrote the state of all replicas. With three servers and 256 groups, a one-key commit wrote 17 kB per
+server alone, and 9.2 MB beside 200 idle containers. An empty server had not caught up on 100 containers after 330 s and
+16 GB of writes, since each of its 25,600 transfers rewrote the manifest.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One log, replaced when it is full, as in LevelDB | Not built. One damaged block rolls back all later edits, and the restart then deletes the compacted segments that only those named. A new log also needs space on a full disk. |
+| The same log in both files | Not built: two syncs per update. |
+| Two logs, written alternately; each update appends the previous edit with its own | Chosen. It keeps one write and one sync per update, and damage anywhere still loses at most one. |
+
+A file is preallocated at twice its snapshot, so snapshots add one to two bytes per byte of edits. Protobuf's merge is the
+concatenation of two edits, and the manifests of older releases are logs without edits.
+
+## Each change
+
+| Change | Gain |
+|---|---|
+| the log | 30 commits beside 100 containers: server CPU 6.5 to 0.33 s. The catch-up takes 39 s and 387 MB. Beside 1,000 containers a commit wrote 46 kB, against 21 kB alone. |
+| the revision under a metadata key of its own, apart from the server's 256 groups | 46 to 9 kB beside 1,000 containers, 21 to 14 kB alone. The 9 kB of 1,000 commits include no snapshot. |
+| unchanged containers wait for the end of the writes, instead of being examined every second | their polling, about 30% of the servers' CPU beside 1,000 containers, left the profile |
+| a table of each container's segments, in place of a walk over all replicas' lists | not measured |
+| coordinator snapshots become rarer as the state grows beyond 1 MiB | coordinator CPU beside 1,000 containers from 1.6 to 1.3 times that alone, one run each |
+
+## Wrong guesses
+
+- The manifest was taken for the only cost. With the log alone, 1,000 containers still tripled a commit's CPU.
+- A random nonce in each snapshot was replaced by a hash of the files at the start, which is enough and deterministic.
+- 430 kB per commit, 4 s after 200 containers were filled, looked like a snapshot. It was their idle compaction: after
+  15 s the figure is 13 kB.
+
+## What remains
+
+A snapshot is encoded in one step of the event loop, and a restart reads both files whole.

@@ -1,0 +1,40 @@
+# The memory of reads
+
+## Problem
+
+A read's permit covered its result, and ended when the response was queued. Peak server RSS in MiB, with a budget of 512:
+
+| Load | Before | After | Cause and change |
+|---|---|---|---|
+| 100 readers are paused | 1,213 | 159 to 252 | Send queues were limited per connection only. A permit now lasts until its response is sent. |
+| every second byte of 128 MiB, four readers | 2,842 | 182 | A box of a few bytes expands to two million runs per chunk. It is read in slices of 32,768 runs, under a permit for the work. |
+| a get of a key that was put 3 million times in an epoch | 1,006 | 85 | Lookups and scans held every version. They skip those that the same rank has replaced. |
+| listing 400 values of 1 MiB | 541 | 41 | Each group read a value, and the merge discarded most. Large values are now omitted, and the client gets the ones that it keeps. Server CPU fell from 3.2 to 0.26 s. |
+| whole reads of 4 MiB chunks that were written with a stride of 2 bytes | not run | 309 | The overlay takes a permit once it knows the records. |
+| 12 readers of 64 MiB chunks, after that | not run | 445 | |
+
+## Paused readers
+
+Once responses hold permits, four paused readers can block all others. Dropping their responses is impossible in the
+middle of a frame, so the server closes their connections. Doing so after a fixed time without progress would also close
+congested connections and add load. The short timeout therefore applies only when no read was admitted for that long and
+stalled connections hold most of the memory. Beside 100 paused readers, a new client's first small read took 0.2 s with
+its connection set-up, its first read of 128 MiB 1.4 s, and the next 0.07 s.
+
+Tying the permit to the buffer's lifetime would avoid polling the send queue, but a buffer can outlive its server. It was
+not built.
+
+## Waiting requests
+
+Index lists make requests large too. A server cannot stop reading a connection, which also carries pings and writes, so it
+answers requests beyond a limit with no items. The client tries the other replicas and then backs off; such answers do not
+count towards `unreachable_timeout`.
+
+## A trap
+
+Only a put or a write may supersede an earlier one. If a tombstone could, aggregation would not see what it hides, drop
+it, and revive the older version in another segment.
+
+## What remains
+
+One overlay is not divided. Reading or compacting a 64 MiB chunk that was *written* in runs of one byte needs gigabytes.
