@@ -67,8 +67,8 @@ void ReplicaTable::set_metadata(const std::string& key, std::string value) {
 
 const Replica& ReplicaTable::get_replica(ReplicaId id) const {
   static const Replica kEmptyReplica;
-  const auto position = replicas_.find(id);
-  return position != replicas_.end() ? position->second : kEmptyReplica;
+  const auto position = replica_index_.find({id.container.value, id.group.value});
+  return position != replica_index_.end() ? *position->second : kEmptyReplica;
 }
 
 const InstalledSegments& ReplicaTable::get_segments(ContainerId container) const {
@@ -89,7 +89,10 @@ void ReplicaTable::remove_reference(const Segment& segment) {
 Replica& ReplicaTable::change_replica(ReplicaId id) {
   if (on_replica_change_) on_replica_change_(id);
   Replica& replica = replicas_[id];
-  if (replica.generation == 0) replica.generation = next_generation_++;
+  if (replica.generation == 0) {
+    replica.generation = next_generation_++;
+    replica_index_[{id.container.value, id.group.value}] = &replica;
+  }
   changes_.replicas.try_emplace(id);
   is_dirty_ = true;
   start_persisting();
@@ -164,6 +167,8 @@ void ReplicaTable::drop_replica(ReplicaId id) {
   if (!replicas_.contains(id)) return;
   clear_replica(id);
   replicas_.erase(id);
+  replica_index_.erase({id.container.value, id.group.value});
+  EPOCHSTORE_CHECK(replica_index_.size() == replicas_.size());
 }
 
 void ReplicaTable::check_for_damage(ReplicaId id, uint64_t generation, const Status& status) {

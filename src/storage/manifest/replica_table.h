@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -96,6 +97,8 @@ class ReplicaTable {
   Callback<ReplicaId> on_replica_change_;
   ManifestFile manifest_file_{context_};
   std::map<ReplicaId, Replica> replicas_;
+  // A commit looks up every group of its container several times, among all containers' replicas.
+  boost::unordered_flat_map<std::pair<uint64_t, uint32_t>, const Replica*> replica_index_;
   std::map<ContainerId, InstalledSegments> segments_;
   Metadata metadata_;
   std::unique_ptr<Timer> metadata_timer_;  // Runs while no manifest write covers `metadata_`.

@@ -6,10 +6,10 @@
 
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
-#include "protocol/data/region_slice.h"
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
+#include "storage/read/overlay_memory.h"
 
 namespace epochstore::storage {
 namespace {
@@ -33,17 +33,6 @@ EpochNumber find_newest_epoch(const SegmentList& segments, EpochNumber view_epoc
     newest_epoch = std::max(newest_epoch, std::min(segment->get_max_epoch(), view_epoch));
   }
   return newest_epoch;
-}
-
-// Returns the memory of the overlay's run lists, or 0 if the reader's own estimate, which cannot
-// know how finely the chunk was written, is close enough.
-size_t estimate_excess_overlay_bytes(const KeyVersions& versions, size_t output_bytes) {
-  constexpr size_t kBytesPerRun = 48;
-  constexpr size_t kMaxUncountedBytes = size_t{64} << 10;
-  size_t run_count = 0;
-  for (const Entry& entry : versions.entries) run_count += estimate_run_count(entry.region);
-  const size_t byte_count = std::min(run_count, output_bytes) * kBytesPerRun;
-  return byte_count > std::max(kMaxUncountedBytes, 2 * output_bytes) ? byte_count : 0;
 }
 
 // The versions that one lookup searches.
@@ -153,6 +142,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     CO_RETURN_IF_ERROR(object_versions);
     std::vector<Semaphore::Permit> permits;
     if (const size_t byte_count = estimate_excess_overlay_bytes(newest_versions, output.size())) {
+      if (byte_count > kMaxOverlayBytes) {
+        co_return co_await assemble_halves(object, newest_versions, runs, fill_value, output,
+                                           pattern);
+      }
       permits.push_back(co_await source_.reader.reserve_overlay_memory(0, byte_count));
     }
     ChunkOverlay overlay(*object_versions, epoch_, runs);
@@ -169,6 +162,12 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       older_versions.sort_key = newest_versions.sort_key;
       CO_RETURN_IF_ERROR(co_await add_versions(older_scope_, older_versions));
       if (const size_t byte_count = estimate_excess_overlay_bytes(older_versions, output.size())) {
+        if (byte_count > kMaxOverlayBytes) {
+          permits.clear();
+          if (compressed != nullptr) *compressed = {};
+          co_return co_await assemble_halves(object, newest_versions, runs, fill_value, output,
+                                             pattern);
+        }
         permits.push_back(co_await source_.reader.reserve_overlay_memory(1, byte_count));
       }
       overlay.add_versions(older_versions, add_part);
@@ -183,6 +182,22 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       fill_with_pattern(output, fill_value);
     }
     CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
+    co_return true;
+  }
+
+  Task<Result<bool>> assemble_halves(const ObjectId& object, const KeyVersions& newest_versions,
+                                     const RunList& runs, std::string_view fill_value,
+                                     const Buffer& output, AccessPattern pattern) {
+    const size_t element_bytes = std::max<size_t>(fill_value.size(), 1);
+    size_t offset = 0;
+    for (const RunList& half : split_runs(runs, round_down(output.size() / 2, element_bytes))) {
+      const Buffer data = output.slice(offset, count_bytes(half));
+      offset += data.size();
+      const Result<bool> is_written =
+          co_await assemble_runs(object, newest_versions, half, fill_value, data, pattern);
+      CO_RETURN_IF_ERROR(is_written);
+      if (!*is_written) fill_with_pattern(data, fill_value);
+    }
     co_return true;
   }
 

@@ -123,6 +123,43 @@ TEST(ViewTest, OverlappingBoxesMatchAByteModelWithAnyCacheSize) {
   }
 }
 
+TEST(ViewTest, DividedOverlayOfSingleByteRunsMatchesAModel) {
+  constexpr uint32_t kRunCount = 1'200'000;
+  constexpr uint32_t kReadBytes = 3 * 1'700'001;
+  simulation::Simulation simulation(1);
+  simulation::Random random(1);
+  TestStore store(simulation, "server");
+  std::string expected;
+  while (expected.size() < kReadBytes) expected += "abc";
+  // The finely written record is first in the newest epoch, and then in an older one.
+  EpochNumber epoch = 0;
+  for (const Stride stride : {Stride{kRunCount, 2}, Stride{5000, 501}}) {
+    std::vector<OwnedRecord> records{{RecordKind::kWrite, kObject, "chunk",
+                                      encode_box_region({7, 1}, {&stride, 1}),
+                                      generate_bytes(random, stride.count)}};
+    for (size_t index = 0; index < stride.count; ++index) {
+      expected[7 + index * stride.step] = records[0].payload[index];
+    }
+    const Batch batch = make_batch({kContainer, ++epoch, kReplica.group, {0, 1, 0}}, records);
+    ASSERT_TRUE(store.commit_batches(kReplica, epoch, {batch}).is_ok());
+    const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
+    const Result<Buffer> data =
+        simulation.run_task(view->read_chunk(kObject, "chunk", {{0, kReadBytes}}, "abc"));
+    EXPECT_TRUE(data->view() == expected) << "epoch " << epoch;
+  }
+}
+
+TEST(ViewTest, ManySmallReadsOfOneChunkShareAnImage) {
+  ChunkFixture chunk(1);
+  std::vector<RunList> rows;
+  rows.reserve(kRowCount);
+  for (uint32_t row = 0; row < kRowCount; ++row) rows.push_back(make_box(row, 1, 0, kRowBytes));
+  chunk.commit_regions(rows);
+  for (uint32_t row = 0; row < 4; ++row) chunk.check_reads(1, {rows[row]});
+  EXPECT_EQ(chunk.check_reads(1, rows), 0U);
+  EXPECT_EQ(chunk.store.get_metric("storage_chunk_images_total"), 1);
+}
+
 TEST(ViewTest, NeighbouringBoxesShareOneDiskReadAndThenReleaseIt) {
   ChunkFixture chunk(1);
   chunk.commit_regions({{{0, kChunkBytes}}});
