@@ -28,8 +28,10 @@ TEST_F(ClientFaultsTest, StalledServerIsNotSkippedWhileAnotherIsBusy) {
   cluster_.settings.server_memory_bytes = 1 << 20;
   start_cluster(4);
   const auto writer = open_epoch(1);
-  const auto array =
-      run(writer->require_array("array", {DataType::kUint8, {kArrayBytes}, {10 << 10}}));
+  const auto array = run(writer->require_array("array", {.data_type = DataType::kUint8,
+                                                         .shape = {kArrayBytes},
+                                                         .chunk_shape = {10 << 10},
+                                                         .compression = false}));
   ASSERT_TRUE(array.is_ok());
   const std::string bytes(kArrayBytes, 1);
   const auto write_prefix = [&](size_t byte_count) {
@@ -59,8 +61,10 @@ TEST_F(ClientFaultsTest, SilentRelayIsAbandonedWhileAnotherServerIsBusy) {
   busy_disk.min_latency = busy_disk.max_latency = 3s;
   disconnect_from_client(*server_nodes_[1]);
   const auto writer = open_epoch(1);
-  const auto array =
-      *run(writer->require_array("array", {DataType::kUint8, {kArrayBytes}, {10 << 10}}));
+  const auto array = *run(writer->require_array("array", {.data_type = DataType::kUint8,
+                                                          .shape = {kArrayBytes},
+                                                          .chunk_shape = {10 << 10},
+                                                          .compression = false}));
   const std::string bytes(kArrayBytes, 1);
   const MemoryView source{bytes.data(), bytes.size()};
   TaskScope tasks;

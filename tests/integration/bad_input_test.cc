@@ -1,4 +1,5 @@
 #include <numeric>
+#include <random>
 
 #include "integration/cluster_fixture.h"
 
@@ -129,6 +130,10 @@ TEST_F(BadInputTest, RefusesWrongKey) {
 TEST_F(BadInputTest, AcceptsInputAtTheLimits) {
   // Adjacent keys of the maximum size, which has no longer successor.
   std::vector<KeyValuePair> pairs = {{"", std::string(kMaxValueBytes, 'v')}};
+  // The value keeps its full size, whereas the array is compressed.
+  std::ranges::generate(pairs.front().value, [random = std::mt19937()]() mutable {
+    return static_cast<char>(random());
+  });
   for (int byte = 0; byte < 256; ++byte) {
     pairs.push_back({std::string(kMaxKeyBytes - 1, '\xff') + static_cast<char>(byte), ""});
   }

@@ -149,7 +149,8 @@ TEST_F(LifecycleTest, InterruptedWriteAbortsItsEpoch) {
                      .open_container("test")
                      ->open_epoch(1, {"run"});
   const std::vector<double> values(1 << 20);
-  ArrayWriter array = *epoch.require_array("array", {.shape = {values.size()}});
+  ArrayWriter array =
+      *epoch.require_array("array", {.shape = {values.size()}, .compression = false});
   signal_nodes(Role::kServer, SIGSTOP);
   is_interrupted = true;
   EXPECT_ERROR(array.write(Hyperslab{{0}, {values.size()}}, make_view(values)), kInterrupted, "");
