@@ -42,21 +42,24 @@ def corrupt_every_replica(deployment: Deployment, generator: random.Random) -> C
             f"success of {arguments[:3]}", lambda: deployment.run_cli(*command).returncode == 0
         )
 
-    value = generator.randbytes(3 * PIECE_BYTES // 2).hex()
-    run_command("put", ARCHIVE_CONTAINER, "table", "key", value)
+    # Random bytes do not compress, so the segments contain them verbatim.
+    seed = generator.randbytes(3 * PIECE_BYTES // 2)
+    value = random.Random(seed).randbytes(3 * PIECE_BYTES)
+    (deployment.directory / "input").write_bytes(value)
+    run_command("put", ARCHIVE_CONTAINER, "table", "key", "--input", "input")
     deployment.wait_until_healthy()
     damaged_count = 0
     for server in deployment.list_processes("server"):
         assert server.data_directory
         offset = damaged_count % 3 * PIECE_BYTES
-        damaged_count += flip_bit(server.data_directory, value[offset : offset + 64].encode())
+        damaged_count += flip_bit(server.data_directory, value[offset : offset + 64])
     if damaged_count < 3:
         raise HarnessError(f"the value is on {damaged_count} servers; expected 3")
 
     def check_repair() -> None:
         run_command("verify", ARCHIVE_CONTAINER)
         run_command("get", ARCHIVE_CONTAINER, "table", "key", "-o", "value")
-        if (deployment.directory / "value").read_text() != value:
+        if (deployment.directory / "value").read_bytes() != value:
             raise HarnessError("the repaired value differs from the stored one")
         run_command("put", ARCHIVE_CONTAINER, "table", "key", "")
 
