@@ -16,6 +16,7 @@ Each *.jsonl file below a DIRECTORY holds one process's events, in order:
     name, pin    create_named_snapshot(), and acquire_snapshot() by epoch number
     read         a read through a held snapshot, with its result; `is_borrowed`: without a pin
     audit        the end of a pass over all retained epochs, after the writers have stopped
+    disks_full   from the driver: until disks_freed, two or more servers may be full
 """
 
 import gc
@@ -114,9 +115,19 @@ class HistoryChecker:
             *self.check_audits(),
         ]
 
+    def is_explained_by_full_disks(self, event: Event) -> bool:
+        """Full disks may refuse a pin or a name, but never a read."""
+        full_count, freed_count = (
+            sum(marker["time"] <= event["time"] for marker in self.successes[event_type])
+            for event_type in ("disks_full", "disks_freed")
+        )
+        return event["type"] in ("observe", "pin", "name") and full_count > freed_count
+
     def check_errors(self) -> Iterator[Violation]:
         for event in self.failures:
             if event.get("is_borrowed") and event["status"] == "snapshot_released":
+                continue
+            if event["status"] == "no_space" and self.is_explained_by_full_disks(event):
                 continue
             if event["status"] not in EXPECTED_ERRORS.get(event["type"], ()):
                 promise = SNAPSHOTS if event["type"] == "read" else INTERFACE

@@ -37,9 +37,14 @@ class Process:
     def get_name(self) -> str:
         return f"{self.role}-{self.index}"
 
-    def start(self) -> None:
+    def start(self, config_path: Path | None = None) -> None:
+        """`config_path` replaces the usual config until the next start."""
+        command = [
+            f"--config={config_path}" if config_path and item.startswith("--config=") else item
+            for item in self.command
+        ]
         with (self.log_directory / f"{self.get_name()}.log").open("ab") as log:
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+            self.child = subprocess.Popen(command, stdout=log, stderr=log)
 
     def send_signal(self, signal_number: int) -> None:
         if self.child:
@@ -118,6 +123,18 @@ class Deployment:
 
     def load_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())
+
+    def write_full_disk_config(self) -> Path:
+        path = self.directory / "full_disk.toml"
+        setting = "[settings]\nserver_capacity_bytes = 1\n"
+        # A server that is starting may be reading the file.
+        temporary_path = path.with_suffix(".tmp")
+        temporary_path.write_text(self.config_path.read_text().replace("[settings]\n", setting))
+        return temporary_path.replace(path)
+
+    def record_event(self, event_type: str) -> None:
+        with (self.directory / "history/driver.jsonl").open("a") as history:
+            print(json.dumps({"type": event_type, "time": time.monotonic_ns()}), file=history)
 
     def move_coordinators(self) -> None:
         text = self.config_path.read_text()

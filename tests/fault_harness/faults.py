@@ -47,6 +47,7 @@ PROCESS_FAULTS = [
     ),
     *(Fault("terminate", target) for target in NODE_ROLES),
     Fault("corrupt_disk", "server"),
+    *(Fault("full_disk", target) for target in ("server", "cluster")),
 ]
 RUNNING_DISK_FAULTS = [Fault(action, "server") for action in ("fail_disk", "hang_disk")]
 DISJOINT_CORRUPTION = Fault("flip_disjoint_bits", "cluster")
@@ -103,6 +104,10 @@ class FaultInjector:
         if must_commit or any(map(Fault.loses_disk, faults)):
             deployment.wait_until_healthy()
         self.affected_processes.clear()
+        targets = [fault.target for fault in faults if fault.action == "full_disk"]
+        may_refuse_pins = targets not in ([], ["server"])
+        if may_refuse_pins:
+            deployment.record_event("disks_full")
         repairs = []
         for fault in faults:
             repairs.append(self.inject_fault(fault))
@@ -117,9 +122,29 @@ class FaultInjector:
             time.sleep(self.random.uniform(0, 0.2))
         log_message("  repaired")
         deployment.wait_for_progress()
+        if may_refuse_pins:
+            deployment.wait_until("free space", self.has_free_space)
+            deployment.record_event("disks_freed")
         self.remove_retiring_servers()
         while self.final_checks:
             self.final_checks.pop()()
+
+    def has_free_space(self) -> bool:
+        status = self.deployment.query_cluster("cluster", "status")
+        kinds = {problem["kind"] for problem in status.get("problem_details", [])}
+        return bool(status) and not kinds & {"no_leader", "no_space", "held_epoch_limit"}
+
+    def fill_disks(self, processes: list[Process]) -> Callable[[], None]:
+        """Restarts the servers among `processes` with a capacity below what they store."""
+
+        def restart_servers(config_path: Path | None = None) -> None:
+            for process in processes:
+                if process.role == "server":
+                    process.kill()
+                    process.start(config_path)
+
+        restart_servers(self.deployment.write_full_disk_config())
+        return restart_servers
 
     def remove_retiring_servers(self) -> None:
         """A drain ends only when its groups have three other complete replicas. A destroyed server
@@ -168,6 +193,8 @@ class FaultInjector:
             self.record_fault(fault, " ".join(process.get_name() for process in processes[:8]))
         if processes and fault in RUNNING_DISK_FAULTS:
             return self.fail_running_disk(processes[0], fault)
+        if fault.action == "full_disk":
+            return self.fill_disks(processes)
         for process in processes:
             process.send_signal(SIGNALS.get(fault.action, signal.SIGKILL))
         if fault.action != "pause":

@@ -153,5 +153,15 @@ class CheckHistoryTest(unittest.TestCase):
             self.assertRaises(ValueError, list, load_events([path.parent]))
 
 
+class FullDiskTest(unittest.TestCase):
+    def test_only_pins_are_refused_and_only_while_disks_are_full(self):
+        markers = [{"type": "disks_full", "time": 10}, {"type": "disks_freed", "time": 20}]
+        history = make_history()
+        for label, time, expected_count in [("pin", 15, 0), ("pin", 25, 1), ("get 6", 15, 1)]:
+            refusal = history[label] | {"status": "no_space", "time": time}
+            checker = HistoryChecker([*history.values(), *markers, refusal])
+            self.assertEqual(len(checker.find_violations()), expected_count)
+
+
 if __name__ == "__main__":
     unittest.main()
