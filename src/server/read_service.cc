@@ -177,6 +177,7 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
       co_await admit_request(connection, request.view(), std::move(groups), total_cost);
   CO_RETURN_IF_ERROR(scope);
   Reply reply = co_await read_items(request, *costs, *scope);
+  co_await replies_.wait_for_turn(connection, get_total_size(reply.payload));
   memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
   co_return reply;
 }
@@ -348,6 +349,7 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
         Page<KeyValuePair>{std::move(page->entries), std::move(page->next_start_key)});
   }
   Reply reply = encode_page(merge_key_pages(std::move(pages)), omitted_values, limit);
+  co_await replies_.wait_for_turn(connection, get_total_size(reply.payload));
   memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
   co_return reply;
 }

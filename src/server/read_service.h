@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/read_memory.h"
+#include "server/reply_scheduler.h"
 
 namespace epochstore::server {
 
@@ -53,6 +54,7 @@ class ReadService {
 
   ServerContext& context_;
   ReadMemory memory_;
+  ReplyScheduler replies_{context_};
   size_t request_bytes_ = 0;  // The memory of the unanswered ReadRequests.
 };
 

@@ -47,7 +47,8 @@ class RequestRouter {
   ReadService reads_;
   RepairService repairs_{context_};
   ReplicationService replication_;
-  PingPacer ping_pacer_;
+  // Clients also learn of a failure from the leader, so pings get only 2% of the core.
+  PingPacer ping_pacer_{20 * PingPacer::kPingSpacing};
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
   uint64_t next_connection_id_ = 0;
   std::unique_ptr<Listener> listener_;

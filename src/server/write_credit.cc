@@ -7,9 +7,6 @@ namespace {
 constexpr size_t kGrantsPerWindow = 6;
 // Smaller frames cost more CPU per byte.
 constexpr size_t kMinGrantBytes = size_t{16} << 10;
-// A grant that takes this many times its expected latency is held up by its sender or by a
-// retransmission timeout, and not by this link.
-constexpr size_t kOverdueLatencyFactor = 3;
 // Above the size of pings and credit requests.
 constexpr uint64_t kMinProgressBytes = 1024;
 
@@ -21,15 +18,16 @@ Completion<std::optional<size_t>> WriteCredit::acquire_credit(const InboundConne
   if (queue_.empty()) {
     if (const std::optional<size_t> byte_count = choose_grant_bytes(min_bytes, max_bytes)) {
       add_grant(connection, *byte_count);
+      update_backlog();
       completion.make_callback()(byte_count);
       return completion;
     }
-    backlog_start_time_ = context_.runtime.get_time();
   }
   context_.increment_metric("write_credit_waits_total");
   waiters_[{connection.id, next_ticket_}] = {&connection, min_bytes, max_bytes,
                                              completion.make_callback()};
   queue_[next_ticket_++] = connection.id;
+  update_backlog();
   if (window_ != nullptr && !overdue_timer_) start_overdue_timer();
   return completion;
 }
@@ -59,7 +57,6 @@ void WriteCredit::remove_connection(uint64_t connection_id) {
        waiter != waiters_.end() && waiter->first.first == connection_id;
        waiter = waiters_.erase(waiter)) {
     queue_.erase(waiter->first.second);
-    if (queue_.empty()) backlog_time_ += context_.runtime.get_time() - backlog_start_time_;
     callbacks.push_back(std::move(waiter->second.on_result));
   }
   for (auto& on_result : callbacks) on_result(std::nullopt);
@@ -71,13 +68,13 @@ void WriteCredit::admit_waiters() {
     const auto [ticket, connection_id] = *queue_.begin();
     const auto entry = waiters_.find({connection_id, ticket});
     const auto byte_count = choose_grant_bytes(entry->second.min_bytes, entry->second.max_bytes);
-    if (!byte_count) return;
+    if (!byte_count) break;
     Waiter waiter = std::move(waiters_.extract(entry).mapped());
     queue_.erase(queue_.begin());
-    if (queue_.empty()) backlog_time_ += context_.runtime.get_time() - backlog_start_time_;
     add_grant(*waiter.connection, *byte_count);
     waiter.on_result(byte_count);
   }
+  update_backlog();
 }
 
 void WriteCredit::expire_grants() {
@@ -103,8 +100,20 @@ void WriteCredit::expire_grants() {
 }
 
 Duration WriteCredit::get_backlog_time() const {
-  return queue_.empty() ? backlog_time_
-                        : backlog_time_ + (context_.runtime.get_time() - backlog_start_time_);
+  const Time now = context_.runtime.get_time();
+  return backlog_time_ + (now - backlog_start_time_.value_or(now));
+}
+
+// A few senders never wait for credit, since each asks again only after its last frame. Their
+// backlog shows as bytes in transit, which a link with spare capacity would deliver at once.
+void WriteCredit::update_backlog() {
+  const bool has_backlog =
+      !queue_.empty() || (window_ != nullptr &&
+                          transit_bytes_ >= std::min(window_->get_bytes(), kWriteCreditBytes) / 4);
+  if (has_backlog == backlog_start_time_.has_value()) return;
+  backlog_time_ = get_backlog_time();
+  backlog_start_time_.reset();
+  if (has_backlog) backlog_start_time_ = context_.runtime.get_time();
 }
 
 std::optional<size_t> WriteCredit::choose_grant_bytes(size_t min_bytes, size_t max_bytes) const {
@@ -135,12 +144,9 @@ void WriteCredit::add_grant(const InboundConnection& connection, size_t byte_cou
            .received_bytes = connection.channel->get_received_bytes()};
   granted_bytes_ += byte_count;
   if (window_ == nullptr) return;
-  // Batches larger than the window are transferred two at a time, so that their pauses overlap.
-  const size_t half_window_bytes = (window_->get_bytes() + 1) / 2;
-  grant.window_bytes = std::min(byte_count, half_window_bytes);
+  grant.window_bytes = window_->get_charged_bytes(byte_count);
   transit_bytes_ += grant.window_bytes;
-  grant.due_time = now + Duration(kOverdueLatencyFactor * window_->get_expected_latency() *
-                                  byte_count / grant.window_bytes);
+  grant.due_time = now + window_->get_overdue_latency(byte_count);
 }
 
 WriteCredit::Grants::iterator WriteCredit::find_oldest_grant(uint64_t connection_id) {

@@ -33,7 +33,7 @@ class WriteCredit {
   // Called every heartbeat_interval.
   void expire_grants();
 
-  // The total time during which a request has been waiting.
+  // The total time during which senders have offered more than the server accepted.
   Duration get_backlog_time() const;
 
  private:
@@ -63,6 +63,7 @@ class WriteCredit {
   // Returns the bytes that the connection's credit did not cover.
   size_t subtract_credit(uint64_t connection_id, size_t byte_count);
   void reduce_grant(Grants::iterator entry, size_t byte_count);
+  void update_backlog();
   void start_overdue_timer();
   void release_overdue_grants();
 
@@ -77,8 +78,8 @@ class WriteCredit {
   // The granted bytes that count against the window. Credit without a window adds none.
   size_t& transit_bytes_ = context_.credit_transit_bytes;
   std::unique_ptr<Timer> overdue_timer_;
-  Duration backlog_time_{};  // Until the queue was last empty.
-  Time backlog_start_time_;
+  Duration backlog_time_{};  // Before `backlog_start_time_`.
+  std::optional<Time> backlog_start_time_;
 };
 
 }  // namespace epochstore::server

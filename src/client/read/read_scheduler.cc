@@ -28,6 +28,8 @@ constexpr size_t kItemOverheadBytes = 1024;
 constexpr int kHedgeLatencyFactor = 4;
 constexpr double kHedgeFraction = 0.05;
 constexpr double kMaxHedgeBudget = 10;
+// A larger request counts as several, so that the fraction also holds for bytes.
+constexpr double kHedgeUnitBytes = 64 << 10;
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
 
@@ -76,6 +78,7 @@ struct ReadScheduler::Request {
   Items items;
   Time send_time;
   std::unique_ptr<Timer> hedge_timer;
+  double hedge_cost = 0;
 };
 
 Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
@@ -218,8 +221,10 @@ void ReadScheduler::send_request(ServerId server, Items items) {
     entry.set_group(item->request.group.value);
     entry.set_key(item->request.key);
     entry.set_region(item->request.region);
+    request->hedge_cost += static_cast<double>(item->get_cost()) / kHedgeUnitBytes;
   }
-  hedge_budget_ = std::min(kMaxHedgeBudget, hedge_budget_ + kHedgeFraction);
+  request->hedge_cost = std::clamp(request->hedge_cost, 1.0, kMaxHedgeBudget);
+  hedge_budget_ = std::min(kMaxHedgeBudget, hedge_budget_ + kHedgeFraction * request->hedge_cost);
   start_hedge_timer(*request, get_hedge_delay());
   runtime_.get_metrics().increment("client_read_requests_total");
   links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
@@ -236,13 +241,17 @@ Duration ReadScheduler::get_hedge_delay() const {
 void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
   delay = std::min(delay, Duration(settings_.suspect_timeout) / 4);
   request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
-    const Duration age = runtime_.get_time() - request.send_time;
-    if (!links_.get_link(request.server).is_bypassed() && age < settings_.lag_timeout) {
-      if (hedge_budget_ < 1 || age < get_hedge_delay()) {
+    const Time now = runtime_.get_time();
+    const Duration age = now - request.send_time;
+    // A server that answers earlier requests is not stuck, however long its queue is.
+    const Time progress_time = std::max(request.send_time, response_times_[request.server]);
+    if (!links_.get_link(request.server).is_bypassed() &&
+        now - progress_time < settings_.lag_timeout) {
+      if (hedge_budget_ < request.hedge_cost || age < get_hedge_delay()) {
         start_hedge_timer(request, 2 * delay);
         return;
       }
-      --hedge_budget_;
+      hedge_budget_ -= request.hedge_cost;
     }
     runtime_.get_metrics().increment("client_read_hedges_total");
     dispatch_items(request.items);
@@ -265,6 +274,7 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     const Duration latency = std::min(
         {now - request.send_time, 2 * get_hedge_delay(), Duration(settings_.suspect_timeout)});
     average_latency_ += (latency - average_latency_) / 16;
+    response_times_[request.server] = now;
     monitor_.observe_map_version(response->message.read_response().map_version());
     dispatch_items(accept_results(request, *response));
   } else {

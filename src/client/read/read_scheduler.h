@@ -92,6 +92,7 @@ class ReadScheduler {
   std::deque<ItemPointer> waiting_items_;
   size_t admitted_bytes_ = 0;
   Duration average_latency_{};
+  std::map<ServerId, Time> response_times_;  // The last of each server.
   double hedge_budget_ = 1;
   Items retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.

@@ -56,7 +56,6 @@ void ServerLink::handle_close(Status reason) {
   // wrong key or version itself, and counts as down.
   const Status error =
       make_error(ErrorCode::kUnavailable, "server {}: {}", server_, reason.message());
-  last_error_ = error;
   const Duration delay =
       settings_.heartbeat_interval * std::min(failure_count_, kMaxProbeIntervals);
   ++failure_count_;

@@ -30,8 +30,6 @@ class ServerLink {
   bool has_failed() const { return is_down() || monitor_.is_suspected(server_); }
   // Failed, or silent for suspect_timeout.
   bool is_bypassed() const;
-  // Why the last connection ended.
-  const Status& get_last_error() const { return last_error_; }
 
  private:
   // One failure can be the eviction of an idle connection.
@@ -52,7 +50,6 @@ class ServerLink {
   std::map<uint64_t, Callback<Response>> calls_;
   uint64_t next_call_id_ = 0;
   uint32_t failure_count_ = 0;  // Since the last response.
-  Status last_error_;
   std::unique_ptr<Timer> probe_timer_;
   std::unique_ptr<Timer> silence_timer_;
 };

@@ -461,11 +461,6 @@ void BatchSender::handle_tick() {
     ServerQueue& queue = queues_[index];
     queue.batches.insert(queue.batches.begin(), queue.retries.begin(), queue.retries.end());
     queue.retries.clear();
-    if (queue.batches.empty()) continue;
-    const ServerLink& link = links_.get_link(server);
-    if (link.is_down() && !is_retryable(link.get_last_error().code())) {
-      fail_queued(server, link.get_last_error());
-    }
     send_queued(server);
   }
   if (!pending_.empty()) start_tick_timer();

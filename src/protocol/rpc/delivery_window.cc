@@ -20,6 +20,7 @@ void DeliveryWindow::record_delivery(Time now, size_t byte_count, Duration laten
   // Only a part of a long transfer arrived in this interval.
   bytes_per_second_[interval_index_] +=
       static_cast<double>(byte_count) / convert_to_seconds(std::max(latency, get_interval()));
+  update_bytes();
 }
 
 // Transfers that were in flight together count once.
@@ -28,11 +29,12 @@ void DeliveryWindow::record_loss(Time now, Time start_time) {
   loss_time_ = now;
   jitter_gain_ = 1;
   target_delay_ = std::max(target_delay_ * 2 / 3, kMinTargetDelay);
+  update_bytes();
 }
 
-size_t DeliveryWindow::get_bytes() const {
+void DeliveryWindow::update_bytes() {
   const auto delay = std::chrono::duration_cast<Duration>(jitter_gain_ * target_delay_);
-  return std::max(kMinBytes, compute_bytes(kRoundTripCount * base_latency_ + delay));
+  byte_count_ = std::max(kMinBytes, compute_bytes(kRoundTripCount * base_latency_ + delay));
 }
 
 size_t DeliveryWindow::compute_bytes(Duration latency) const {

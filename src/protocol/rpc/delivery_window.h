@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "runtime/runtime.h"
@@ -23,7 +24,18 @@ class DeliveryWindow {
   // A transfer that was permitted at `start_time` lost a packet.
   void record_loss(Time now, Time start_time);
 
-  size_t get_bytes() const;
+  size_t get_bytes() const { return byte_count_; }
+  // What a transfer occupies of the window. Larger ones than that run two at a time, so that their
+  // pauses overlap.
+  size_t get_charged_bytes(size_t byte_count) const {
+    return std::min(byte_count, (byte_count_ + 1) / 2);
+  }
+  // A transfer that takes longer is held up by its peer or by a retransmission timeout, and not by
+  // this link, so it no longer occupies the window. `byte_count` is positive.
+  Duration get_overdue_latency(size_t byte_count) const {
+    return kOverdueLatencyFactor * get_expected_latency() * byte_count /
+           get_charged_bytes(byte_count);
+  }
   // The latency of a transfer behind a full window, if no packet is lost.
   Duration get_expected_latency() const { return kRoundTripCount * base_latency_ + kTargetDelay; }
 
@@ -37,13 +49,16 @@ class DeliveryWindow {
   static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(120);
   // The target delay grows by this fraction in each interval, so it doubles in about 2 s.
   static constexpr int kTargetGrowthDivisor = 64;
+  static constexpr int kOverdueLatencyFactor = 3;
   static constexpr double kMaxJitterGain = 4;
   static constexpr double kJitterGainStep = 1.5;
 
   Duration get_interval() const { return kLatenciesPerInterval * get_expected_latency(); }
   size_t compute_bytes(Duration latency) const;
   void start_interval(Time now);
+  void update_bytes();
 
+  size_t byte_count_ = kMinBytes;
   std::array<double, kIntervalCount> bytes_per_second_{};
   size_t interval_index_ = 0;
   Time interval_end_time_ = Time::min();
