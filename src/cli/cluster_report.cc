@@ -32,6 +32,7 @@ std::optional<double> estimate_rebuild_seconds(const wire::ClusterStatus& status
 void add_server_fields(const wire::ClusterStatus::Server& server, Json& record) {
   record["failure_domain"] = server.entry().failure_domain();
   record["is_draining"] = server.entry().state() == wire::ServerEntry::DRAINING;
+  record["is_slow"] = server.is_slow();
   record["group_count"] = server.group_count();
   record["incomplete_group_count"] = server.incomplete_group_count();
   record["used_bytes"] = server.used_bytes();
@@ -116,6 +117,7 @@ std::string format_node_table(const Json& nodes, bool include_all_nodes) {
   Json rows = Json::array();
   for (Json node : nodes) {
     const bool is_draining = node.value("is_draining", false);
+    if (node.value("is_slow", false) && node["state"] == "up") node["state"] = "slow";
     const bool is_normal = node["role"] == "server" && node["state"] == "up" && !is_draining &&
                            node.value("incomplete_group_count", 0) == 0;
     if (is_normal && !include_all_nodes && nodes.size() > kMaxFullListingNodeCount) continue;

@@ -123,6 +123,29 @@ TEST_F(WriteServiceTest, CreditOfAPausedClientIsReclaimed) {
             ErrorCode::kLimitExceeded);
 }
 
+TEST_F(WriteServiceTest, PartialGrantCoversTheMinimum) {
+  wire::Message request = make_credit_request(kWriteCreditBytes);
+  request.mutable_write_credit()->set_min_byte_count(kWriteCreditBytes / 2);
+  EXPECT_EQ(call_server(0, request)->message.write_credit_response().byte_count(),
+            kWriteCreditBytes / 2);
+  request.mutable_write_credit()->set_min_byte_count(kWriteCreditBytes + 1);
+  EXPECT_EQ(call_server(0, request).status().code(), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(WriteServiceTest, WritersShareTheBytesThatNeedNoCredit) {
+  std::vector<std::unique_ptr<Channel>> channels(1000);
+  const Batch batch = make_put(1, "key", "value");
+  size_t total_bytes = 0;
+  for (auto& channel : channels) {
+    channel = connect_client(0);
+    const Response response =
+        simulation.run_task(start_call(*channel, make_write(), {batch.bytes}));
+    total_bytes += response->message.write_response().max_uncredited_bytes();
+  }
+  EXPECT_GT(total_bytes, kUncreditedWriteBytes);
+  EXPECT_LT(total_bytes, 20 * kUncreditedWriteBytes);
+}
+
 TEST_F(WriteServiceTest, SlowDiskDelaysCreditAndUncreditedAcknowledgements) {
   auto& disk_options = get_node(0).get_disk().get_options();
   disk_options.min_latency = disk_options.max_latency = 2s;

@@ -1,0 +1,2 @@
+epochstore_add_module(flow_control DEPENDS epochstore_simulated_runtime epochstore_client
+                      epochstore_server epochstore_coordinator)

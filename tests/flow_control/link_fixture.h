@@ -1,0 +1,226 @@
+// Production nodes with default settings on rate-limited links. All durations are simulated.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "client/client_core.h"
+#include "coordinator/coordinator.h"
+#include "server/server.h"
+#include "simulated_runtime/simulation.h"
+
+namespace epochstore::client {
+
+inline constexpr uint64_t kDeepQueueBytes = 20'000'000;
+inline constexpr uint64_t kShallowQueueBytes = 100'000;
+
+struct LinkShape {
+  std::string name;
+  uint32_t server_count = 6;
+  uint32_t writer_count = 24;
+  uint32_t writer_host_count = 3;
+  uint64_t server_mbit = 100;
+  uint64_t writer_host_mbit = 100'000;
+  uint64_t queue_bytes = kDeepQueueBytes;
+  uint32_t slow_server_count = 0;  // Their links have a quarter of the rate.
+  uint64_t epoch_bytes = 75'000'000;
+  uint64_t chunk_bytes = 16'000;
+  size_t write_buffer_bytes = CoreOptions().write_buffer_bytes;
+};
+
+struct CheckpointResult {
+  double seconds = 0;
+  // The time that the busiest link needs for three copies of the payload, over `seconds`.
+  double link_share = 0;
+  uint32_t min_copy_count = 0;
+};
+
+class LinkFixture : public testing::Test {
+ protected:
+  using Nodes = std::vector<simulation::SimulatedNode*>;
+
+  void start_cluster(const LinkShape& shape) {
+    shape_ = shape;
+    rank_bytes_ = round_up(shape.epoch_bytes / shape.writer_count, shape.chunk_bytes);
+    cluster_.group_count = 10 * shape.server_count;
+    for (uint32_t index = 0; index < 3; ++index) {
+      add_node(coordinator_nodes_, "coordinator", make_link(1000));
+      cluster_.coordinator_addresses.push_back(coordinator_nodes_.back()->get_name());
+    }
+    for (uint32_t index = 0; index < shape.server_count; ++index) {
+      const uint64_t divisor = index < shape.slow_server_count ? 4 : 1;
+      add_node(server_nodes_, "server", make_link(shape.server_mbit / divisor, shape.queue_bytes));
+      const std::string& name = server_nodes_.back()->get_name();
+      cluster_.initial_servers.push_back({name, name});
+    }
+    for (uint32_t index = 0; auto* const node : coordinator_nodes_) {
+      coordinators_.push_back(*simulation_.run_task(coordinator::Coordinator::start(
+          *node, node->get_disk(), {cluster_, index++, node->get_name()})));
+    }
+    for (uint32_t index = 0; auto* const node : server_nodes_) {
+      servers_.push_back(*simulation_.run_task(server::Server::start(
+          *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()})));
+    }
+    start_clients();
+  }
+
+  CheckpointResult run_checkpoint() {
+    const std::vector<double> initial_bytes = list_server_metric("client_write_bytes_total");
+    ++epoch_;
+    CheckpointResult result{.seconds = run_on_all_ranks(&LinkFixture::commit_rank)};
+    result.min_copy_count = min_copy_count_;
+    double link_seconds = 3.0 * static_cast<double>(get_array_bytes()) /
+                          convert_to_rate(shape_.writer_host_count * shape_.writer_host_mbit);
+    for (size_t index = 0; const double bytes : list_server_metric("client_write_bytes_total")) {
+      link_seconds = std::max(
+          link_seconds, (bytes - initial_bytes[index++]) / convert_to_rate(shape_.server_mbit));
+    }
+    result.link_share = link_seconds / result.seconds;
+    return result;
+  }
+
+  // Every writer reads another rank's part. Returns the seconds.
+  double run_restart() { return run_on_all_ranks(&LinkFixture::read_rank); }
+
+  // Reads 64 KiB of the last checkpoint 20 times a second, until the test ends.
+  void start_reader() { tasks_.spawn(read_repeatedly()); }
+
+  double get_read_seconds(double quantile) {
+    std::ranges::sort(read_seconds_);
+    return read_seconds_.at(
+        static_cast<size_t>(quantile * static_cast<double>(read_seconds_.size() - 1)));
+  }
+
+  static double convert_to_rate(uint64_t mbit) { return 125'000.0 * static_cast<double>(mbit); }
+  uint64_t get_array_bytes() const { return shape_.writer_count * rank_bytes_; }
+  double sum_metric(const std::string& name) { return simulation_.sum_metrics()[name]; }
+
+  simulation::Simulation simulation_{1};
+  ClusterDefinition cluster_;
+  Nodes coordinator_nodes_;
+  Nodes server_nodes_;
+  Nodes client_nodes_;  // The writers, and then the reader.
+
+ private:
+  static std::shared_ptr<simulation::SimulatedLink> make_link(
+      uint64_t mbit, uint64_t queue_bytes = kDeepQueueBytes) {
+    return std::make_shared<simulation::SimulatedLink>(
+        simulation::LinkOptions{static_cast<uint64_t>(convert_to_rate(mbit)), queue_bytes});
+  }
+
+  void add_node(Nodes& nodes, std::string_view role,
+                std::shared_ptr<simulation::SimulatedLink> link) {
+    nodes.push_back(&simulation_.add_node(fmt::format("{}-{}:1", role, nodes.size())));
+    nodes.back()->attach_link(std::move(link));
+  }
+
+  void start_clients() {
+    std::vector<std::shared_ptr<simulation::SimulatedLink>> links(shape_.writer_host_count);
+    for (auto& link : links) link = make_link(shape_.writer_host_mbit);
+    for (uint32_t index = 0; index <= shape_.writer_count; ++index) {
+      add_node(client_nodes_, "client",
+               index == shape_.writer_count ? make_link(1000) : links[index % links.size()]);
+      ClientCore& core =
+          cores_.emplace_back(*client_nodes_.back(), cluster_,
+                              CoreOptions{.write_buffer_bytes = shape_.write_buffer_bytes});
+      containers_.push_back(*simulation_.run_task(index == 0 ? core.create_container("test")
+                                                             : core.open_container("test")));
+    }
+    simulation_.run_for(std::chrono::seconds(2));
+  }
+
+  std::vector<double> list_server_metric(std::string_view name) {
+    std::vector<double> values;
+    values.reserve(server_nodes_.size());
+    for (auto* const node : server_nodes_) values.push_back(node->get_metrics().get_series(name));
+    return values;
+  }
+
+  double get_seconds() const {
+    return std::chrono::duration<double>(simulation_.get_elapsed()).count();
+  }
+
+  double run_on_all_ranks(Task<Status> (LinkFixture::*step)(uint32_t)) {
+    const double start_seconds = get_seconds();
+    std::vector<Task<Status>> ranks;
+    ranks.reserve(shape_.writer_count);
+    for (uint32_t rank = 0; rank < shape_.writer_count; ++rank) {
+      ranks.push_back((this->*step)(rank));
+    }
+    for (const Status& status : simulation_.run_task(wait_for_all(std::move(ranks)))) {
+      EXPECT_EQ(status.to_string(), "ok");
+    }
+    return get_seconds() - start_seconds;
+  }
+
+  Task<Status> commit_rank(uint32_t rank) {
+    const EpochOptions options{"run", rank, shape_.writer_count};
+    const auto writer = co_await containers_[rank].open_epoch(epoch_, options);
+    CO_RETURN_IF_ERROR(writer);
+    const ArraySpec spec{DataType::kUint8, {get_array_bytes()}, {shape_.chunk_bytes}};
+    const auto array = co_await (*writer)->require_array("array", spec);
+    CO_RETURN_IF_ERROR(array);
+    const Selection selection = Hyperslab{{rank * rank_bytes_}, {rank_bytes_}};
+    const MemoryView source{get_payload(epoch_).data(), rank_bytes_};
+    CO_RETURN_IF_ERROR(co_await (*writer)->write(**array, selection, source));
+    const auto commit = co_await (*writer)->commit();
+    if (commit.is_ok()) min_copy_count_ = commit->min_copy_count;
+    co_return commit.status();
+  }
+
+  // What every rank writes in `epoch`; incompressible.
+  const std::string& get_payload(EpochNumber epoch) {
+    std::string& payload = payloads_[epoch];
+    while (payload.size() < rank_bytes_) {
+      payload.push_back(static_cast<char>(client_nodes_.back()->generate_random()));
+    }
+    return payload;
+  }
+
+  Task<Status> verify_prefix(const SnapshotReader& snapshot, const ReadableObject& array,
+                             uint32_t rank, uint64_t byte_count) {
+    std::string bytes(byte_count, '\0');
+    const Selection selection = Hyperslab{{rank * rank_bytes_}, {byte_count}};
+    const MutableMemoryView destination{bytes.data(), bytes.size()};
+    CO_RETURN_IF_ERROR(co_await snapshot.read(array, selection, destination));
+    EXPECT_TRUE(get_payload(snapshot.get_epoch()).starts_with(bytes));
+    co_return Status();
+  }
+
+  Task<Status> read_rank(uint32_t rank) {
+    const auto snapshot = co_await containers_[rank].acquire_snapshot({});
+    CO_RETURN_IF_ERROR(snapshot);
+    const auto array = co_await (*snapshot)->open_array("array");
+    CO_RETURN_IF_ERROR(array);
+    co_return co_await verify_prefix(**snapshot, *array, (rank + 1) % shape_.writer_count,
+                                     rank_bytes_);
+  }
+
+  Task<> read_repeatedly() {
+    const auto snapshot = *co_await containers_.back().acquire_snapshot({});
+    const ReadableObject array = *co_await snapshot->open_array("array");
+    for (uint32_t rank = 0;; rank = (rank + 1) % shape_.writer_count) {
+      const double start_seconds = get_seconds();
+      const Status status =
+          co_await verify_prefix(*snapshot, array, rank, std::min<uint64_t>(rank_bytes_, 64 << 10));
+      EXPECT_EQ(status.to_string(), "ok");
+      read_seconds_.push_back(get_seconds() - start_seconds);
+      co_await client_nodes_.back()->sleep_for(std::chrono::milliseconds(50));
+    }
+  }
+
+  LinkShape shape_;
+  uint64_t rank_bytes_ = 0;
+  std::vector<std::unique_ptr<coordinator::Coordinator>> coordinators_;
+  std::vector<std::unique_ptr<server::Server>> servers_;
+  std::deque<ClientCore> cores_;
+  std::vector<ContainerClient> containers_;
+  std::map<EpochNumber, std::string> payloads_;
+  EpochNumber epoch_ = 0;
+  uint32_t min_copy_count_ = 0;
+  std::vector<double> read_seconds_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::client
