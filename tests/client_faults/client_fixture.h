@@ -17,7 +17,11 @@ using simulation::SimulatedNode;
 
 inline constexpr size_t kWriteBufferBytes = size_t{256} << 10;
 inline constexpr size_t kArrayBytes = size_t{8} << 20;
-inline const ArraySpec kSpec{DataType::kUint8, {kArrayBytes}, {64 << 10}};
+// Compressed, the constant test data would fill no buffer, link or disk.
+inline const ArraySpec kSpec{.data_type = DataType::kUint8,
+                             .shape = {kArrayBytes},
+                             .chunk_shape = {64 << 10},
+                             .compression = false};
 inline const Selection kEverything = Hyperslab{{0}, {kArrayBytes}};
 
 // One client core and production nodes in the simulator.

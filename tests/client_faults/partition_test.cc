@@ -74,8 +74,10 @@ class PartitionTest : public testing::Test {
     const EpochOptions options{"run", rank, shape_.writer_count};
     const auto writer = co_await containers_[rank].open_epoch(epoch_, options);
     CO_RETURN_IF_ERROR(writer);
-    const ArraySpec spec{
-        DataType::kUint8, {shape_.writer_count * byte_count}, {shape_.chunk_bytes}};
+    const ArraySpec spec{.data_type = DataType::kUint8,
+                         .shape = {shape_.writer_count * byte_count},
+                         .chunk_shape = {shape_.chunk_bytes},
+                         .compression = false};
     const auto array = co_await (*writer)->require_array("array", spec);
     CO_RETURN_IF_ERROR(array);
     const std::string bytes(byte_count, static_cast<char>(epoch_));

@@ -179,7 +179,10 @@ class ScaleScenario {
     const uint64_t byte_count = options_.rank_bytes;
     if (byte_count == 0) co_return Status();
     client::RankWriter& writer = *ranks_[rank].writer;
-    const ArraySpec spec{DataType::kUint8, {ranks_.size() * byte_count}, {byte_count}};
+    const ArraySpec spec{.data_type = DataType::kUint8,
+                         .shape = {ranks_.size() * byte_count},
+                         .chunk_shape = {byte_count},
+                         .compression = false};
     const auto array = co_await writer.require_array("temperature", spec);
     CO_RETURN_IF_ERROR(array);
     std::string bytes(byte_count, 0);
