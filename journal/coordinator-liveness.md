@@ -4,6 +4,8 @@ All three were known from reading the code. None gave a wrong answer.
 
 ## A leader that reaches only its peers
 
+[Relaying](control-plane.md) has since replaced the handover of this section.
+
 Raft is content with a quorum, so such a leader stayed, and followers redirected every server and client to it.
 
 | Option (the first two only reasoned about) | Why not |

@@ -170,7 +170,6 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
       encoded.mutable_vote()->set_last_index(message.request_vote.last_log_index);
       encoded.mutable_vote()->set_last_term(message.request_vote.last_log_term);
       encoded.mutable_vote()->set_is_pre_vote(message.request_vote.pre_vote);
-      encoded.mutable_vote()->set_is_handover(message.request_vote.disrupt_leader);
       break;
     case RAFT_REQUEST_VOTE_RESULT: {
       const raft_request_vote_result& result = message.request_vote_result;
@@ -233,7 +232,7 @@ void RaftCore::receive_message(VoterMessage message) {
                               decoded.server_id,
                               message.vote().last_index(),
                               message.vote().last_term(),
-                              message.vote().is_handover() || has_lost_leader(message.sender()),
+                              message.vote().is_forced() || has_lost_leader(message.sender()),
                               message.vote().is_pre_vote()};
       break;
     case VoterMessage::kVoteResult:
@@ -242,13 +241,6 @@ void RaftCore::receive_message(VoterMessage message) {
       decoded.request_vote_result = {kVoteVersion, message.term(),
                                      message.vote_result().is_granted(),
                                      message.vote_result().is_pre_vote()};
-      break;
-    case VoterMessage::kHandover:
-      if (message.term() != state_.term) return;
-      decoded.type = RAFT_TIMEOUT_NOW;
-      decoded.timeout_now = {.term = message.term(),
-                             .last_log_index = message.handover().last_index(),
-                             .last_log_term = message.handover().last_term()};
       break;
     case VoterMessage::kSnapshot:
       if (message.snapshot().index() == 0 || message.snapshot().term() == 0) return;
@@ -264,8 +256,6 @@ void RaftCore::receive_message(VoterMessage message) {
   }
   run_step(event, &message);
 
-  // The library would let a successor that loses its election depose leaders for ever.
-  if (raft_->state == RAFT_CANDIDATE) raft_->candidate_state.disrupt_leader = false;
   if (was_leader && message.has_append_result() && raft_->state == RAFT_FOLLOWER) {
     expire_election_timeout();
   }
@@ -279,7 +269,7 @@ void RaftCore::raise_term(uint64_t term, uint32_t sender) {
   VoterMessage request;
   request.set_sender(sender);
   request.set_term(term);
-  request.mutable_vote()->set_is_handover(true);
+  request.mutable_vote()->set_is_forced(true);
   receive_message(std::move(request));
   EPOCHSTORE_CHECK(state_.term == term && state_.voted_for == 0 && raft_->state == RAFT_FOLLOWER);
   output_.messages.resize(message_count);

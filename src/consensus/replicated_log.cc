@@ -74,18 +74,9 @@ class RaftLog final : public ReplicatedLog {
       send_snapshot_part(message);
     } else if (message.has_snapshot_part()) {
       receive_snapshot_part(message);
-    } else if (!is_vote_for_incomplete_log(message) && !(recovery_ && message.has_handover())) {
+    } else if (!is_vote_for_incomplete_log(message)) {
       deliver_to_core(std::move(message));
     }
-  }
-
-  void hand_over_leadership(uint32_t voter) override {
-    if (!is_leading(announced_term_) || voter >= options_.voter_count) return;
-    VoterMessage message;
-    message.set_term(state_.term);
-    message.mutable_handover()->set_last_index(state_.get_position().index);
-    message.mutable_handover()->set_last_term(state_.get_position().term);
-    enqueue_message({voter, std::move(message)});
   }
 
   bool is_empty() const override { return state_.get_position() == kInitialPosition; }

@@ -53,9 +53,6 @@ class ReplicatedLog {
   // Only between change_leadership(true) and change_leadership(false). `command` is not empty.
   virtual void submit_command(std::string command) = 0;
   virtual void receive_message(std::string_view message) = 0;
-  // Asks `voter` to start an election. No effect unless this voter leads and that one has its
-  // whole log, so the caller repeats it.
-  virtual void hand_over_leadership(uint32_t voter) = 0;
 
   // Whether this voter has never stored an entry or a snapshot.
   virtual bool is_empty() const = 0;

@@ -123,8 +123,10 @@ void run_fault_schedule(uint64_t seed, Metrics::Values& totals) {
   for (int step = 0; step < 300; ++step) {
     if (random.generate_bool(fault_probability)) faults.inject_fault();
     if (Voter* leader = group.find_leader();
-        leader && random.generate_bool(fault_probability / 10)) {
-      leader->get_log().hand_over_leadership(group.get_voter(leader->get_index() + 1).get_index());
+        leader && random.generate_bool(fault_probability / 10) && !leader->get_node().is_paused()) {
+      leader->get_node().pause();  // Forces an election.
+      group.simulation.run_for(2 * group.options.election_timeout);
+      leader->get_node().resume();
     }
     group.submit_to_leaders();
     group.simulation.run_for(
@@ -255,18 +257,6 @@ TEST(ReplicatedLogTest, SlowSnapshotTransferEndsWhileCommandsCommit) {
   const uint64_t committed_index = group.get_committed_index();
   submit_commands(300);
   EXPECT_GT(follower.get_applied_index(), committed_index);
-}
-
-TEST(ReplicatedLogTest, HandoverElectsTheNamedVoterWithinAnElectionTimeout) {
-  VoterGroup group(1, {.voter_count = 5});
-  ASSERT_TRUE(group.wait_for_convergence());
-  for (const uint32_t offset : {1, 3}) {
-    group.simulation.run_for(1s);
-    Voter& successor = group.get_voter(group.find_leader()->get_index() + offset);
-    group.find_leader()->get_log().hand_over_leadership(successor.get_index());
-    group.simulation.run_for(group.options.election_timeout / 2);
-    EXPECT_EQ(group.find_leader(), &successor);
-  }
 }
 
 TEST(ReplicatedLogTest, SoleVoterRefusesADamagedLog) {
