@@ -89,6 +89,9 @@ TEST_F(MembershipTest, LeaderChangeAndSlowStartMoveNothing) {
     simulation_.run_for(2s);
     server->start_process();
   }
+  // A commit does not wait for a server that is still down.
+  const Time deadline = get_time() + 2s;
+  while (!get_cluster_status().servers(7).is_up()) ASSERT_LT(get_time(), deadline);
   EXPECT_EQ(finish_and_wait(1, batches).min_copy_count(), 3);
   EXPECT_EQ(get_map().version(), 1);
 }
