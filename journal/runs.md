@@ -35,9 +35,17 @@ cannot hide a conflict.
 The default base is per client, not per `run_id`. Per run, a program that alternates between two ids would conflict
 with itself.
 
-The default rule has a gap by design. If run C had first committed only other arrays, its base would have moved above
-B's epoch. Closing that would make two long-lived writers conflict over updates that are arbitrarily old. The takeover
-and `base_epoch` have no such gap, and the checkpointer uses both.
+**Wrong guess:** that any commit may move the default base. If run C first committed only other arrays, its base moved
+above B's epoch, and its next increment committed the mixture after all.
+
+| Option | Verdict |
+|---|---|
+| only snapshots move the base | an increment after a full checkpoint conflicts with what that checkpoint replaced |
+| a commit moves it if no other run committed in between | the same; and beside a second job, a client with one `run_id` per epoch conflicts with itself |
+| the client sends a base per item | grows with the keys that it ever wrote |
+| the client sends its last read and its last commit; the history has each item's last run and client | chosen: an item's base is its last own update, clamped to those two epochs |
+
+A long-lived writer now conflicts over an update of any age that it never read. One snapshot ends that.
 
 ## Is the owner alive?
 

@@ -32,6 +32,10 @@ Falling back to an object's last intact definition would keep more data readable
 may have resized or re-created the object. Since a new declaration therefore gives up the object's earlier data,
 `loss accept` first keeps the last intact epoch as a named snapshot.
 
+A relaunched job at first restarted from the damaged epoch, and stopped with `data_lost`. Restarting from the snapshot for
+as long as it exists would discard every later checkpoint, and reading the whole newest epoch to test it doubles the restart
+time. The snapshot therefore records the last lost epoch, and the takeover compares that with the last full checkpoint.
+
 ## What failed
 
 The property test (three stores, random damage, compared with a model) passed its 60 default seeds at once. More seeds
@@ -47,5 +51,5 @@ found two wrong answers:
 ## Known imprecision
 
 A member with a damaged index distrusts its other records of the same keys and epochs, since an unknown record could hide
-them. Overlapping index damage in one epoch on all members is therefore reported as lost even if the union is complete.
+them. Overlapping index damage on all members, between the same two retained epochs, is therefore reported as lost even if the union is complete.
 Proving completeness would need the commit digests, which are dropped after installation.

@@ -3,9 +3,11 @@
 import os
 import signal
 import sys
+import textwrap
 import uuid
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import (
     EXECUTABLE,
@@ -14,6 +16,7 @@ from harness import (
     list_pins,
     make_python_command,
     run_command,
+    start_cluster,
     start_process,
     wait_until,
 )
@@ -232,3 +235,47 @@ def test_c_and_fortran(container, install_prefix, output_directory, language):
     run_command("mpiexec.mpich", "-n", 2, program, container.name)
     assert list_pins(container) == []
     assert container.acquire_snapshot().open_key_value("steps") == {"0": b"4", "1": b"4"}
+
+
+def test_job_restarts_from_the_last_intact_epoch_after_a_loss(output_directory):
+    states = [np.random.default_rng(seed).integers(0, 256, 40_000, np.uint8) for seed in (1, 2)]
+    states_path = output_directory / "states.npy"
+    np.save(states_path, states)
+    with start_cluster(output_directory / "cluster") as config_path:
+
+        def run_cli(*arguments, **options):
+            return run_command(EXECUTABLE, "--config", config_path, *arguments, **options)
+
+        def run_job(restart_epoch, restart_index, new_indexes):
+            """The indexes select from `states`. Returns the job's standard error."""
+            source = f"""
+                import epochstore, numpy
+                states = numpy.load({str(states_path)!r})
+                container = epochstore.connect({str(config_path)!r}).open_container("ocean")
+                with container.start_checkpointer() as job:
+                    assert job.restart_epoch == {restart_epoch}
+                    if job.restart_epoch != 0:
+                        with job.open_restart() as snapshot:
+                            state = snapshot.open_array("state")[...]
+                        assert (state == states[{restart_index}]).all()
+                    for state in states[{new_indexes}]:
+                        with job.open_checkpoint() as epoch:
+                            epoch.require_array("state", state.shape, state.dtype)[...] = state
+            """
+            with start_process(sys.executable, "-c", textwrap.dedent(source)) as process:
+                error = process.communicate(timeout=TIMEOUT_SECONDS)[1]
+            assert process.returncode == 0, error
+            return error
+
+        run_cli("container", "create", "ocean")
+        assert run_job(0, None, [0, 1]) == ""
+        run_cli("verify", "ocean")
+        run_cli("cluster", "down")
+        for path in output_directory.rglob("*.segment"):
+            path.write_bytes(path.read_bytes().replace(states[1][:16].tobytes(), bytes(16)))
+        run_cli("cluster", "up")
+        run_cli("verify", "ocean", should_succeed=False)
+        wait_until(lambda: '"state"' in run_cli("loss", "show", "ocean", "--json"))
+        run_cli("loss", "accept", "ocean")
+        assert "restarting from epoch 1, because epoch 2 has lost data" in run_job(1, 0, [1])
+        assert run_job(3, 1, []) == ""

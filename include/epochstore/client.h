@@ -31,7 +31,9 @@ struct ClientOptions {
 };
 
 struct Takeover {
-  Snapshot snapshot;  // The epoch to restart from. No epoch of an earlier run commits after it.
+  // The epoch to restart from: the highest committed one, and no epoch of an earlier run follows
+  // it. If that has lost data, it is the last intact one, and the next epoch must be independent.
+  Snapshot snapshot;
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;  // For EpochOptions.
 };

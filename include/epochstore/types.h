@@ -124,11 +124,11 @@ struct EpochOptions {
   std::string run_id;  // Unique per job launch, equal on all ranks.
   uint32_t rank = 0;
   uint32_t writer_count = 1;
-  // By default an epoch is an increment to its base: the epoch that this client last opened as a
-  // snapshot or committed, or else the highest committed epoch at its first join. It aborts if
-  // another run has since updated an array, key or attribute that it updates, or if an earlier
-  // epoch of this rank aborts whose outcome the caller has not observed. An independent epoch, such
-  // as a full checkpoint, needs no base.
+  // By default an epoch is an increment. It aborts if it updates an array, key or attribute that
+  // another run has updated since this client last opened a snapshot (or else first joined an
+  // epoch) and last committed that item. It also aborts with an earlier epoch of this rank whose
+  // outcome the caller has not observed. An independent epoch, such as a full checkpoint, does
+  // neither.
   bool independent = false;
   std::optional<std::chrono::milliseconds> writer_timeout;
   // Replaces the default base. The epoch then aborts if another run has since updated anything.

@@ -39,13 +39,18 @@ std::optional<uint64_t> find_last_intact_epoch(const wire::ContainerInfo& contai
 
 // Later epochs would release the only epoch from which the affected objects can be restored.
 Result<std::string> keep_epoch(Session& session, const wire::ContainerInfo& container,
-                               uint64_t epoch) {
+                               uint64_t epoch, const GroupLosses& losses) {
   const std::string name = fmt::format("before-loss-{}", epoch);
   wire::Message request;
   auto& body = *request.mutable_create_named_snapshot();
   body.set_container(container.id());
   body.set_name(name);
   body.set_epoch(epoch);
+  for (const auto& [group, loss] : losses) {
+    for (const auto& extent : loss.report.extents()) {
+      body.set_last_lost_epoch(std::max(body.last_lost_epoch(), extent.epoch()));
+    }
+  }
   body.set_token(session.generate_token());
   const Status status = session.call_leader(std::move(request)).status();
   if (status.is_ok() || status.code() == ErrorCode::kAlreadyExists) return name;
@@ -112,7 +117,7 @@ Status run_command(Session& session, const LossArguments& arguments, bool should
                         groups.size(), *groups.begin());
     }
     if (intact_epoch && !arguments.skip_snapshot) {
-      const Result<std::string> name = keep_epoch(session, *container, *intact_epoch);
+      const Result<std::string> name = keep_epoch(session, *container, *intact_epoch, *losses);
       RETURN_IF_ERROR(name);
       record["snapshot"] = *name;
     }

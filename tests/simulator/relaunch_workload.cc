@@ -116,6 +116,7 @@ Task<Status> RelaunchWorkload::take_over(Rank& rank, EpochOptions& options, bool
   CO_RETURN_IF_ERROR(takeover);
   options.owner_generation = takeover->owner_generation;
   rank.base_epoch = takeover->snapshot->get_epoch();
+  rank.read_epoch = *rank.base_epoch;
   takeovers_.push_back({*rank.base_epoch, takeover->next_epoch, takeover->owner_generation});
   co_return Status();
 }
@@ -130,6 +131,7 @@ Task<Status> RelaunchWorkload::open_snapshot(Rank& rank) {
   }
   CO_RETURN_IF_ERROR(snapshot);
   rank.base_epoch = (*snapshot)->get_epoch();
+  rank.read_epoch = *rank.base_epoch;
   observed_epoch_ = std::max(observed_epoch_, *rank.base_epoch);
   co_return Status();
 }
@@ -173,9 +175,14 @@ Task<Status> RelaunchWorkload::write_rank(Rank& rank, EpochNumber epoch, EpochOp
   record.options = options;
   const std::optional<EpochNumber> base = options.base_epoch ? options.base_epoch : rank.base_epoch;
   record.min_base = std::min(record.min_base, base.value_or(observed_before_join));
+  record.min_read_epoch = std::min(
+      record.min_read_epoch,
+      options.base_epoch.value_or(rank.base_epoch ? rank.read_epoch : observed_before_join));
   // The snapshot bounds the default base of this first join, and replaces it for later ones.
   if (!rank.base_epoch) CO_RETURN_IF_ERROR(co_await open_snapshot(rank));
   record.max_base = std::min(record.max_base, base.value_or(rank.base_epoch.value()));
+  record.max_read_epoch =
+      std::min(record.max_read_epoch, options.base_epoch.value_or(rank.read_epoch));
 
   for (uint32_t count = random_.generate_between(0, 3); count > 0; --count) {
     const auto cell = static_cast<uint32_t>(random_.generate_between(0, kCellCount - 1));
@@ -186,6 +193,7 @@ Task<Status> RelaunchWorkload::write_rank(Rank& rank, EpochNumber epoch, EpochOp
       random_.generate_duration({}, random_.pick_value<Duration>({1ms, 200ms})));
   CO_RETURN_IF_ERROR(co_await (*writer)->commit());
   rank.base_epoch = epoch;
+  if (options.base_epoch) rank.read_epoch = epoch;
   observed_epoch_ = std::max(observed_epoch_, epoch);
   co_return Status();
 }
@@ -216,19 +224,23 @@ Task<Status> RelaunchWorkload::fetch_outcomes() {
   co_return Status();
 }
 
-bool RelaunchWorkload::has_conflict(EpochNumber epoch, EpochNumber base_epoch) const {
+bool RelaunchWorkload::has_conflict(EpochNumber epoch, EpochNumber base_epoch,
+                                    EpochNumber read_epoch) const {
   const EpochRecord& record = epochs_.at(epoch);
   if (record.options.independent) return false;
-  return std::ranges::any_of(epochs_, [&](const auto& entry) {
-    const auto& [number, other] = entry;
-    return number > base_epoch && number < epoch && is_committed(other.outcome) &&
-           other.options.run_id != record.options.run_id &&
-           std::ranges::any_of(
-               other.cells,
-               [&](uint32_t cell) {
-                 return record.options.base_epoch || record.cells.contains(cell);
-               });
-  });
+  std::set<uint32_t> unread_cells;
+  for (const auto& [number, other] : epochs_) {
+    if (number <= read_epoch || number >= epoch || !is_committed(other.outcome)) continue;
+    for (const uint32_t cell : other.cells) {
+      if (other.options.run_id == record.options.run_id) {
+        unread_cells.erase(cell);
+      } else if (record.options.base_epoch || record.cells.contains(cell)) {
+        if (number > base_epoch) return true;
+        unread_cells.insert(cell);
+      }
+    }
+  }
+  return !unread_cells.empty();
 }
 
 void RelaunchWorkload::check_outcome(EpochNumber epoch, const EpochRecord& record) {
@@ -238,14 +250,14 @@ void RelaunchWorkload::check_outcome(EpochNumber epoch, const EpochRecord& recor
     if (record.outcome.is_fenced()) environment_.count_event("takeover_aborts");
     if (!record.outcome.detail().starts_with("conflict")) return;
     environment_.count_event("base_conflicts");
-    if (has_conflict(epoch, record.min_base)) return;
+    if (has_conflict(epoch, record.min_base, record.min_read_epoch)) return;
     return history.report_violation("{} has a false {}", id, record.outcome.detail());
   }
   if (!is_committed(record.outcome)) {
     return history.report_violation("{} is undecided after a takeover", id);
   }
   environment_.count_event("relaunch_commits");
-  if (has_conflict(epoch, record.max_base)) {
+  if (has_conflict(epoch, record.max_base, record.max_read_epoch)) {
     history.report_violation("{} with base {} committed on an update of another run", id,
                              record.max_base);
   }

@@ -28,6 +28,7 @@ class RelaunchWorkload {
   struct Rank {
     std::unique_ptr<ClientProcess> process;
     std::optional<EpochNumber> base_epoch;  // The epoch that it last read or committed.
+    EpochNumber read_epoch = 0;  // The one that it last read, or committed with base_epoch.
   };
   struct Job {
     std::array<Rank, 2> ranks;
@@ -38,6 +39,8 @@ class RelaunchWorkload {
     // neither read nor committed.
     EpochNumber min_base = kMaxEpoch;
     EpochNumber max_base = kMaxEpoch;
+    EpochNumber min_read_epoch = kMaxEpoch;  // The same for the lowest Rank::read_epoch.
+    EpochNumber max_read_epoch = kMaxEpoch;
     std::set<uint32_t> cells;
     wire::EpochInfo outcome;
   };
@@ -58,7 +61,7 @@ class RelaunchWorkload {
   void check_error(const Status& status);
 
   Task<Status> fetch_outcomes();
-  bool has_conflict(EpochNumber epoch, EpochNumber base_epoch) const;
+  bool has_conflict(EpochNumber epoch, EpochNumber base_epoch, EpochNumber read_epoch) const;
   void check_outcome(EpochNumber epoch, const EpochRecord& record);
 
   TestEnvironment& environment_;

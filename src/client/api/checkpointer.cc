@@ -25,6 +25,10 @@ bool is_retryable_join(const Status& status) {
          status.code() == ErrorCode::kConflict;
 }
 
+void print_warning(const std::string& text) {
+  static_cast<void>(std::fputs(fmt::format("epochstore: {}\n", text).c_str(), stderr));
+}
+
 Result<std::string> generate_run_id(const Communicator& communicator) {
   std::array<int64_t, 2> words{};
   if (communicator.rank == 0) {
@@ -75,6 +79,11 @@ Status Checkpointer::State::take_over(bool force) {
     if (status.is_ok()) {
       is_owner = true;
       restart_pin = takeover->snapshot;
+      if (const Result<EpochNumber> newest = container.get_committed_epoch();
+          newest.is_ok() && *newest > restart_pin->get_epoch()) {
+        print_warning(fmt::format("restarting from epoch {}, because epoch {} has lost data",
+                                  restart_pin->get_epoch(), *newest));
+      }
       options.owner_generation = takeover->owner_generation;
       values = {static_cast<int64_t>(takeover->owner_generation),
                 static_cast<int64_t>(takeover->snapshot.get_epoch())};
@@ -155,9 +164,7 @@ Result<Checkpoint> Checkpointer::open_checkpoint(bool incremental) {
     const Result<CheckpointOutcome> outcome = wait_for_checkpoint();
     RETURN_IF_ERROR(outcome);
     if (outcome->is_aborted && state_->communicator.rank == 0) {
-      const std::string warning =
-          fmt::format("epochstore: {}; the next checkpoint is a full one\n", outcome->abort_reason);
-      static_cast<void>(std::fputs(warning.c_str(), stderr));
+      print_warning(outcome->abort_reason + "; the next checkpoint is a full one");
     }
   }
   for (int attempt = 1;; ++attempt) {

@@ -36,20 +36,17 @@ struct ContainerState {
   ObjectId get_data_id(std::string_view object_name) const {
     return is_upgraded() ? get_legacy_object_id(object_name) : get_object_id(object_name);
   }
-  // See EpochOptions::independent and JoinEpochRequest.Run. These two belong to the loop.
+  // See EpochOptions::independent and JoinEpochRequest.Run. These three belong to the loop.
   std::optional<EpochNumber> base_epoch;
+  EpochNumber read_epoch = 0;  // The client has seen all updates of other runs up to this epoch.
   EpochNumber queried_epoch = 0;
 
   // The application has opened a snapshot of `epoch`.
   void record_snapshot(EpochNumber epoch) {
-    base_epoch = epoch;
+    set_base(epoch);
     queried_epoch = observe_epoch(epoch);
   }
-  // An epoch of this client has committed.
-  void record_commit(EpochNumber epoch) {
-    base_epoch = std::max(base_epoch.value_or(0), epoch);
-    observe_epoch(epoch);
-  }
+  void set_base(EpochNumber epoch) { base_epoch = read_epoch = epoch; }
   EpochNumber observe_epoch(EpochNumber epoch) {
     if (epoch > observed_epoch) observed_epoch = epoch;
     return observed_epoch;
@@ -83,6 +80,7 @@ struct EpochSession {
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
   RankWrites unsent_writes;  // Cover at least `unsent_finishes`.
   bool is_abort_requested = false;
+  bool is_base_explicit = false;
   std::optional<Result<CommitResult>> outcome;
   Status last_unreachable_error;
   Notifier on_change;  // Of `outcome` or `last_unreachable_error`.

@@ -29,15 +29,17 @@ void report_unknown_outcome(EpochSession& session, const Status& cause) {
   session.on_change.notify_all();
 }
 
-std::string describe_ranks(const wire::EpochInfo& info) {
+// The abort reason names the first rank.
+std::string describe_other_ranks(const wire::EpochInfo& info) {
   std::vector<std::string> ranks;
-  for (const wire::EpochInfo::Rank& rank : info.ranks()) {
+  for (int index = 1; index < info.ranks_size(); ++index) {
+    const wire::EpochInfo::Rank& rank = info.ranks(index);
     ranks.push_back(rank.host().empty() ? fmt::format("rank {}", rank.rank())
                                         : fmt::format("rank {} on {}, pid {}", rank.rank(),
                                                       quote_text(rank.host()), rank.pid()));
   }
-  if (info.rank_count() > ranks.size()) {
-    ranks.push_back(fmt::format("{} more ranks", info.rank_count() - ranks.size()));
+  if (info.rank_count() > ranks.size() + 1) {
+    ranks.push_back(fmt::format("{} more ranks", info.rank_count() - ranks.size() - 1));
   }
   return ranks.empty() ? "" : fmt::format(" ({})", fmt::join(ranks, "; "));
 }
@@ -65,6 +67,7 @@ wire::JoinEpochRequest::Run encode_run(const ContainerState& container,
     const EpochNumber base = rank.base_epoch.value_or(container.base_epoch.value_or(kMaxEpoch));
     run.set_base_epoch(run.has_base_epoch() ? std::min(run.base_epoch(), base) : base);
     if (rank.base_epoch) run.set_is_base_explicit(true);
+    if (!rank.base_epoch && container.base_epoch) run.set_read_epoch(container.read_epoch);
   }
   return run;
 }
@@ -76,10 +79,21 @@ Result<CommitResult> decode_outcome(const EpochSession& session, const Response&
   if (info.state() == wire::EpochInfo::COMMITTED) return CommitResult{epoch, info.min_copy_count()};
   if (info.state() == wire::EpochInfo::ABORTED) {
     return make_error(info.is_fenced() ? ErrorCode::kFenced : ErrorCode::kEpochAborted,
-                      "epoch {} was aborted: {}{}{}", epoch, info.detail(), describe_ranks(info),
-                      describe_conflicting_object(session, info));
+                      "epoch {} was aborted: {}{}{}", epoch, info.detail(),
+                      describe_other_ranks(info), describe_conflicting_object(session, info));
   }
   return make_error(ErrorCode::kTimeout, "the outcome of epoch {} is no longer recorded", epoch);
+}
+
+void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
+  if (info.state() != wire::EpochInfo::COMMITTED) return;
+  ContainerState& container = *session.container;
+  container.observe_epoch(session.epoch);
+  container.base_epoch = std::max(container.base_epoch.value_or(0), session.epoch);
+  if (session.is_base_explicit ||
+      (info.has_other_run_epoch() && info.other_run_epoch() <= container.read_epoch)) {
+    container.read_epoch = std::max(container.read_epoch, session.epoch);
+  }
 }
 
 // The dependency is not cleared here: a retry loop would then commit on the base that vanished.
@@ -117,6 +131,7 @@ struct EpochTracker::Join {
   EpochNumber epoch = 0;
   Ranks ranks;
   Callback<Status> on_result;
+  bool is_base_explicit = false;
   bool is_abandoned = false;  // The caller has stopped waiting.
 };
 
@@ -167,6 +182,7 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   }
   *body.mutable_process() = options_.process;
   *body.mutable_run() = encode_run(*join.container, options);
+  join.is_base_explicit = body.run().is_base_explicit();
 
   for (const EpochOptions& rank_options : options) {
     const auto rank =
@@ -199,9 +215,10 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       join->container->catalog.set_unchanged_range(body.catalog_epoch(),
                                                    body.highest_committed_epoch());
     }
-    if (!join->container->base_epoch) join->container->base_epoch = body.highest_committed_epoch();
+    if (!join->container->base_epoch) join->container->set_base(body.highest_committed_epoch());
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
+    session->is_base_explicit |= join->is_base_explicit;
     if (body.is_active_process()) {
       active_run_timeouts_[join->container->id] = session->writer_timeout;
     } else {
@@ -344,6 +361,7 @@ Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
       report_unknown_outcome(*session, response.status());
       co_await runtime_.sleep_for(kRefusalRetryDelay);
     } else {
+      if (response.is_ok()) advance_base(*session, response->message.epoch_info());
       record_outcome(*session, decode_outcome(*session, response));
     }
   }
@@ -355,7 +373,6 @@ void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> ou
     for (auto& [name, state] : session.catalog.take_final_states()) {
       container.catalog.add_object(name, session.epoch, std::move(state));
     }
-    container.record_commit(session.epoch);
   } else {
     // The cause may be a lost catalog entry, which no commit announces.
     container.catalog.clear_entries();

@@ -20,6 +20,13 @@ constexpr uint64_t kDefaultEpochTimeoutMs = 600'000;
 constexpr size_t kMaxReasonBytes = 4096;
 constexpr size_t kMaxDependencyCount = 2 * kMaxOpenEpochCount;
 
+std::string describe_rank(const wire::EpochInfo::Rank& rank) {
+  if (rank.host().empty() && rank.pid() == 0)
+    return fmt::format("rank {} (never joined)", rank.rank());
+  return fmt::format("rank {} (pid {} on host {})", rank.rank(), rank.pid(),
+                     quote_text(rank.host()));
+}
+
 // Returns the minimum copy count, if the certificates are current and account for `expected`.
 Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
                                     const Membership& membership) {
@@ -223,7 +230,7 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
     if (request.has_rank()) {
       RETURN_IF_ERROR(epoch->check_session(request.rank(), request.session()));
       epoch->list_rank(request.rank(), info);
-      detail = fmt::format("rank {} aborted it", request.rank());
+      detail = describe_rank(info.ranks(0)) + " aborted it";
     } else {
       record_lost_epoch(request.epoch(), *epoch);
     }
@@ -245,11 +252,7 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
   if (command.blames_unfinished_ranks()) {
     epoch->list_blamed_ranks(command, info);
     if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
-    const auto& first = info.ranks(0);
-    detail += first.host().empty() && first.pid() == 0
-                  ? fmt::format(": rank {} (never joined)", first.rank())
-                  : fmt::format(": rank {} (pid {} on host {})", first.rank(), first.pid(),
-                                quote_text(first.host()));
+    detail += ": " + describe_rank(info.ranks(0));
     if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
     record_lost_epoch(command.epoch(), *epoch);
   }
@@ -332,12 +335,12 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     append_commit(command.epoch(), certificate.digest(), history);
     total_digest_ += decode_digest(certificate.digest());
   }
-  record_writes(command.epoch(), epoch);
   info_.set_highest_committed_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);
   retention_.add_committed_epoch(command.epoch(), get_settings().retain_count());
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
+  record_writes(epoch, info);
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};
 }

@@ -109,7 +109,9 @@ class Container {
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
-  void record_writes(EpochNumber number, const OpenEpoch& epoch);
+  // Sets other_run_epoch in `info`, which describes `epoch`.
+  void record_writes(const OpenEpoch& epoch, wire::EpochInfo& info);
+  EpochNumber find_restart_epoch() const;
   void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
   Status make_aborted_error(EpochNumber epoch) const;
   Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);

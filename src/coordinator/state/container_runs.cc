@@ -16,8 +16,8 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
 Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context) {
   const std::optional<EpochWrites>& writes = epoch.get_writes();
   if (!writes || !writes->base_epoch) return {};
-  const std::optional<WriteConflict> conflict = write_history_.find_conflict(
-      *writes, hash_run_id(epoch.get_run_id()), epoch.get_dependencies());
+  const std::optional<WriteConflict> conflict =
+      write_history_.find_conflict(*writes, epoch.get_author(), epoch.get_dependencies());
   if (!conflict) return {};
   const std::string other_run_id = outcomes_.describe_epoch(conflict->epoch).run_id();
   wire::EpochInfo info = epoch.describe_epoch();
@@ -25,7 +25,7 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
   info.set_detail(fmt::format(
       "conflict: its base is epoch {}, but epoch {} of {} has since updated {}; read the newest "
       "snapshot and write again, or open an independent epoch",
-      *writes->base_epoch, conflict->epoch,
+      conflict->base_epoch, conflict->epoch,
       other_run_id.empty() ? "another run" : "run " + quote_text(other_run_id),
       conflict->object == 0 ? "the container" : "an array, key or attribute that it updates"));
   const EpochNumber number = info.epoch();
@@ -33,9 +33,15 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
   return make_aborted_error(number);
 }
 
-void Container::record_writes(EpochNumber number, const OpenEpoch& epoch) {
+void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info) {
+  const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
-    write_history_.add_commit(number, hash_run_id(epoch.get_run_id()), writes->writes);
+    const Author author = epoch.get_author();
+    info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
+    write_history_.add_commit(number, author, writes->writes);
+    if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
+      info_.set_last_full_epoch(number);
+    }
   } else {
     write_history_.add_unknown_commit(number);
   }
@@ -46,10 +52,24 @@ void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch) {
   if (epoch.get_writes()) ownership_.record_lost_epoch(epoch.get_run_id(), number);
 }
 
+// Lost data affects every epoch until the next full checkpoint. If no owner has written one, later
+// epochs may have replaced the data, and an error is better than discarding them unnoticed.
+EpochNumber Container::find_restart_epoch() const {
+  const EpochNumber full_epoch =
+      info_.last_full_epoch() != 0 ? info_.last_full_epoch() : get_committed_epoch();
+  EpochNumber restart_epoch = get_committed_epoch();
+  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
+    if (snapshot.last_lost_epoch() < full_epoch) continue;
+    restart_epoch = std::min(restart_epoch, snapshot.epoch());
+  }
+  return restart_epoch;
+}
+
 Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
                                                     ApplyContext& context) {
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
+  pin.set_epoch(find_restart_epoch());
   *pin.mutable_holder() = request.process();
   RETURN_IF_ERROR(validate_name("run_id", request.run_id()));
   RETURN_IF_ERROR(validate_acquire(pin));
@@ -67,7 +87,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
     close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
   }
   wire::TakeOverResponse response;
-  response.set_restart_epoch(get_committed_epoch());
+  response.set_restart_epoch(pin.epoch());
   response.set_next_epoch(info_.next_epoch());
   response.set_writer_timeout_ms(get_settings().writer_timeout_ms());
   ownership_.record_takeover(request, response, context.principal.credential_id);

@@ -54,6 +54,8 @@ class OpenEpoch {
   const Digest& get_digest() const { return digest_; }
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
   const std::string& get_run_id() const { return run_id_; }
+  // Requires is_sealed().
+  Author get_author() const { return {hash_run_id(run_id_), ranks_.at(0).client_id}; }
   // Empty if an entry of format version 1 or 2 opened the epoch.
   const std::optional<EpochWrites>& get_writes() const { return writes_; }
   std::optional<EpochWrites>& get_writes() { return writes_; }

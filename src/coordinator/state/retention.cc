@@ -64,6 +64,7 @@ void Retention::extend_pin(uint64_t pin, uint64_t expiry_uptime_ms) {
 void Retention::add_named_snapshot(wire::PinInfo snapshot) {
   add_holder(snapshot.epoch());
   std::string name = snapshot.name();
+  delete_named_snapshot(name);
   snapshots_.emplace(std::move(name), std::move(snapshot));
 }
 

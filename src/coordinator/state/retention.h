@@ -28,7 +28,7 @@ class Retention {
   void add_committed_epoch(EpochNumber epoch, uint32_t retain_count);
   void trim_newest_epochs(uint32_t retain_count);
 
-  // The epoch must be retained, and the pin id or the name unused.
+  // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
   void add_named_snapshot(wire::PinInfo snapshot);
   // Moves the expiry of a held pin, if it has one, but never backward.

@@ -23,7 +23,7 @@ uint64_t hash_run_id(std::string_view run_id) {
 }
 
 EpochWrites::EpochWrites(const stored::EpochWrites& saved)
-    : is_base_explicit(saved.is_base_explicit()) {
+    : is_base_explicit(saved.is_base_explicit()), read_epoch(saved.read_epoch()) {
   if (saved.has_base_epoch()) base_epoch = saved.base_epoch();
   writes.add_writes(saved.writes());
 }
@@ -32,6 +32,7 @@ stored::EpochWrites EpochWrites::save_state() const {
   stored::EpochWrites saved;
   if (base_epoch) saved.set_base_epoch(*base_epoch);
   saved.set_is_base_explicit(is_base_explicit);
+  saved.set_read_epoch(read_epoch);
   *saved.mutable_writes() = writes.encode_writes();
   return saved;
 }
@@ -45,11 +46,12 @@ void EpochWrites::add_base(const wire::JoinEpochRequest::Run& run,
                                : std::min(run.base_epoch(), highest_committed_epoch);
   base_epoch = std::min(base, base_epoch.value_or(base));
   is_base_explicit |= run.is_base_explicit();
+  if (run.has_read_epoch()) read_epoch = std::min(read_epoch, run.read_epoch());
 }
 
 WriteHistory::LastWrites WriteHistory::LastWrites::restore_state(
     const stored::WriteHistory::LastWrites& saved) {
-  return {saved.epoch(), saved.run(), saved.other_run_epoch()};
+  return {saved.epoch(), saved.run(), saved.other_run_epoch(), saved.client()};
 }
 
 stored::WriteHistory::LastWrites WriteHistory::LastWrites::save_state() const {
@@ -57,6 +59,7 @@ stored::WriteHistory::LastWrites WriteHistory::LastWrites::save_state() const {
   saved.set_epoch(epoch);
   saved.set_run(run);
   saved.set_other_run_epoch(other_run_epoch);
+  saved.set_client(client);
   return saved;
 }
 
@@ -64,10 +67,20 @@ EpochNumber WriteHistory::LastWrites::get_epoch_of_others(uint64_t own_run) cons
   return own_run == run ? other_run_epoch : epoch;
 }
 
+EpochNumber WriteHistory::LastWrites::get_own_epoch(Author author) const {
+  return client != 0 && (run == author.run || client == author.client) ? epoch : 0;
+}
+
 void WriteHistory::LastWrites::merge_writes(const LastWrites& other) {
-  const uint64_t last_run = other.epoch > epoch ? other.run : run;
-  *this = {std::max(epoch, other.epoch), last_run,
-           std::max(get_epoch_of_others(last_run), other.get_epoch_of_others(last_run))};
+  LastWrites last = other.epoch > epoch ? other : *this;
+  last.other_run_epoch =
+      std::max(get_epoch_of_others(last.run), other.get_epoch_of_others(last.run));
+  *this = last;
+}
+
+void WriteHistory::LastWrites::merge_partial_writes(LastWrites other) {
+  other.client = 0;
+  merge_writes(other);
 }
 
 WriteHistory::WriteHistory(const stored::Container& saved) {
@@ -134,37 +147,55 @@ Status WriteHistory::collect_writes(const wire::FinishEpochRequest& request, Wri
 }
 
 std::optional<WriteConflict> WriteHistory::find_conflict(
-    const EpochWrites& epoch_writes, uint64_t run,
+    const EpochWrites& epoch_writes, Author author,
     const std::set<EpochNumber>& dependencies) const {
   if (!epoch_writes.base_epoch) return std::nullopt;
+  const EpochNumber max_base = *epoch_writes.base_epoch;
+  const EpochNumber min_base = std::min(max_base, epoch_writes.read_epoch);
+  if (get_epoch_of_others(author.run) <= min_base) return std::nullopt;
   WriteConflict conflict;
-  const auto is_conflict = [&, base_epoch = *epoch_writes.base_epoch](const LastWrites& last) {
+  const auto is_conflict = [&](const LastWrites& last, EpochNumber own_epoch) {
+    conflict.base_epoch = std::clamp(own_epoch, min_base, max_base);
     // If the last update is a dependency, an earlier one of a third run can still conflict.
-    conflict.epoch =
-        dependencies.contains(last.epoch) ? last.other_run_epoch : last.get_epoch_of_others(run);
-    return conflict.epoch > base_epoch && !dependencies.contains(conflict.epoch);
+    conflict.epoch = dependencies.contains(last.epoch) ? last.other_run_epoch
+                                                       : last.get_epoch_of_others(author.run);
+    return conflict.epoch > conflict.base_epoch && !dependencies.contains(conflict.epoch);
   };
   const WriteSet& writes = epoch_writes.writes;
-  if (any_object_.get_epoch_of_others(run) <= *epoch_writes.base_epoch) return std::nullopt;
-  if ((epoch_writes.is_base_explicit || writes.has_all_objects()) && is_conflict(any_object_)) {
+  const EpochNumber own_container_epoch = all_objects_.get_own_epoch(author);
+  if ((epoch_writes.is_base_explicit && is_conflict(any_object_, max_base)) ||
+      (writes.has_all_objects() && is_conflict(any_object_, own_container_epoch))) {
     return conflict;
   }
-  if (!writes.is_empty() && is_conflict(all_objects_)) return conflict;
   for (const auto& [hash, parts] : writes.get_objects()) {
     const ObjectHistory* object = find_or_null(objects_, hash);
-    if (!object) continue;
-    conflict.object = hash;
-    if (is_conflict(parts.empty() ? object->any_part : object->whole)) return conflict;
+    conflict.object = object ? hash : 0;
+    if (!object) {
+      if (is_conflict(all_objects_, own_container_epoch)) return conflict;
+      continue;
+    }
+    const auto is_part_conflict = [&](const LastWrites& part) {
+      const EpochNumber own_epoch = std::max(
+          {own_container_epoch, object->whole.get_own_epoch(author), part.get_own_epoch(author)});
+      return is_conflict(all_objects_, own_epoch) || is_conflict(object->whole, own_epoch) ||
+             is_conflict(part, own_epoch);
+    };
     for (const uint64_t part : parts) {
       const LastWrites* last = find_or_null(object->parts, part);
-      if (last && is_conflict(*last)) return conflict;
+      if (is_part_conflict(last ? *last : LastWrites())) return conflict;
+    }
+    if (parts.empty() &&
+        (is_part_conflict({}) || std::ranges::any_of(object->parts, [&](const auto& entry) {
+           return is_part_conflict(entry.second);
+         }))) {
+      return conflict;
     }
   }
   return std::nullopt;
 }
 
-void WriteHistory::add_commit(EpochNumber epoch, uint64_t run, const WriteSet& writes) {
-  const LastWrites commit{epoch, run};
+void WriteHistory::add_commit(EpochNumber epoch, Author author, const WriteSet& writes) {
+  const LastWrites commit{.epoch = epoch, .run = author.run, .client = author.client};
   if (!writes.is_empty()) any_object_.merge_writes(commit);
   if (writes.has_all_objects()) all_objects_.merge_writes(commit);
   for (const auto& [hash, parts] : writes.get_objects()) {
@@ -196,7 +227,7 @@ void WriteHistory::merge_oldest_parts() {
         ++part;
         continue;
       }
-      object.whole.merge_writes(part->second);
+      object.whole.merge_partial_writes(part->second);
       part = object.parts.erase(part);
       --part_count_;
     }
@@ -210,7 +241,7 @@ void WriteHistory::merge_oldest_objects() {
   const EpochNumber median = find_median(std::move(epochs));
   std::erase_if(objects_, [&](const auto& entry) {
     if (entry.second.any_part.epoch > median) return false;
-    all_objects_.merge_writes(entry.second.any_part);
+    all_objects_.merge_partial_writes(entry.second.any_part);
     part_count_ -= entry.second.parts.size();
     return true;
   });

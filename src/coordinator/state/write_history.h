@@ -9,16 +9,25 @@
 
 #include "common/bounded_map.h"
 #include "coordinator/state/stored.pb.h"
+#include "epochstore/limits.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
 #include "protocol/data/write_set.h"
 
 // The base rule. An incremental epoch is computed from the state at some epoch, its base. It must
 // not commit if another run has since updated what it updates, or the result would mix both runs.
+// A client's commit moves its base only for the items that it updated: it has not read the others.
 namespace epochstore::coordinator {
 
 // Never 0, which stands for an unknown run.
 uint64_t hash_run_id(std::string_view run_id);
+
+// An update counts as the author's own if either field matches, since a client can change its
+// run_id with each epoch.
+struct Author {
+  uint64_t run = 0;
+  uint64_t client = 0;  // Of rank 0; 0 if unknown.
+};
 
 // The base and the write set of an undecided epoch.
 struct EpochWrites {
@@ -30,12 +39,14 @@ struct EpochWrites {
 
   std::optional<EpochNumber> base_epoch;  // The lowest of the ranks that are not independent.
   bool is_base_explicit = false;          // Any write of another run conflicts.
+  EpochNumber read_epoch = kMaxEpoch;     // If lower, the base of items without a later own update.
   WriteSet writes;                        // Of the finished ranks.
 };
 
 struct WriteConflict {
-  EpochNumber epoch = 0;  // The other run's.
-  uint64_t object = 0;    // 0 if the conflict is not about one object.
+  EpochNumber epoch = 0;       // The other run's.
+  uint64_t object = 0;         // 0 if the conflict is not about one object.
+  EpochNumber base_epoch = 0;  // Of the item.
 };
 
 // Which committed epochs of a container last updated each object and part. Beyond its limits, the
@@ -53,9 +64,12 @@ class WriteHistory {
   // has only the fingerprint of a set that is not cached.
   Status collect_writes(const wire::FinishEpochRequest& request, WriteSet& writes);
   // Requires that all epochs below the one of `epoch_writes` are decided.
-  std::optional<WriteConflict> find_conflict(const EpochWrites& epoch_writes, uint64_t run,
+  std::optional<WriteConflict> find_conflict(const EpochWrites& epoch_writes, Author author,
                                              const std::set<EpochNumber>& dependencies) const;
-  void add_commit(EpochNumber epoch, uint64_t run, const WriteSet& writes);
+  EpochNumber get_epoch_of_others(uint64_t run) const {
+    return any_object_.get_epoch_of_others(run);
+  }
+  void add_commit(EpochNumber epoch, Author author, const WriteSet& writes);
   // For an epoch from before write sets were recorded.
   void add_unknown_commit(EpochNumber epoch);
 
@@ -68,11 +82,16 @@ class WriteHistory {
     static LastWrites restore_state(const stored::WriteHistory::LastWrites& saved);
     stored::WriteHistory::LastWrites save_state() const;
     EpochNumber get_epoch_of_others(uint64_t own_run) const;
+    // The last update if it is the author's, or else 0.
+    EpochNumber get_own_epoch(Author author) const;
     void merge_writes(const LastWrites& other);
+    // For updates of only a part of this item, which never count as an own update of all of it.
+    void merge_partial_writes(LastWrites other);
 
     EpochNumber epoch = 0;
     uint64_t run = 0;                 // Of `epoch`.
     EpochNumber other_run_epoch = 0;  // The last update of any run but `run`.
+    uint64_t client = 0;              // Of `epoch`; 0 if unknown, or if that update was partial.
   };
   struct ObjectHistory {
     LastWrites any_part;  // Includes `whole`.

@@ -60,20 +60,20 @@ TEST(WriteHistoryTest, AgreesWithAListOfAllCommits) {
              (writes.is_base_explicit ? !other.updates.empty() : has_overlap(other, next));
     });
     history = restore_history(history);
-    ASSERT_EQ(history.find_conflict(EpochWrites(writes.save_state()), next.run, {}).has_value(),
+    ASSERT_EQ(history.find_conflict(EpochWrites(writes.save_state()), {next.run}, {}).has_value(),
               expected)
         << "epoch " << epoch;
-    history.add_commit(epoch, next.run, writes.writes);
+    history.add_commit(epoch, {next.run}, writes.writes);
     commits.push_back(std::move(next));
   }
 }
 
 TEST(WriteHistoryTest, ExemptsOnlyTheDependency) {
   WriteHistory history;
-  history.add_commit(1, /*run=*/1, make_writes(0, {{7, 0}}).writes);
-  history.add_commit(2, /*run=*/2, make_writes(0, {{7, 0}}).writes);
-  EXPECT_FALSE(history.find_conflict(make_writes(1, {{7, 0}}), 3, {2}));
-  EXPECT_EQ(history.find_conflict(make_writes(0, {{7, 0}}), 3, {2}).value().epoch, 1);
+  history.add_commit(1, {.run = 1}, make_writes(0, {{7, 0}}).writes);
+  history.add_commit(2, {.run = 2}, make_writes(0, {{7, 0}}).writes);
+  EXPECT_FALSE(history.find_conflict(make_writes(1, {{7, 0}}), {.run = 3}, {2}));
+  EXPECT_EQ(history.find_conflict(make_writes(0, {{7, 0}}), {.run = 3}, {2}).value().epoch, 1);
 }
 
 TEST(WriteHistoryTest, StaysBoundedAndMissesNoConflict) {
@@ -89,24 +89,40 @@ TEST(WriteHistoryTest, StaysBoundedAndMissesNoConflict) {
       uint64_t index = first_indexes.back();
       for (Update& update : updates) update = make_update(index++);
       first_indexes.push_back(index);
-      history.add_commit(epoch, /*run=*/1, make_writes(0, updates).writes);
+      history.add_commit(epoch, {.run = 1}, make_writes(0, updates).writes);
     }
     const stored::WriteHistory saved = history.save_state();
     EXPECT_LE(saved.objects_size(), WriteHistory::kMaxObjectCount);
     EXPECT_LE(saved.objects(0).parts_size(), WriteHistory::kMaxPartCount);
     for (EpochNumber base_epoch = 0; base_epoch < 12; ++base_epoch) {
       const EpochWrites writes = make_writes(base_epoch, {make_update(first_indexes[base_epoch])});
-      EXPECT_TRUE(history.find_conflict(writes, /*run=*/2, {}));
-      EXPECT_FALSE(history.find_conflict(writes, /*run=*/1, {}));
+      EXPECT_TRUE(history.find_conflict(writes, {.run = 2}, {}));
+      EXPECT_FALSE(history.find_conflict(writes, {.run = 1}, {}));
     }
-    EXPECT_FALSE(history.find_conflict(make_writes(11, {make_update(0)}), /*run=*/2, {}));
+    EXPECT_FALSE(history.find_conflict(make_writes(11, {make_update(0)}), {.run = 2}, {}));
+  }
+}
+
+TEST(WriteHistoryTest, MergedOwnUpdatesHideNoUnreadUpdate) {
+  WriteHistory history;
+  history.add_commit(1, {1, 1}, make_writes(0, {{7, 0}}).writes);
+  uint64_t part = 1;
+  for (EpochNumber epoch = 2; epoch <= 7; ++epoch) {
+    std::vector<Update> updates(30'000);
+    for (Update& update : updates) update = {7, part++};
+    history.add_commit(epoch, {2, 2}, make_writes(0, updates).writes);
+    for (const Update& update : {Update{7, 0}, Update{7}}) {
+      EpochWrites writes = make_writes(epoch, {update});
+      writes.read_epoch = 0;
+      EXPECT_TRUE(history.find_conflict(writes, {2, 2}, {}));
+    }
   }
 }
 
 TEST(WriteHistoryTest, TreatsEpochsWithoutAHistoryAsUpdatesOfEverything) {
   const WriteHistory history(parse_text<stored::Container>("info <highest_committed_epoch: 5>"));
-  EXPECT_TRUE(history.find_conflict(make_writes(4, {{7, 0}}), 1, {}));
-  EXPECT_FALSE(history.find_conflict(make_writes(5, {{7, 0}}), 1, {}));
+  EXPECT_TRUE(history.find_conflict(make_writes(4, {{7, 0}}), {.run = 1}, {}));
+  EXPECT_FALSE(history.find_conflict(make_writes(5, {{7, 0}}), {.run = 1}, {}));
 }
 
 TEST(WriteHistoryTest, ResolvesAFingerprintOnlyAfterItsSetWasSent) {

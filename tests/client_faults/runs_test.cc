@@ -1,0 +1,117 @@
+// The base rule and the restart epoch, as clients see them.
+#include "tests/client_faults/client_fixture.h"
+
+namespace epochstore::client {
+namespace {
+
+using testing::HasSubstr;
+
+// container_ belongs to the relaunched run, and other_container_ to another client.
+class RunsTest : public ClientFaultsTest {
+ protected:
+  RunsTest() {
+    start_cluster(3);
+    other_core_.emplace(simulation_.add_node("other-client"), cluster_, CoreOptions());
+    other_container_ = *run(other_core_->open_container("test"));
+  }
+
+  std::string commit_element(const ContainerClient& container, const std::string& name,
+                             const EpochOptions& options) {
+    const auto writer = *run(container.open_epoch(++last_epoch_, options));
+    const auto array = *run(writer->require_array(name, kSpec));
+    const char value = 1;
+    EXPECT_TRUE(run(writer->write(*array, Hyperslab{{last_epoch_}, {1}}, {&value, 1})).is_ok());
+    return run(writer->commit()).status().to_string();
+  }
+
+  void read_snapshot() { ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok()); }
+
+  // As `epochstore loss accept` does.
+  void record_loss(EpochNumber intact_epoch, EpochNumber last_lost_epoch) {
+    wire::Message request;
+    auto& body = *request.mutable_create_named_snapshot();
+    body.set_container(container_->get_id().value);
+    body.set_name(fmt::format("before-loss-{}", intact_epoch));
+    body.set_epoch(intact_epoch);
+    body.set_last_lost_epoch(last_lost_epoch);
+    LeaderChannel channel(client_node_, cluster_);
+    Completion<Response> completion;
+    channel.call(request, {}, completion.make_callback());
+    ASSERT_EQ(simulation_.run_task(std::move(completion)).status().to_string(), "ok");
+  }
+
+  EpochNumber take_over(const std::string& run_id) {
+    return run(container_->take_over({run_id, /*force=*/true}))->snapshot->get_epoch();
+  }
+
+  std::optional<ClientCore> other_core_;
+  std::optional<ContainerClient> other_container_;
+  EpochNumber last_epoch_ = 0;
+};
+
+TEST_F(RunsTest, CommitOfAnotherArrayDoesNotMoveTheBase) {
+  for (const bool independent : {false, true}) {
+    read_snapshot();
+    ASSERT_EQ(
+        commit_element(*other_container_, "temperature", {.run_id = "old", .independent = true}),
+        "ok");
+    ASSERT_EQ(
+        commit_element(*container_, "salinity", {.run_id = "new", .independent = independent}),
+        "ok");
+    EXPECT_THAT(commit_element(*container_, "temperature", {"new"}), HasSubstr("conflict"));
+    read_snapshot();
+    EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
+  }
+}
+
+TEST_F(RunsTest, IndependentEpochIsTheBaseOfItsArrays) {
+  read_snapshot();
+  ASSERT_EQ(commit_element(*other_container_, "temperature", {"old"}), "ok");
+  ASSERT_EQ(commit_element(*container_, "temperature", {.run_id = "new", .independent = true}),
+            "ok");
+  EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
+}
+
+TEST_F(RunsTest, ExplicitBaseAlsoServesLaterEpochs) {
+  read_snapshot();
+  ASSERT_EQ(commit_element(*other_container_, "temperature", {"old"}), "ok");
+  ASSERT_EQ(commit_element(*container_, "salinity", {.run_id = "new", .base_epoch = 1}), "ok");
+  EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
+}
+
+TEST_F(RunsTest, WritersOfDistinctArraysNeverConflictEvenWithChangingRunIds) {
+  for (int step = 0; step < 4; ++step) {
+    EXPECT_EQ(commit_element(*container_, "temperature", {fmt::format("ocean-{}", step)}), "ok");
+    EXPECT_EQ(commit_element(*other_container_, "thickness", {fmt::format("ice-{}", step)}), "ok");
+  }
+  const auto writer = open_epoch(++last_epoch_);
+  ASSERT_TRUE(run(writer->delete_object("temperature")).is_ok());
+  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
+}
+
+TEST_F(RunsTest, TakeoverRestartsBeforeALossUntilAFullCheckpoint) {
+  take_over("first");
+  for (const bool independent : {true, false}) {
+    ASSERT_EQ(commit_element(*container_, "state", {.run_id = "first", .independent = independent}),
+              "ok");
+  }
+  record_loss(/*intact_epoch=*/1, /*last_lost_epoch=*/2);
+  ASSERT_EQ(commit_element(*container_, "state", {"first"}), "ok");
+  EXPECT_EQ(take_over("second"), 1);
+  EXPECT_THAT(commit_element(*container_, "state", {"second"}), HasSubstr("conflict"));
+  ASSERT_EQ(commit_element(*container_, "state", {.run_id = "second", .independent = true}), "ok");
+  EXPECT_EQ(take_over("third"), 5);
+  record_loss(/*intact_epoch=*/1, /*last_lost_epoch=*/5);
+  EXPECT_EQ(take_over("fourth"), 1);
+  ASSERT_TRUE(run(container_->delete_named_snapshot("before-loss-1")).is_ok());
+  EXPECT_EQ(take_over("fifth"), 5);
+}
+
+TEST_F(RunsTest, TimeoutNamesEachRankOnce) {
+  const auto writer = *run(container_->open_epoch(1, {.run_id = "run", .writer_count = 3}));
+  EXPECT_THAT(run(writer->commit()).status().message(),
+              testing::EndsWith("progress: rank 1 (never joined) and 1 more (rank 2)"));
+}
+
+}  // namespace
+}  // namespace epochstore::client
