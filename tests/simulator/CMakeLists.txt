@@ -17,3 +17,7 @@ add_test(NAME simulator_membership COMMAND epochstore-simulator --profile member
          --seed-count ${membership_seed_count})
 set_tests_properties(simulator simulator_membership
                      PROPERTIES PROCESSORS ${processor_count} TIMEOUT 1800)
+
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+add_test(NAME mutation_patterns COMMAND Python3::Interpreter -B
+         ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --patterns-only)

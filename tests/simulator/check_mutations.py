@@ -65,6 +65,13 @@ def apply_edit(source: str, edit: Edit) -> str:
     return mutated
 
 
+def check_patterns(names: list[str]) -> None:
+    for name in names:
+        sources = {edit.path: (REPOSITORY / edit.path).read_text() for edit in MUTATIONS[name]}
+        for edit in MUTATIONS[name]:
+            sources[edit.path] = apply_edit(sources[edit.path], edit)
+
+
 @contextmanager
 def apply_mutation(directory: Path, edits: list[Edit]) -> Iterator[None]:
     originals = {edit.path: (directory / edit.path).read_text() for edit in edits}
@@ -118,9 +125,6 @@ def run_checks(directory: Path, edits: list[Edit], seed_count: int, job_count: i
 
 def check_mutations(directory: Path, names: list[str], seed_count: int, job_count: int) -> bool:
     copy_sources(directory)
-    for name in names:
-        for edit in MUTATIONS[name]:
-            apply_edit((directory / edit.path).read_text(), edit)
     require_success(run_command(directory, "cmake", "--preset", "release"))
     all_edits = [edit for name in names for edit in MUTATIONS[name]]
     if failure := run_checks(directory, all_edits, seed_count, job_count):
@@ -142,14 +146,20 @@ def main() -> int:
     parser.add_argument("--seed-count", type=int, default=2000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--scratch-directory", type=Path, help="kept for the next run")
+    parser.add_argument(
+        "--patterns-only", action="store_true", help="only check that each pattern matches once"
+    )
     options = parser.parse_args()
     if unknown_names := set(options.names) - set(MUTATIONS):
         parser.error(f"unknown mutations {sorted(unknown_names)}; expected {sorted(MUTATIONS)}")
+    names = options.names or list(MUTATIONS)
+    check_patterns(names)
+    if options.patterns_only:
+        return 0
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = (options.scratch_directory or Path(temporary_directory)).resolve()
         if directory == REPOSITORY:
             parser.error("--scratch-directory must not be the repository")
-        names = options.names or list(MUTATIONS)
         return 0 if check_mutations(directory, names, options.seed_count, options.jobs) else 1
 
 

@@ -31,6 +31,13 @@ MUTATIONS: dict[str, list[Edit]] = {
             "",
         )
     ],
+    "base_of_unread_items": [
+        Edit(
+            "src/coordinator/state/write_history.cc",
+            "std::min(max_base, epoch_writes.read_epoch)",
+            "max_base",
+        )
+    ],
     "flush_at_seal": [
         Edit(
             "src/storage/segment/segment_file.cc",
@@ -150,7 +157,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "dependency_check": [
-        Edit("src/coordinator/state/container.cc", "epoch.add_dependency(dependency);", "")
+        Edit("src/coordinator/state/container.cc", "} epoch.add_dependency(dependency);", "}")
     ],
     "catalog_check": [
         Edit("src/server/sealer.cc", "report.set_catalog_conflict(state.verdict->conflict);", "")
