@@ -24,6 +24,21 @@ upgrade. At that start, a backup that lacks no commit is not detected.
 Revisions count only entries that servers record. With log indexes in their place, any pin would have invalidated a
 backup that is otherwise current.
 
+## When may a leader answer?
+
+The first version refused clients only once two servers had refused the log. Until then, and again after those servers
+stopped, a restored leader reported its old highest committed epoch and granted pins.
+
+| Confirmation that a new leader waits for | Verdict |
+|---|---|
+| any server | it may have been down since the backup |
+| two members of every group | two dead servers would stop readers of all containers after an election |
+| a majority of the servers | one failure domain can have that many |
+| **servers with a majority of the replicas** | every server records every commit, and two failure domains suffice |
+
+Requests are held, since a refusal would stop a job whose servers boot later than its coordinators. Every leader waits,
+because a follower cannot tell either whether the log that it received was restored.
+
 ## Creating a log
 
 A marker that `cluster init` writes would be copied to every host, and a second copy would arm it again. The servers know

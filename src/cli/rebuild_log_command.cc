@@ -69,17 +69,10 @@ Result<wire::Inventory> fetch_remaining_pages(AdminClient& admin, uint32_t serve
     return make_error(ErrorCode::kConflict, "its address belongs to server-{}", inventory.server());
   }
   while (inventory.next_page_container() != 0) {
-    wire::Message request;
-    request.mutable_get_inventory()->set_first_container(inventory.next_page_container());
-    response = admin.call_node(admin.get_config().servers[server].address, std::move(request));
+    response = admin.call_node(admin.get_config().servers[server].address,
+                               coordinator::make_next_page_request(inventory));
     RETURN_IF_ERROR(response);
-    const wire::Inventory& page = response->inventory();
-    if (page.cluster().revision().number() != inventory.cluster().revision().number()) {
-      return Status(ErrorCode::kConflict, "a leader is changing its state");
-    }
-    inventory.mutable_containers()->MergeFrom(page.containers());
-    inventory.mutable_replicas()->MergeFrom(page.replicas());
-    inventory.set_next_page_container(page.next_page_container());
+    RETURN_IF_ERROR(coordinator::append_inventory_page(response->inventory(), inventory));
   }
   return inventory;
 }

@@ -149,12 +149,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     status.set_has_no_log(log_->is_empty());
     if (log_->is_empty() && !recovery && !log_->get_leader())
       creation_.describe_missing_log(status);
-    if (leader_ && leader_->is_log_stale()) {
-      *status.add_problems() = make_problem(
-          "log_stale", "refuses clients, because its log lacks the state that the servers hold",
-          "restart the coordinators on their current data directories; if those are lost, start "
-          "them on empty ones and run `epochstore cluster rebuild-log`");
-    }
+    if (leader_) leader_->describe_log_problems(status);
     runtime_.get_metrics().set_gauge("applied_log_index", static_cast<double>(applied_index_));
     for (const auto& [name, value] : runtime_.get_metrics().get_values()) {
       auto& metric = *status.add_metrics();

@@ -8,6 +8,15 @@
 namespace epochstore::coordinator {
 namespace {
 
+constexpr size_t kMaxHeldBytes = size_t{64} << 20;
+
+// These reveal nothing of a container's epochs. Operators need them while most servers are down,
+// and so do readers whose pins would expire.
+bool may_use_unconfirmed_log(const wire::Message& request) {
+  return request.has_get_cluster_status() || request.has_get_cluster_map() ||
+         request.has_add_server() || request.has_set_server_state() || request.has_renew_pin();
+}
+
 wire::Message make_empty_response() {
   wire::Message response;
   response.mutable_empty();
@@ -70,8 +79,46 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
     context_.connections.close_overloaded_connection(requester.connection);
   } else if (request.has_register_server()) {
     register_server(requester, request.register_server());
-  } else if (is_log_stale() && !request.has_get_cluster_status()) {
-    context_.connections.send_response(requester, staleness_.make_refusal());
+  } else if ((verifier_.has_verdict() && held_requests_.empty()) ||
+             may_use_unconfirmed_log(request)) {
+    dispatch_request(requester, std::move(request));
+  } else {
+    hold_request(requester, std::move(request));
+  }
+}
+
+void Leader::hold_request(const Requester& requester, wire::Message request) {
+  if (held_byte_count_ >= kMaxHeldBytes) {
+    context_.connections.close_overloaded_connection(requester.connection);
+    return;
+  }
+  const size_t byte_count = sizeof(HeldRequest) + request.ByteSizeLong();
+  held_byte_count_ += byte_count;
+  held_requests_.push_back({requester, std::move(request), context_.get_time(), byte_count});
+}
+
+void Leader::release_held_requests() {
+  while (!held_requests_.empty()) {
+    const Duration age = context_.get_time() - held_requests_.front().arrival_time;
+    if (verifier_.has_verdict() ? context_.proposer.is_congested()
+                                : age < context_.settings.lag_timeout) {
+      return;
+    }
+    HeldRequest held = std::move(held_requests_.front());
+    held_requests_.pop_front();
+    held_byte_count_ -= held.byte_count;
+    if (!context_.connections.is_open(held.requester.connection)) continue;
+    if (verifier_.has_verdict()) {
+      dispatch_request(held.requester, std::move(held.request));
+    } else {
+      context_.connections.send_response(held.requester, verifier_.make_refusal());
+    }
+  }
+}
+
+void Leader::dispatch_request(const Requester& requester, wire::Message request) {
+  if (verifier_.is_log_stale() && !request.has_get_cluster_status()) {
+    context_.connections.send_response(requester, verifier_.make_refusal());
   } else if (get_request_traits(request)->is_logged) {
     propose_request(requester, std::move(request));
   } else {
@@ -160,7 +207,7 @@ void Leader::register_server(const Requester& requester,
   *registration.mutable_request() = request;
   registration.set_allow_takeover(!monitor_.has_reported_incarnation(request.server()));
   context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
-    staleness_.record_registration(request.server(), reply.status());
+    verifier_.record_registration(request, reply.status());
     if (reply.is_ok()) {
       open_session(requester, request);
     } else {
@@ -216,6 +263,8 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     commits_.handle_report(*server, std::move(seal));
   }
   if (report.is_heartbeat()) sessions_.request_directive(*server);
+  verifier_.record_report(*server);
+  release_held_requests();
 }
 
 void Leader::handle_close(ConnectionId connection) {
@@ -244,6 +293,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   leases_.handle_changes(changes);
   catalogs_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
+  release_held_requests();
   acknowledge_relayed_batches();
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
 }
@@ -268,6 +318,9 @@ void Leader::step_down(const Status& error) {
   context_.connections.close_relay_links();
   context_.proposer.fail_all(error);
   queries_.fail_held_requests(error);
+  for (const HeldRequest& held : held_requests_) {
+    context_.connections.send_response(held.requester, error);
+  }
   sessions_.close_all_connections();
 }
 
@@ -276,8 +329,9 @@ void Leader::handle_tick() {
   monitor_.handle_tick();
   leases_.handle_tick(monitor_.is_every_server_silent() ||
                       context_.connections.is_relay_interrupted());
-  staleness_.handle_tick();
-  if (map_version_ != 0 && !is_log_stale()) membership_.handle_tick();
+  verifier_.handle_tick();
+  release_held_requests();
+  if (map_version_ != 0 && !verifier_.is_log_stale()) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());
   pins_.handle_tick();
   pruner_.propose_drops();

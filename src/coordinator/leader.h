@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -8,8 +9,8 @@
 #include "coordinator/leader/active_run_monitor.h"
 #include "coordinator/leader/catalog_monitor.h"
 #include "coordinator/leader/lease_monitor.h"
+#include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
-#include "coordinator/leader/stale_log_detector.h"
 #include "coordinator/leader/timer_recorder.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
@@ -26,7 +27,9 @@ class Leader {
 
   // The request is authorized.
   void handle_request(const Requester& requester, wire::Message request);
-  bool is_log_stale() const { return staleness_.is_log_stale(); }
+  void describe_log_problems(wire::NodeStatus& status) const {
+    verifier_.describe_problems(status);
+  }
   void handle_close(ConnectionId connection);
   // Called after each of this leader's entries has applied.
   void handle_entry(std::vector<Reply> replies, const Changes& changes);
@@ -35,6 +38,16 @@ class Leader {
   void step_down(const Status& error);
 
  private:
+  struct HeldRequest {
+    Requester requester;
+    wire::Message request;
+    Duration arrival_time{};
+    size_t byte_count = 0;
+  };
+
+  void hold_request(const Requester& requester, wire::Message request);
+  void release_held_requests();
+  void dispatch_request(const Requester& requester, wire::Message request);
   void propose_format(const ClusterDefinition& cluster);
   void receive_relayed_batch(const Requester& link, const wire::RelayRequests& batch);
   void acknowledge_relayed_batches();
@@ -49,7 +62,7 @@ class Leader {
 
   LeaderContext context_;
   uint64_t map_version_;
-  StaleLogDetector staleness_{context_};
+  LogVerifier verifier_{context_};
   ServerMonitor monitor_;
   ServerSessions sessions_;
   CommitDriver commits_;
@@ -62,6 +75,8 @@ class Leader {
   MembershipDriver membership_;
   QueryService queries_;
   std::vector<Requester> unacknowledged_batches_;
+  std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
+  size_t held_byte_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -78,6 +78,7 @@ void LeaderSession::register_server() {
   request.set_previous_incarnation(incarnation_);
   *request.mutable_revision() = context_.recorder.get_revision();
   request.set_has_state(context_.recorder.has_state());
+  request.set_refused_log_id(refused_log_id_);
   channel_.call(std::move(message), std::nullopt,
                 [this](Response response) { handle_registration(response); });
 }
@@ -110,9 +111,11 @@ void LeaderSession::handle_registration(Response& response) {
     return;
   }
   if (const Status verdict = context_.recorder.check_directive(directive); !verdict.is_ok()) {
+    refused_log_id_ = directive.revision().log_id();
     fail_registration(verdict);
     return;
   }
+  refused_log_id_ = 0;
   registration_status_ = {};
   context_.increment_metric("leader_sessions_total");
   context_.runtime.log(LogLevel::kInfo, "registered as incarnation {} at log index {}",

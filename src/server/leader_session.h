@@ -48,6 +48,7 @@ class LeaderSession {
   Phase phase_ = Phase::kDisconnected;
   Status registration_status_;
   uint64_t incarnation_ = 0;
+  uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;
   // Counted in ticks, so that a stall of this process does not count as the leader's silence.
   int64_t silent_tick_count_ = 0;

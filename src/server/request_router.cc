@@ -114,7 +114,7 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
     case wire::Message::kGetInventory: {
       Reply reply;
       *reply.message.mutable_inventory() =
-          context_.recorder.build_inventory(message.get_inventory().first_container());
+          context_.recorder.build_inventory(message.get_inventory());
       co_return reply;
     }
     case wire::Message::kListLosses:

@@ -118,6 +118,9 @@ Status StateRecorder::find_contradiction(const wire::Directive& directive) const
 }
 
 void StateRecorder::record_directive(const wire::Directive& directive) {
+  for (const wire::ContainerDirective& container : directive.containers()) {
+    if (container.has_named_snapshots()) record_snapshots(container);
+  }
   if (!directive.is_complete() && directive.revision().number() == get_revision().number()) return;
   copy_revision(directive, record_);
   wire::ClusterRecord revision;
@@ -157,11 +160,9 @@ void StateRecorder::record_map() {
 
 void StateRecorder::record_container(wire::ContainerDirective container) {
   const ContainerId id(container.container());
-  if (container.has_named_snapshots()) {
-    store_.set_metadata(make_key(kSnapshotsPrefix, id.value),
-                        container.named_snapshots().SerializeAsString());
-  }
   container.clear_named_snapshots();
+  container.clear_has_earlier_snapshots();
+  container.clear_has_later_snapshots();
   container.clear_seals();
   for (wire::GroupHistory& history : *container.mutable_groups()) {
     drop_digests_through(store_.get_replica_state({id, GroupId(history.group())}).installed_through,
@@ -170,7 +171,18 @@ void StateRecorder::record_container(wire::ContainerDirective container) {
   store_.set_metadata(make_key(kContainerPrefix, id.value), container.SerializeAsString());
 }
 
+// The stored list changes only with the last page.
+void StateRecorder::record_snapshots(const wire::ContainerDirective& container) {
+  std::string& list = incomplete_snapshot_lists_[container.container()];
+  if (!container.has_earlier_snapshots()) list.clear();
+  container.named_snapshots().AppendToString(&list);
+  if (container.has_later_snapshots()) return;
+  store_.set_metadata(make_key(kSnapshotsPrefix, container.container()), std::move(list));
+  incomplete_snapshot_lists_.erase(container.container());
+}
+
 void StateRecorder::erase_container(uint64_t container) {
+  incomplete_snapshot_lists_.erase(container);
   store_.set_metadata(make_key(kContainerPrefix, container), {});
   store_.set_metadata(make_key(kSnapshotsPrefix, container), {});
 }
@@ -191,7 +203,21 @@ std::optional<wire::ContainerDirective> StateRecorder::load_container(uint64_t c
   return stored;
 }
 
-wire::Inventory StateRecorder::build_inventory(uint64_t first_container) const {
+uint32_t StateRecorder::load_snapshot_page(uint32_t first_index,
+                                           wire::ContainerDirective& container) const {
+  wire::PinList list;
+  load_message(store_, make_key(kSnapshotsPrefix, container.container()), list);
+  size_t byte_count = 0;
+  for (uint32_t index = first_index; std::cmp_less(index, list.pins_size()); ++index) {
+    if (byte_count >= kInventoryPageBytes) return index;
+    const wire::PinInfo& snapshot = list.pins(static_cast<int>(index));
+    byte_count += snapshot.ByteSizeLong();
+    *container.mutable_named_snapshots()->add_pins() = snapshot;
+  }
+  return 0;
+}
+
+wire::Inventory StateRecorder::build_inventory(const wire::GetInventoryRequest& request) const {
   std::map<uint64_t, std::vector<GroupId>> containers;
   for (const uint64_t container : list_containers()) containers.try_emplace(container);
   for (const ReplicaId replica : store_.list_replicas()) {
@@ -202,20 +228,27 @@ wire::Inventory StateRecorder::build_inventory(uint64_t first_container) const {
   inventory.set_server(self_.value);
   *inventory.mutable_cluster() = record_;
   size_t byte_count = 0;
-  for (auto entry = containers.lower_bound(first_container); entry != containers.end(); ++entry) {
+  for (auto entry = containers.lower_bound(request.first_container()); entry != containers.end();
+       ++entry) {
     const auto& [id, groups] = *entry;
-    if (byte_count >= kInventoryPageBytes) {
+    if (byte_count >= kInventoryPageBytes ||
+        (byte_count != 0 && request.first_snapshot_index() != 0)) {
       inventory.set_next_page_container(id);
       break;
     }
     wire::Inventory part;
     if (auto container = load_container(id)) {
-      load_message(store_, make_key(kSnapshotsPrefix, id), *container->mutable_named_snapshots());
+      part.set_next_page_snapshot_index(
+          load_snapshot_page(request.first_snapshot_index(), *container));
       *part.add_containers() = *std::move(container);
     }
     add_replicas(store_, ContainerId(id), groups, part);
     byte_count += part.ByteSizeLong();
     inventory.MergeFrom(part);
+    if (part.next_page_snapshot_index() != 0) {
+      inventory.set_next_page_container(id);
+      break;
+    }
   }
   return inventory;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 
 #include "protocol/schema/inventory.pb.h"
 #include "server/cluster_state.h"
@@ -24,13 +26,16 @@ class StateRecorder {
   // Runs in the loop step that applied `directive`.
   void record_directive(const wire::Directive& directive);
 
-  // Returns one page, which starts at `first_container`.
-  wire::Inventory build_inventory(uint64_t first_container) const;
+  // Returns one page.
+  wire::Inventory build_inventory(const wire::GetInventoryRequest& request) const;
 
  private:
   Status find_contradiction(const wire::Directive& directive) const;
   void record_map();
   void record_container(wire::ContainerDirective container);
+  void record_snapshots(const wire::ContainerDirective& container);
+  // Returns the index of the first snapshot that does not fit in the page, or 0.
+  uint32_t load_snapshot_page(uint32_t first_index, wire::ContainerDirective& container) const;
   void erase_container(uint64_t container);
   std::vector<uint64_t> list_containers() const;
   std::optional<wire::ContainerDirective> load_container(uint64_t container) const;
@@ -39,6 +44,7 @@ class StateRecorder {
   const ClusterState& cluster_;
   const ServerId self_;
   wire::ClusterRecord record_;
+  std::map<uint64_t, std::string> incomplete_snapshot_lists_;  // Encoded, by container.
 };
 
 }  // namespace epochstore::server

@@ -53,6 +53,40 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
 }
 
+TEST_F(RebuildTest, SnapshotNamesArePagedInDirectivesAndInventories) {
+  constexpr int kSnapshotCount = 2500;
+  ASSERT_TRUE(create_container("later").is_ok());
+  LeaderChannel channel(simulation.add_node("caller"), definition);
+  wire::Message request;
+  for (int index = 1; index < kSnapshotCount; ++index) {
+    request.mutable_create_named_snapshot()->set_container(1);
+    request.mutable_create_named_snapshot()->set_name(fmt::format("{:01024}", index));
+    channel.call(request, {}, [](const Response& response) { EXPECT_TRUE(response.is_ok()); });
+  }
+  simulation.run_for(5s);
+
+  stop_server(0);
+  request.mutable_register_server()->set_start_nonce(1);
+  EXPECT_LT(call_leader(request)->message.ByteSizeLong(), 600'000);
+  start_nodes();
+  request.mutable_get_inventory();
+  EXPECT_LT(call_node(*server_nodes[0], request)->message.ByteSizeLong(), 1'200'000);
+
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  request.mutable_list_pins()->set_container(1);
+  EXPECT_EQ(call_leader(request)->message.pin_list().pins_size(), kSnapshotCount + 1);
+  request.mutable_get_container()->set_name("later");
+  EXPECT_TRUE(call_leader(request).is_ok());
+}
+
+TEST(InventoryTest, LaterPagesKeepTheirSeals) {
+  wire::Inventory page;
+  page.add_seals()->set_epoch(7);
+  wire::Inventory inventory;
+  ASSERT_TRUE(coordinator::append_inventory_page(page, inventory).is_ok());
+  EXPECT_EQ(inventory.seals_size(), 1);
+}
+
 TEST_F(RebuildTest, ReusesNoIdAndInvalidatesCredentials) {
   ASSERT_TRUE(create_container("deleted").is_ok());
   ASSERT_TRUE(simulation.run_task(make_client()->delete_container("deleted")).is_ok());

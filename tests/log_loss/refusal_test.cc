@@ -68,6 +68,62 @@ TEST_F(RefusalTest, BackupThatLacksCommits) {
   expect_refusal(backup, "log is stale");
 }
 
+TEST_F(RefusalTest, BackupAnswersNoClientBeforeMostServersHaveCheckedIt) {
+  const Images backup = copy_logs();
+  stop_server(0);
+  commit_epochs(4, 5);
+  stop_servers();
+  replace_logs(backup);
+  start_coordinators();
+  start_server(0);  // It is as old as the backup.
+  for (const bool should_pin : {false, true}) {
+    wire::Message request;
+    request.mutable_get_container()->set_container(1);
+    if (should_pin) {
+      request.mutable_acquire_pin()->set_container(1);
+      request.mutable_acquire_pin()->set_pin(7);
+    }
+    EXPECT_THAT(call_leader(request).status().to_string(),
+                StartsWith("timeout: only 1 of 4 servers"));
+  }
+  std::string problems;
+  for (const auto* coordinator : coordinator_nodes) problems += describe_problems(*coordinator);
+  EXPECT_THAT(problems, StartsWith("log_unconfirmed"));
+  start_nodes();
+  EXPECT_THAT(check_snapshot(), HasSubstr("log lacks the state that 3 servers hold"));
+}
+
+// As at the first start after the upgrade, when servers have data but no revision.
+TEST_F(RefusalTest, ServersWhoseDataContradictsTheLogStopTheLeader) {
+  std::vector<wire::Message> requests(2);
+  for (uint32_t server = 0; server < requests.size(); ++server) {
+    stop_server(server);
+    wire::RegisterServerRequest& registration = *requests[server].mutable_register_server();
+    registration.set_server(server);
+    registration.set_start_nonce(1);
+    registration.set_refused_log_id(
+        call_leader(requests[server])->message.directive().revision().log_id());
+    ASSERT_TRUE(call_leader(requests[server]).is_ok());
+  }
+  EXPECT_THAT(check_snapshot(), HasSubstr("log lacks the state that 2 servers hold"));
+}
+
+TEST_F(RefusalTest, CallWaitsForServersThatStartLate) {
+  stop_servers();
+  replace_logs(copy_logs());
+  start_coordinators();
+  LeaderChannel channel(simulation.add_node("caller"), definition);
+  wire::Message request;
+  request.mutable_get_container()->set_container(1);
+  Completion<Response> completion;
+  channel.call(request, 5min, completion.make_callback());
+  simulation.run_for(4min);
+  start_nodes();
+  const Response response = simulation.run_task(std::move(completion));
+  ASSERT_EQ(response.status().to_string(), "ok");
+  EXPECT_EQ(response->message.container_info().highest_committed_epoch(), 3);
+}
+
 TEST_F(RefusalTest, BackupThatLacksOnlyANamedSnapshot) {
   const Images backup = copy_logs();
   ASSERT_TRUE(name_snapshot("spin-up").is_ok());

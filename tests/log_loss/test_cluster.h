@@ -166,7 +166,13 @@ class TestCluster {
       entries[index].set_address(definition.initial_servers[index].address);
       entries[index].set_failure_domain(definition.initial_servers[index].failure_domain);
       if (!servers_[index]) continue;
-      inventories.push_back(call_node(*server_nodes[index], request)->message.inventory());
+      wire::Inventory& inventory =
+          inventories.emplace_back(call_node(*server_nodes[index], request)->message.inventory());
+      while (inventory.next_page_container() != 0) {
+        const Response page =
+            call_node(*server_nodes[index], coordinator::make_next_page_request(inventory));
+        RETURN_IF_ERROR(coordinator::append_inventory_page(page->message.inventory(), inventory));
+      }
     }
     return coordinator::rebuild_log(inventories, entries, commits,
                                     client_node_.generate_random() | 1);
@@ -196,7 +202,10 @@ class TestCluster {
     const EpochOptions options{.run_id = "run"};
     const auto writer = co_await container->open_epoch(epoch, options);
     CO_RETURN_IF_ERROR(writer);
-    const ArraySpec spec{DataType::kUint8, {kChunkCount * kChunkBytes}, {kChunkBytes}};
+    const ArraySpec spec{.data_type = DataType::kUint8,
+                         .shape = {kChunkCount * kChunkBytes},
+                         .chunk_shape = {kChunkBytes},
+                         .compression = false};
     const auto array = co_await (*writer)->require_array("temperature", spec);
     CO_RETURN_IF_ERROR(array);
     const std::string bytes(chunk_count * kChunkBytes, static_cast<char>(epoch));

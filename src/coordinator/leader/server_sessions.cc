@@ -7,6 +7,8 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
+// Further named snapshots follow with the answers to heartbeats, so they delay no commit.
+constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
 // A rebuild of the log needs those that a server's record lags behind the newest one.
 constexpr size_t kRecordedCommitRangeCount = 16;
 
@@ -58,7 +60,7 @@ wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t 
                      .map_version = known_map_version};
   for (const auto& [id, container] : context_.state.get_containers()) {
     everything.changed_containers.insert(id);
-    everything.snapshot_containers.insert(id);
+    sessions_.at(server).snapshot_cursors[id].clear();
   }
   for (const auto& [id, credential] : context_.state.get_credentials()) {
     if (credential.is_revoked()) everything.revoked_credentials.push_back(id);
@@ -102,7 +104,7 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   map_changes_.record_map(context_.get_membership().get_map());
   for (const uint64_t container : changes.containers) publish_container(container);
   for (const uint64_t container : changes.snapshot_containers) {
-    for (auto& [server, session] : sessions_) session.snapshot_containers.insert(container);
+    for (auto& [server, session] : sessions_) session.snapshot_cursors[container].clear();
   }
   for (const uint32_t server : changes.servers) {
     for (const auto& [id, container] : context_.state.get_containers()) {
@@ -147,7 +149,6 @@ void ServerSessions::send_directives() {
     connections.send_encoded(session->connection, /*request_id=*/0, directive.SerializeAsString());
     session->map_version = context_.get_membership().get_map().version();
     session->changed_containers.clear();
-    session->snapshot_containers.clear();
     session->revoked_credentials.clear();
   }
 }
@@ -172,9 +173,12 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
                         encode_map(/*is_packed=*/true));
     }
   }
-  for (const uint64_t id : session.changed_containers) {
+  auto entries = take_snapshot_pages(sessions_.at(server));
+  for (const uint64_t id : session.changed_containers) entries.try_emplace(id);
+  for (auto& [id, entry] : entries) {
     if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
-      add_container(server, *container, session.snapshot_containers.contains(id), directive);
+      fill_container(server, *container, entry);
+      *directive.add_containers() = std::move(entry);
     } else {
       directive.add_deleted_containers(id);
     }
@@ -184,9 +188,30 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
   return message;
 }
 
-void ServerSessions::add_container(uint32_t server, const Container& container,
-                                   bool include_snapshots, wire::Directive& directive) {
-  wire::ContainerDirective& output = *directive.add_containers();
+std::map<uint64_t, wire::ContainerDirective> ServerSessions::take_snapshot_pages(
+    Session& session) const {
+  std::map<uint64_t, wire::ContainerDirective> pages;
+  auto& cursors = session.snapshot_cursors;
+  for (size_t byte_count = 0; !cursors.empty() && byte_count < kSnapshotPageBytes;) {
+    const auto cursor = cursors.extract(cursors.begin());
+    const Container* container = find_or_null(context_.state.get_containers(), cursor.key());
+    if (!container) continue;
+    wire::ContainerDirective& page = pages[cursor.key()];
+    wire::PinList& list = *page.mutable_named_snapshots();
+    const auto& snapshots = container->get_retention().get_named_snapshots();
+    auto next = snapshots.lower_bound(cursor.mapped());
+    for (; next != snapshots.end() && byte_count < kSnapshotPageBytes; ++next) {
+      byte_count += (*list.add_pins() = next->second).ByteSizeLong();
+    }
+    page.set_has_earlier_snapshots(!cursor.mapped().empty());
+    page.set_has_later_snapshots(next != snapshots.end());
+    if (next != snapshots.end()) cursors[cursor.key()] = next->first;
+  }
+  return pages;
+}
+
+void ServerSessions::fill_container(uint32_t server, const Container& container,
+                                    wire::ContainerDirective& output) {
   output.set_container(container.get_id());
   output.set_highest_committed_epoch(container.get_committed_epoch());
   for (const EpochNumber epoch : container.get_retention().list_retained_epochs()) {
@@ -206,11 +231,6 @@ void ServerSessions::add_container(uint32_t server, const Container& container,
   *output.mutable_total() = encode_digest(container.get_total_digest());
   for (auto& range : container.get_outcomes().list_committed_ranges(kRecordedCommitRangeCount)) {
     *output.add_committed_epochs() = std::move(range);
-  }
-  if (!include_snapshots) return;
-  wire::PinList& snapshots = *output.mutable_named_snapshots();
-  for (const auto& [name, snapshot] : container.get_retention().get_named_snapshots()) {
-    *snapshots.add_pins() = snapshot;
   }
 }
 

@@ -47,7 +47,8 @@ class ServerSessions {
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
     std::set<uint64_t> changed_containers;
-    std::set<uint64_t> snapshot_containers;  // As in Changes.
+    // By container, the first snapshot name that the server still needs; empty if it needs all.
+    std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;
   };
 
@@ -58,8 +59,10 @@ class ServerSessions {
 
   void send_directives();
   wire::Message make_directive(uint32_t server, const Session& session, bool is_complete);
-  void add_container(uint32_t server, const Container& container, bool include_snapshots,
-                     wire::Directive& directive);
+  // The result has only the fields for named snapshots, by container.
+  std::map<uint64_t, wire::ContainerDirective> take_snapshot_pages(Session& session) const;
+  void fill_container(uint32_t server, const Container& container,
+                      wire::ContainerDirective& output);
   const std::string& encode_map(bool is_packed);
   const std::string& encode_map_delta(uint64_t base_version);
 

@@ -71,6 +71,8 @@ TEST_F(SpaceMonitorTest, NewLeaderKeepsTheLimitUntilServersReport) {
   EXPECT_EQ(count_granted_pins(), 3);
   for (const auto& server : servers_) server->stop_process();
   stop_coordinator(find_leader());
+  set_capacity(0);  // The servers confirm the log, but report no space.
+  for (const auto& server : servers_) server->start_process();
   EXPECT_THAT(call_leader(make_acquire(100)), has_code(ErrorCode::kNoSpace));
 }
 

@@ -164,9 +164,11 @@ stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
   for (auto epoch = epochs.end() - newest_count; epoch != epochs.end(); ++epoch) {
     if (*epoch != 0 || newest.highest_committed_epoch() == 0) retention.add_newest_epochs(*epoch);
   }
-  *retention.mutable_named_snapshots() = newest.named_snapshots().pins();
   std::map<std::string, EpochNumber> named_epochs;
-  for (const wire::PinInfo& snapshot : retention.named_snapshots()) {
+  for (const wire::PinInfo& snapshot : newest.named_snapshots().pins()) {
+    // A list of several pages can be older than the rest of the record.
+    if (!std::ranges::binary_search(epochs, snapshot.epoch())) continue;
+    *retention.add_named_snapshots() = snapshot;
     named_epochs[snapshot.name()] = snapshot.epoch();
   }
   for (const EpochNumber epoch : epochs) {

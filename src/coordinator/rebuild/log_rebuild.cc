@@ -173,6 +173,32 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
 
 }  // namespace
 
+wire::Message make_next_page_request(const wire::Inventory& inventory) {
+  wire::Message request;
+  request.mutable_get_inventory()->set_first_container(inventory.next_page_container());
+  request.mutable_get_inventory()->set_first_snapshot_index(inventory.next_page_snapshot_index());
+  return request;
+}
+
+Status append_inventory_page(const wire::Inventory& page, wire::Inventory& inventory) {
+  const bool continues_snapshots = inventory.next_page_snapshot_index() != 0;
+  if (page.cluster().revision().number() != inventory.cluster().revision().number() ||
+      (continues_snapshots && (page.containers().empty() || inventory.containers().empty()))) {
+    return {ErrorCode::kConflict, "a leader is changing its state"};
+  }
+  if (continues_snapshots) {
+    inventory.mutable_containers()->rbegin()->mutable_named_snapshots()->MergeFrom(
+        page.containers(0).named_snapshots());
+  } else {
+    inventory.mutable_containers()->MergeFrom(page.containers());
+    inventory.mutable_replicas()->MergeFrom(page.replicas());
+    inventory.mutable_seals()->MergeFrom(page.seals());
+  }
+  inventory.set_next_page_container(page.next_page_container());
+  inventory.set_next_page_snapshot_index(page.next_page_snapshot_index());
+  return {};
+}
+
 Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
                                const std::vector<wire::ServerEntry>& configured_servers,
                                const ConfirmedCommits& commits, uint64_t leadership) {

@@ -9,7 +9,7 @@
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
-#include "protocol/schema/inventory.pb.h"
+#include "protocol/schema/message.pb.h"
 
 namespace epochstore::coordinator {
 
@@ -24,6 +24,10 @@ struct RebuiltLog {
 
 // By container name, the epochs whose commit an operator knows to have returned.
 using ConfirmedCommits = std::map<std::string, std::set<EpochNumber>>;
+
+// Requests the page that follows `inventory`, whose next_page_container is not 0.
+wire::Message make_next_page_request(const wire::Inventory& inventory);
+Status append_inventory_page(const wire::Inventory& page, wire::Inventory& inventory);
 
 // `inventories` are whole, and of distinct servers. `configured_servers` is indexed by server id,
 // and describes those without an inventory. `leadership` is random and not 0.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/error.h"
+#include "common/lookup.h"
 #include "protocol/rpc/adaptive_timeout.h"
 #include "runtime/network/refusal.h"
 
@@ -24,6 +25,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     std::optional<Duration> unreachable_timeout;
     Callback<Response> on_response;
     Duration unreachable_duration{};
+    Duration held_duration{};  // At leaders whose log the servers have not confirmed.
   };
 
   Runtime& runtime;
@@ -158,7 +160,19 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     }
     has_answer = true;
     forget_failures();
+    if (response.status().code() == ErrorCode::kTimeout && repeat_held_call(id)) return;
     if (auto call = calls.extract(id)) call.mapped().on_response(std::move(response));
+  }
+
+  // A leader answers kTimeout after it has held a call for lag_timeout, because too few servers
+  // have confirmed its log. That time counts as if the leader were unreachable.
+  bool repeat_held_call(CallId id) {
+    Call* call = find_or_null(calls, id);
+    if (!call) return false;
+    call->held_duration += settings.lag_timeout;
+    if (call->held_duration >= call->unreachable_timeout.value_or(Duration::max())) return false;
+    send_call(id, *call);
+    return true;
   }
 
   void forget_failures() {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "coordinator/leader/leader_context.h"
+
+namespace epochstore::coordinator {
+
+// A leader cannot tell a log that was restored from a backup from the current one, but the servers
+// can. This collects their verdicts. Until it has enough, the leader holds its clients' requests.
+class LogVerifier {
+ public:
+  // CreationGuard has confirmed a log that this leader formats.
+  explicit LogVerifier(const LeaderContext& context)
+      : context_(context), is_confirmed_(context.get_membership().get_map().version() == 0) {}
+
+  void record_registration(const wire::RegisterServerRequest& request, const Status& result);
+  // A server reports only after it has checked the log against its own record and data.
+  void record_report(uint32_t server);
+  void handle_tick();
+
+  // One server that refuses the log may have a foreign disk, but two can hold a commit. The leader
+  // then refuses clients and moves no replica.
+  bool is_log_stale() const { return refusal_times_.size() >= kMinCopyCount; }
+  bool has_verdict() const { return is_confirmed_ || is_log_stale(); }
+  // kUnavailable for a stale log, and kTimeout for one without a verdict.
+  Status make_refusal() const;
+  void describe_problems(wire::NodeStatus& status) const;
+
+ private:
+  void update_confirmation();
+  bool has_replica_majority() const;
+  bool has_quorum_in_every_group() const;
+
+  const LeaderContext& context_;
+  bool is_confirmed_;
+  std::set<uint32_t> confirming_servers_;
+  std::map<uint32_t, Duration> refusal_times_;
+  Duration min_majority_time_{};  // Before it, a majority of the replicas does not suffice.
+};
+
+}  // namespace epochstore::coordinator
