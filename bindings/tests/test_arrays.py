@@ -195,3 +195,38 @@ def test_refused_calls_change_nothing(container):
             epoch.require_array("array", 3, "int8")
     assert_array_equal(read_array(container), [1, 1, 1])
     assert container.acquire_snapshot().list_objects() == [("array", True)]
+
+
+def test_large_punches_compete_with_writes_by_rank_and_order(container):
+    generator = np.random.default_rng(1)
+    expected = np.full((61, 47), -1, "int32")
+    for number in range(1, 9):
+        epochs = [
+            container.open_epoch(number, run_id="run", rank=rank, writer_count=3)
+            for rank in range(3)
+        ]
+        for epoch in epochs:
+            array = epoch.require_array(
+                "field", expected.shape, "int32", chunk_shape=(3, 4), fill_value=-1
+            )
+            for is_punch in generator.integers(2, size=3):
+                top, bottom, left, right = map(int, generator.integers(1, 15, size=4))
+                box = np.s_[top:-bottom, left:-right]
+                expected[box] = -1 if is_punch else generator.integers(1000)
+                if is_punch:
+                    array.punch(box)
+                else:
+                    array[box] = expected[box]
+        for future in [epoch.commit_async() for epoch in epochs]:
+            future.result()
+        with container.open_snapshot() as snapshot:
+            assert_array_equal(snapshot.open_array("field")[...], expected)
+
+
+def test_punch_of_a_sparse_array_does_not_visit_its_chunks(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("sparse", (10**8, 10**8), chunk_shape=(8, 8))[4:6, 5] = 1
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("sparse").punch(np.s_[5:])
+    with container.open_snapshot() as snapshot:
+        assert_array_equal(snapshot.open_array("sparse")[4:6, 5], [1, 0])

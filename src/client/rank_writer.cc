@@ -34,6 +34,28 @@ std::optional<ElementLayout> choose_layout(std::string_view value) {
   return value.size() >= kMinCompressedValueBytes ? std::optional(ElementLayout()) : std::nullopt;
 }
 
+// Returns the region of a kPunchBox if one such record per group costs far less than a kPunch per
+// chunk of the valid `selection`, and otherwise an empty string.
+std::string encode_large_box(const ArraySpec& spec, const Selection& selection,
+                             uint32_t group_count) {
+  constexpr double kMinChunksPerGroup = 4;
+  const auto* const slab = std::get_if<Hyperslab>(&selection);
+  if (slab == nullptr) return {};
+  Shape stop;
+  double chunk_count = 1;
+  for (size_t dimension = 0; dimension < slab->count.size(); ++dimension) {
+    const uint64_t start = slab->start[dimension];
+    const uint64_t count = slab->count[dimension];
+    if (count == 0 || (count > 1 && !slab->step.empty() && slab->step[dimension] != 1)) return {};
+    stop.push_back(start + count);
+    const uint64_t first_chunk = start / spec.chunk_shape[dimension];
+    const uint64_t last_chunk = (stop.back() - 1) / spec.chunk_shape[dimension];
+    chunk_count *= static_cast<double>(last_chunk - first_chunk + 1);
+  }
+  if (chunk_count < kMinChunksPerGroup * group_count) return {};
+  return encode_punched_box(slab->start, stop, spec.chunk_shape, spec.element_bytes);
+}
+
 }  // namespace
 
 RankWriter::PartialUpdateGuard::~PartialUpdateGuard() {
@@ -116,6 +138,17 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   PartialUpdateGuard guard(*this);
   array.has_records = true;
   writes_.add_elements(array.name);
+  if (const std::string box =
+          source == nullptr ? encode_large_box(*array.array, selection, group_count_) : "";
+      !box.empty()) {
+    for (uint32_t group = 0; group < group_count_; ++group) {
+      if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+      buffer_->add_record(GroupId(group),
+                          {.kind = RecordKind::kPunchBox, .object = array.id, .region = box});
+    }
+    guard.dismiss();
+    co_return Status();
+  }
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     const GroupId group = get_group(array.id, piece.key, group_count_);

@@ -39,13 +39,6 @@ struct Settings {
   uint64_t log_snapshot_entry_count = 4096;  // Raft entries between coordinator snapshots.
   uint64_t server_memory_bytes = uint64_t{512} << 20;
   uint64_t server_capacity_bytes = 0;  // 0: the whole file system.
-  // While clients write, new segments overwrite freed ones (journal/storage-layout.md).
-  bool should_recycle_segments = true;
-  // Freed segments stay available to new ones for this long after the last write. A time above the
-  // checkpoint interval spares each checkpoint the first writes to new blocks, which are slower on
-  // thinly provisioned disks. It is short by default, because the files raise space amplification
-  // at idle from 1.0 to 1.5. See journal/data-path.md.
-  Milliseconds spare_segment_retention{3000};
   uint64_t segment_bytes = uint64_t{256} << 20;
 
   // Clients send one copy of each batch, and its receiver relays the other two. That cuts the bytes

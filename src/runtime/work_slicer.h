@@ -22,10 +22,10 @@ class WorkSlicer {
   }
 
   // The slice grows with the other work that preceded it, so that writes cannot starve it.
-  Task<> start_next_slice(Duration delay = {}) {
-    const Time due_time = runtime_.get_time() + delay;
-    co_await runtime_.sleep_for(delay);
-    const int64_t factor = (runtime_.get_time() - due_time) / kOtherWorkPerSlice;
+  Task<> start_next_slice() {
+    const Time start_time = runtime_.get_time();
+    co_await runtime_.sleep_for({});
+    const int64_t factor = (runtime_.get_time() - start_time) / kOtherWorkPerSlice;
     remaining_cost_ = kMinSliceCost * std::clamp<int64_t>(factor, 1, kMaxSliceFactor);
   }
 

@@ -13,9 +13,9 @@ TEST(WorkSlicerTest, SliceGrowsWithTheLatenessOfItsStart) {
   simulation::Simulation simulation(1);
   simulation::SimulatedNode& node = simulation.add_node("server");
   WorkSlicer slicer(node);
-  const auto count_entries_after = [&](Duration delay, Duration stall) {
+  const auto count_entries_after = [&](Duration stall) {
     TaskScope tasks;
-    tasks.spawn(slicer.start_next_slice(delay));
+    tasks.spawn(slicer.start_next_slice());
     node.pause();
     simulation.run_for(stall);
     node.resume();
@@ -24,10 +24,9 @@ TEST(WorkSlicerTest, SliceGrowsWithTheLatenessOfItsStart) {
     while (!slicer.add_cost(WorkSlicer::kEntryCost)) ++entry_count;
     return entry_count;
   };
-  const int min_entry_count = count_entries_after(0ms, 0ms);
-  EXPECT_EQ(count_entries_after(100ms, 0ms), min_entry_count);
-  EXPECT_EQ(count_entries_after(0ms, 1ms), 3 * min_entry_count);
-  EXPECT_EQ(count_entries_after(0ms, 100ms), 16 * min_entry_count);
+  const int min_entry_count = count_entries_after(0ms);
+  EXPECT_EQ(count_entries_after(1ms), 3 * min_entry_count);
+  EXPECT_EQ(count_entries_after(100ms), 16 * min_entry_count);
 }
 
 }  // namespace

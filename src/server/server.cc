@@ -206,9 +206,6 @@ class StorageServer final : public Server {
     store_options.reserve_file_bytes = storage::kReserveFileBytes;
     store_options.capacity_bytes = settings.server_capacity_bytes;
     store_options.segment_bytes = settings.segment_bytes;
-    if (settings.should_recycle_segments) {
-      store_options.spare_file_retention = settings.spare_segment_retention;
-    }
     store_options.scrub_interval = settings.scrub_interval;
     store_options.on_change = [this](ContainerId id) {
       if (core_) core_->schedule_update(id);

@@ -233,15 +233,16 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
   return segments;
 }
 
-// Passes the unused end of a file to the spare pool, which truncates it.
-void separate_tail(StoreContext& context, Segment& segment) {
+// Frees what a crash has left preallocated, or storage format 4 has left of a reused file.
+Task<> truncate_unused_bytes(StoreContext& context, Segment& segment) {
   const disk::SegmentInfo& info = segment.info;
-  if (!segment.is_durable || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) return;
+  if (!segment.is_durable || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) co_return;
   // The trailer ends with a SegmentInfo of less than a block.
   const uint64_t max_size = round_up(segment.get_end_offset(), kDiskBlockBytes) + kDiskBlockBytes;
-  if (segment.get_size() <= max_size) return;
-  context.spare_pool.add_tail(segment, segment.get_size() - max_size);
-  segment.set_size(max_size);
+  if (segment.get_size() <= max_size) co_return;
+  // After a failure, the bytes are freed with the file.
+  const Status status = co_await context.disk.resize_file(segment.get_name(), max_size);
+  if (status.is_ok()) segment.set_size(max_size);
 }
 
 }  // namespace
@@ -279,9 +280,9 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
     CO_RETURN_IF_ERROR(co_await recover_segment(recovery, segment));
   }
   CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());
-  for (const auto& [id, segment] : *segments) separate_tail(context, *segment);
-  for (const auto& segment : unnamed_segments) separate_tail(context, *segment);
-  co_await context.measure_space();
+  for (const auto& [id, segment] : *segments) co_await truncate_unused_bytes(context, *segment);
+  for (const auto& segment : unnamed_segments) co_await truncate_unused_bytes(context, *segment);
+  co_await context.space.measure_file_system();
 
   // A crash may have undone or preceded the punching.
   for (const auto& [id, segment] : *segments) segment->release_holes();

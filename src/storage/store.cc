@@ -14,12 +14,9 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kScrubPartBytes = size_t{1} << 20;
-constexpr auto kScrubPartDelay = std::chrono::milliseconds(10);
 constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
 constexpr auto kReaderTimeout = std::chrono::seconds(10);
 constexpr auto kSpaceInterval = std::chrono::milliseconds(2000);
-// Spare space must be released before a checkpoint can fill the rest of the disk.
-constexpr auto kSpareSpaceInterval = std::chrono::milliseconds(200);
 
 // By compression. Holes are taken to have had the mean ratio.
 uint64_t estimate_saved_bytes(const Segment& segment) {
@@ -58,7 +55,7 @@ class SegmentStore final : public Store {
   }
 
   Status append_batch(const Batch& batch) override { return pending_.append_batch(batch); }
-  size_t get_buffered_bytes() const override { return context_.buffered_bytes; }
+  size_t get_buffered_bytes() const override { return context_.space.get_buffered_bytes(); }
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
     co_await context_.reserve.wait_for_release();
     co_return co_await pending_.flush_epoch(container, epoch, std::move(seal));
@@ -138,7 +135,8 @@ class SegmentStore final : public Store {
     return views_.open_view(replica, epoch);
   }
   std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) override {
-    return make_export(context_.runtime, {table_, reader_, replica}, after_epoch);
+    return make_export(context_.runtime, {table_, reader_, replica}, after_epoch,
+                       AccessPattern::kRepairScan);
   }
   std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
     return make_salvage_export(context_.runtime, {table_, reader_, replica}, pending_,
@@ -175,10 +173,8 @@ class SegmentStore final : public Store {
     return usage;
   }
   StoreUsage get_usage() const override {
-    return {context_.used_bytes + context_.spare_pool.get_byte_count(),
-            context_.get_available_bytes(),
-            !aggregator_.is_idle() || !table_.is_idle() || context_.spare_pool.is_expiring(),
-            context_.get_usable_bytes()};
+    return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),
+            !aggregator_.is_idle() || !table_.is_idle(), context_.space.get_usable_bytes()};
   }
 
   void set_metadata(const std::string& key, std::string value) override {
@@ -217,13 +213,10 @@ class SegmentStore final : public Store {
     }
   }
 
-  // Other programs can fill the file system too.
   Task<> track_space() {
     while (true) {
-      co_await context_.runtime.sleep_for(
-          context_.spare_pool.get_byte_count() == 0 ? kSpaceInterval : kSpareSpaceInterval);
-      co_await context_.spare_pool.release_unneeded_space();
-      co_await context_.measure_space();
+      co_await context_.runtime.sleep_for(kSpaceInterval);
+      co_await context_.space.measure_file_system();
       co_await context_.reserve.restore_file();
     }
   }
@@ -236,14 +229,14 @@ class SegmentStore final : public Store {
     for (const auto& segment : table_.get_replica(id).segments) {
       reader_.forget_segment(segment->info.id());
     }
-    const std::unique_ptr<Export> source = open_export(id, 0);
+    const std::unique_ptr<Export> source =
+        make_export(context_.runtime, {table_, reader_, id}, 0, AccessPattern::kBackgroundScan);
     while (true) {
       const Result<Buffer> part = co_await source->read_part(kScrubPartBytes);
       if (!part.is_ok()) co_return;
       if (part->empty()) break;
       context_.runtime.get_metrics().increment("storage_scrubbed_bytes_total",
                                                static_cast<double>(part->size()));
-      co_await context_.runtime.sleep_for(kScrubPartDelay);
     }
     if (!was_damaged) co_return;
     table_.clear_damage(id, generation);

@@ -45,7 +45,6 @@ struct StoreOptions {
   uint64_t segment_bytes = 0;
   uint64_t reserve_file_bytes = 0;  // A multiple of kDiskBlockBytes; see SpaceReserve.
   Duration scrub_interval{};
-  Duration spare_file_retention{};  // After the last append. 0: segments are not recycled.
   // Runs from the event loop after `durable_through` or `is_damaged` changed, a pending batch was
   // lost, or get_retained_bytes() changed.
   Callback<ContainerId> on_change;

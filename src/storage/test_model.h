@@ -89,6 +89,17 @@ class GroupModel {
     std::vector<bool> is_kept(chunk_bytes, true);
     const RunList whole_chunk{{0, static_cast<uint32_t>(chunk_bytes)}};
     for (const OwnedRecord& eraser : get_records(record.object)) {
+      if (eraser.kind == RecordKind::kPunchBox && record.kind != RecordKind::kPunchBox &&
+          eraser.order.epoch <= epoch && record.order < eraser.order && !is_erased(eraser, epoch)) {
+        OwnedRecord punch = eraser;
+        punch.key = record.key;
+        const std::vector<bool> is_punched = get_kept_bytes(punch, chunk_bytes, epoch);
+        for (const Run& run : get_punched_runs(eraser.region, record.key)) {
+          for (uint32_t offset = run.offset; offset < run.get_end(); ++offset) {
+            if (is_punched[offset]) is_kept[offset] = false;
+          }
+        }
+      }
       if (eraser.kind != RecordKind::kTruncate || !does_apply(eraser, record, epoch)) continue;
       for (const Run& run : subtract_runs(whole_chunk, get_kept_runs(eraser.region, record.key))) {
         std::fill_n(is_kept.begin() + run.offset, run.length, false);

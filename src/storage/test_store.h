@@ -70,7 +70,6 @@ struct TestOptions {
   uint64_t capacity_bytes = 0;
   uint64_t reserve_file_bytes = 0;
   Duration scrub_interval{};
-  Duration spare_file_retention = std::chrono::seconds(3);
 };
 
 // A store on a simulated node.
@@ -156,7 +155,6 @@ class TestStore {
                                           .segment_bytes = options_.segment_bytes,
                                           .reserve_file_bytes = options_.reserve_file_bytes,
                                           .scrub_interval = options_.scrub_interval,
-                                          .spare_file_retention = options_.spare_file_retention,
                                           .on_change = [](ContainerId) {},
                                           .on_drain = [] {}}));
     RETURN_IF_ERROR(store);

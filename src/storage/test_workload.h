@@ -30,6 +30,12 @@ class Workload {
       const auto generate_length = [&] { return random_.generate_between(0, 2 * kChunkLength); };
       record.region = encode_truncation({generate_length(), generate_length()},
                                         {kChunkLength, kChunkLength}, element_bytes_);
+    } else if (is_array && is_tombstone && random_.generate_bool(0.3)) {
+      record.kind = RecordKind::kPunchBox;
+      // Few distinct boxes make several ranks send the same one.
+      const uint64_t start = random_.pick_value<uint64_t>({0, 3, kChunkLength});
+      record.region = encode_punched_box({start, 1}, {start + kChunkLength - 1, kChunkLength + 2},
+                                         {kChunkLength, kChunkLength}, element_bytes_);
     } else if (is_array) {
       record.kind = is_tombstone ? RecordKind::kPunch : RecordKind::kWrite;
       record.key = get_chunk_key(random_.generate_below(kChunkCount));

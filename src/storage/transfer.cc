@@ -26,12 +26,14 @@ SegmentList select_segments(const Replica& replica, EpochNumber after_epoch) {
 
 class ReplicaExport final : public Export {
  public:
-  ReplicaExport(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch)
+  ReplicaExport(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
+                AccessPattern pattern)
       : runtime_(runtime),
+        pattern_(pattern),
         source_(std::move(source)),
         range_(choose_range(source_.replica, after_epoch)),
         segments_(select_segments(source_.replica, range_.after_epoch)),
-        cursor_(source_.reader, segments_, make_group_scan(source_.id.group)) {}
+        cursor_(source_.reader, segments_, make_group_scan(source_.id.group, pattern)) {}
 
   TransferRange get_range() const override { return range_; }
 
@@ -70,7 +72,7 @@ class ReplicaExport final : public Export {
     if (entries.empty()) co_return Buffer();
 
     const Result<BufferList> payloads =
-        co_await read_stored_payloads(source_.reader, entries, AccessPattern::kScan);
+        co_await read_stored_payloads(source_.reader, entries, pattern_);
     CO_RETURN_IF_ERROR(payloads);
     std::vector<TransferRecord> records;
     records.reserve(entries.size());
@@ -81,6 +83,7 @@ class ReplicaExport final : public Export {
   }
 
   Runtime& runtime_;
+  const AccessPattern pattern_;
   ReplicaReader source_;
   const TransferRange range_;
   const SegmentList segments_;
@@ -100,8 +103,7 @@ class ReplicaImport final : public Import {
         range_(range),
         generation_(table.create_replica(id).generation),
         on_install_(std::move(on_install)),
-        // One group would fill a fraction of a spare file that the next epoch needs whole.
-        sink_(context, id.container, {.may_recycle = false}) {}
+        sink_(context, id.container, IoClass::kRepair) {}
 
   Task<Status> add_part(Buffer part) override {
     if (status_.is_ok()) status_ = co_await store_part(std::move(part));
@@ -148,7 +150,7 @@ class ReplicaImport final : public Import {
     if (part.empty()) co_return Status();
     const Result<std::vector<TransferRecord>> records = decode_transfer_part(part, id_.group);
     CO_RETURN_IF_ERROR(records);
-    const bool has_space = part.size() <= context_.get_available_bytes();
+    const bool has_space = part.size() <= context_.space.get_available_bytes();
     for (const auto& [sort_key, record] : *records) {
       if (!is_valid_record(record) || record.order.epoch <= range_.after_epoch ||
           record.order.epoch > range_.through_epoch) {
@@ -183,9 +185,9 @@ uint64_t estimate_group_bytes(const SegmentList& segments) {
   return byte_count;
 }
 
-std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source,
-                                    EpochNumber after_epoch) {
-  return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch);
+std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
+                                    AccessPattern pattern) {
+  return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch, pattern);
 }
 
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,

@@ -8,8 +8,8 @@ namespace epochstore::storage {
 // One group's share of `segments`.
 uint64_t estimate_group_bytes(const SegmentList& segments);
 
-std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source,
-                                    EpochNumber after_epoch);
+std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
+                                    AccessPattern pattern);
 
 // `on_install` runs when the replica changes.
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,

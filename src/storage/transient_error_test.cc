@@ -20,9 +20,8 @@ TEST(TransientErrorTest, LeaksNoFileAndNoSpace) {
   while (epoch < 4) ASSERT_TRUE(commit_value().is_ok());
   store->set_retained_epochs(kContainer, 4, {3, 4});
   ASSERT_TRUE(simulation.run_until(
-      [&] { return store.get_metric("storage_recycled_segments_total") == 2; }, 2s));
+      [&] { return store.get_metric("storage_deleted_segments_total") == 2; }, 2s));
 
-  // Renaming the spare files fails, and then creating new ones.
   store.get_disk().get_options().failure = simulation::DiskFailure::kReadOnly;
   while (epoch < 200) ASSERT_FALSE(commit_value().is_ok());
   simulation.run_for(10s);

@@ -84,9 +84,8 @@ Task<Status> run_full_disk_workload(TestEnvironment& environment) {
   CO_RETURN_IF_ERROR(reopened);
   CO_RETURN_IF_ERROR(co_await reopened->acquire_snapshot({}));
 
-  // Spare files must have expired, or they would make room.
-  co_await environment.controller.sleep_for(
-      environment.scenario.cluster.settings.spare_segment_retention + 2 * kSettlingTime);
+  // Freed segments must have been deleted, or they would make room.
+  co_await environment.controller.sleep_for(std::chrono::seconds(3) + 2 * kSettlingTime);
   co_await set_free_bytes(environment, 0);
   CO_RETURN_IF_ERROR(co_await commit_values(*container, 0));
   co_await wait_for_freed_space(environment, kMaxManifestBytes);

@@ -24,7 +24,6 @@ Settings generate_settings(Random& random) {
   settings.server_memory_bytes = random.pick_value({64 * kKibibyte, kMebibyte, 512 * kMebibyte});
   settings.segment_bytes = random.pick_value({8 * kKibibyte, 64 * kKibibyte, 256 * kMebibyte});
   settings.should_relay_writes = random.pick_value({false, false, true});
-  settings.should_recycle_segments = random.pick_value({false, true, true});
   return settings;
 }
 

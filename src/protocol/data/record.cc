@@ -11,25 +11,62 @@
 namespace epochstore {
 namespace {
 
-struct Truncation {
+struct ElementBox {
   uint32_t element_bytes = 0;
-  Shape kept_shape;
+  Shape start;
+  Shape stop;  // Exclusive.
   std::vector<uint32_t> chunk_shape;
 };
 
-std::optional<Truncation> decode_truncation(std::string_view encoded) {
+std::optional<ElementBox> decode_truncation(std::string_view encoded) {
   ByteReader reader(encoded);
-  Truncation truncation;
+  ElementBox truncation;
   truncation.element_bytes = reader.read_varint<uint32_t>();
   uint64_t chunk_bytes = truncation.element_bytes;
   while (chunk_bytes != 0 && chunk_bytes <= kMaxChunkBytes &&
-         truncation.kept_shape.size() <= kMaxDimensionCount) {
+         truncation.stop.size() <= kMaxDimensionCount) {
     if (reader.is_at_end()) return truncation;
-    truncation.kept_shape.push_back(reader.read_varint());
+    truncation.start.push_back(0);
+    truncation.stop.push_back(reader.read_varint());
     truncation.chunk_shape.push_back(reader.read_varint<uint32_t>());
     chunk_bytes *= truncation.chunk_shape.back();
   }
   return std::nullopt;
+}
+
+std::optional<ElementBox> decode_punched_box(std::string_view encoded) {
+  ByteReader reader(encoded);
+  std::optional<ElementBox> box = decode_truncation(reader.read_length_prefixed());
+  if (!box) return std::nullopt;
+  for (uint64_t& index : box->start) index = reader.read_varint();
+  return reader.has_failed() || !reader.is_at_end() ? std::nullopt : box;
+}
+
+RunList intersect_chunk(const ElementBox& box, std::string_view chunk_key) {
+  ByteReader key_reader(chunk_key);
+  std::vector<Stride> strides(box.stop.size());
+  uint64_t first_element = 0;
+  for (size_t dimension = 0; dimension < strides.size(); ++dimension) {
+    const uint64_t coordinate = key_reader.read_varint();
+    const uint64_t stop = box.stop[dimension];
+    const uint64_t chunk_length = box.chunk_shape[dimension];
+    if (stop == 0 || coordinate > (stop - 1) / chunk_length) return {};
+    const uint64_t origin = coordinate * chunk_length;
+    const uint64_t begin = std::max(box.start[dimension], origin) - origin;
+    const uint64_t end = std::min(chunk_length, stop - origin);
+    if (begin >= end) return {};
+    strides[dimension].count = static_cast<uint32_t>(end - begin);
+    first_element = first_element * chunk_length + begin;
+  }
+  if (key_reader.has_failed() || !key_reader.is_at_end()) return {};
+
+  uint32_t step = box.element_bytes;
+  for (size_t dimension = strides.size(); dimension-- > 0;) {
+    strides[dimension].step = step;
+    step *= box.chunk_shape[dimension];
+  }
+  const auto offset = static_cast<uint32_t>(first_element * box.element_bytes);
+  return *decode_region(encode_box_region({offset, box.element_bytes}, strides));
 }
 
 }  // namespace
@@ -64,6 +101,9 @@ bool is_valid_record(const Record& record) {
       return record.key.empty() && record.region.empty() && record.payload.empty();
     case RecordKind::kTruncate:
       return record.key.empty() && record.payload.empty() && is_valid_truncation(record.region);
+    case RecordKind::kPunchBox:
+      return record.key.empty() && record.payload.empty() &&
+             decode_punched_box(record.region).has_value();
     case RecordKind::kLostKeys:
       return record.key.empty() && record.payload.empty() &&
              record.region.size() <= 2 * (kMaxVarintBytes + kMaxKeyBytes);
@@ -117,27 +157,21 @@ bool is_valid_truncation(std::string_view truncation) {
 }
 
 RunList get_kept_runs(std::string_view truncation, std::string_view chunk_key) {
-  const std::optional<Truncation> decoded = decode_truncation(truncation);
-  if (!decoded) return {};
+  const std::optional<ElementBox> kept = decode_truncation(truncation);
+  return kept ? intersect_chunk(*kept, chunk_key) : RunList();
+}
 
-  ByteReader key_reader(chunk_key);
-  std::vector<Stride> strides(decoded->kept_shape.size());
-  for (size_t dimension = 0; dimension < strides.size(); ++dimension) {
-    const uint64_t coordinate = key_reader.read_varint();
-    const uint64_t length = decoded->kept_shape[dimension];
-    const uint64_t chunk_length = decoded->chunk_shape[dimension];
-    if (length == 0 || coordinate > (length - 1) / chunk_length) return {};
-    strides[dimension].count =
-        static_cast<uint32_t>(std::min(chunk_length, length - coordinate * chunk_length));
-  }
-  if (key_reader.has_failed() || !key_reader.is_at_end()) return {};
+std::string encode_punched_box(const Shape& start, const Shape& stop, const Shape& chunk_shape,
+                               uint32_t element_bytes) {
+  std::string encoded;
+  append_length_prefixed(encoded, encode_truncation(stop, chunk_shape, element_bytes));
+  for (const uint64_t index : start) append_varint(encoded, index);
+  return encoded;
+}
 
-  uint32_t step = decoded->element_bytes;
-  for (size_t dimension = strides.size(); dimension-- > 0;) {
-    strides[dimension].step = step;
-    step *= decoded->chunk_shape[dimension];
-  }
-  return *decode_region(encode_box_region({0, decoded->element_bytes}, strides));
+RunList get_punched_runs(std::string_view box, std::string_view chunk_key) {
+  const std::optional<ElementBox> punched = decode_punched_box(box);
+  return punched ? intersect_chunk(*punched, chunk_key) : RunList();
 }
 
 }  // namespace epochstore

@@ -39,6 +39,9 @@ enum class RecordKind : uint8_t {
   kLostRegion = 8,
   kLostValue = 9,
   kLostKeys = 10,  // `key` is empty. `region` is empty for all keys, or see encode_key_range().
+  // A kPunch for every chunk of a box. It is a filter like kTruncate, but applies to all records
+  // with a lower order key. `key` is empty; see encode_punched_box().
+  kPunchBox = 11,
 };
 
 // A view into an encoded batch or into the caller's memory.
@@ -84,5 +87,11 @@ bool is_valid_truncation(std::string_view truncation);
 // Returns the bytes of the chunk that a valid `truncation` keeps. A key that does not belong to
 // its chunk grid keeps nothing.
 RunList get_kept_runs(std::string_view truncation, std::string_view chunk_key);
+
+// The elements from `start` up to, but excluding, `stop`.
+std::string encode_punched_box(const Shape& start, const Shape& stop, const Shape& chunk_shape,
+                               uint32_t element_bytes);
+// Returns the bytes of the chunk that a valid `box` covers.
+RunList get_punched_runs(std::string_view box, std::string_view chunk_key);
 
 }  // namespace epochstore

@@ -9,8 +9,6 @@ namespace {
 // changed container are this far apart for each entry that it has.
 constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
 constexpr auto kUrgentAnalysisDelayPerEntry = std::chrono::microseconds(2);
-constexpr auto kStartDelayPerEntry = std::chrono::microseconds(10);
-constexpr auto kMaxStartDelay = std::chrono::milliseconds(800);
 constexpr auto kMaxPendingAnalysisDelay = std::chrono::seconds(3);
 
 // An estimate, which only decides when to analyze: a new byte hides at most one older byte, except
@@ -64,15 +62,6 @@ bool is_analysis_due(const StoreContext& context, const ContainerState& state,
   return (state.has_released_epoch || !context.is_busy()) &&
          should_analyze_now(context, usages, estimate_hidden_bytes(state, usages),
                             state.unproductive_analysis_count);
-}
-
-// All servers learn of a commit together. Long analyses that started then would delay its
-// announcement on shared cores, and slow all replicas of a group at the same time.
-Duration choose_analysis_delay(const StoreContext& context, std::span<const SegmentUsage> usages) {
-  if (!should_yield_to_writes(context)) return {};
-  const Duration delay = std::min<Duration>(
-      kMaxStartDelay, static_cast<int64_t>(count_entries(usages)) * kStartDelayPerEntry);
-  return delay - delay * static_cast<int64_t>(context.runtime.generate_random() % 64) / 100;
 }
 
 void schedule_next_step(const StoreContext& context, ContainerState& state,

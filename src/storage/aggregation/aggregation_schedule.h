@@ -20,7 +20,6 @@ struct ContainerState {
   bool is_next_step_optional = false;
   bool is_awaiting_idle = false;  // It needs a step when the writes end or free space shrinks.
   Time earliest_compaction_time;
-  std::optional<Time> analysis_start_time;  // Set once an analysis is due.
   // From the last analysis.
   Time analysis_time = Time::min();
   EpochNumber analyzed_epoch = 0;
@@ -32,8 +31,6 @@ struct ContainerState {
 
 bool is_analysis_due(const StoreContext& context, const ContainerState& state,
                      std::span<const SegmentUsage> usages);
-// The delay between an analysis becoming due and its start.
-Duration choose_analysis_delay(const StoreContext& context, std::span<const SegmentUsage> usages);
 // Sets `next_step_time`, `is_next_step_optional` and `is_awaiting_idle` after a step that found no
 // work.
 void schedule_next_step(const StoreContext& context, ContainerState& state,

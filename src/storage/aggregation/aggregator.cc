@@ -14,15 +14,6 @@ constexpr auto kRetryDelay = std::chrono::seconds(2);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
 
-// A scan leaves the core to a stream of reads, such as a restart, unless dead space is growing or
-// the disk is nearly full.
-Duration get_scan_delay(const StoreContext& context) {
-  constexpr Duration kReadInterval = std::chrono::milliseconds(50);
-  constexpr Duration kDelay = std::chrono::milliseconds(1);
-  const bool is_reading = context.runtime.get_time() < context.last_read_time + kReadInterval;
-  return is_reading && !context.is_busy() && !is_nearly_full(context) ? kDelay : Duration::zero();
-}
-
 }  // namespace
 
 void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
@@ -146,11 +137,11 @@ Task<> Aggregator::run_steps() {
 
 // While clients write, only the free space changes what an unchanged container needs.
 Task<> Aggregator::resume_waiting_containers() {
-  const uint64_t min_available_bytes = context_.get_available_bytes() / 8 * 7;
+  const uint64_t min_available_bytes = context_.space.get_available_bytes() / 8 * 7;
   do {
     co_await context_.runtime.sleep_for(kBusyCheckInterval);
   } while (should_yield_to_writes(context_) &&
-           context_.get_available_bytes() > min_available_bytes);
+           context_.space.get_available_bytes() > min_available_bytes);
   for (const ContainerId container : std::exchange(waiting_containers_, {})) {
     const auto position = containers_.find(container);
     if (position != containers_.end() && position->second.is_awaiting_idle) {
@@ -162,15 +153,7 @@ Task<> Aggregator::resume_waiting_containers() {
 Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   state.is_next_step_optional = false;
   std::vector<SegmentUsage> usages = list_usages(container, state);
-  const Time now = context_.runtime.get_time();
-  if (!state.analysis_start_time && is_analysis_due(context_, state, usages)) {
-    state.analysis_start_time = now + choose_analysis_delay(context_, usages);
-  }
-  const bool should_analyze = state.analysis_start_time.has_value();
-  if (now < state.analysis_start_time) {
-    state.next_step_time = state.analysis_start_time;
-    co_return false;
-  }
+  const bool should_analyze = is_analysis_due(context_, state, usages);
   if (should_analyze) {
     co_await analyze_container(container, state);
     usages = list_usages(container, state);
@@ -226,7 +209,7 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
       compactor->add_key(id.group, key);
       if (compactor->should_copy()) CO_RETURN_IF_ERROR(co_await compactor->copy_queued_versions());
     }
-    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice(get_scan_delay(context_));
+    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
   }
   context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
                                            static_cast<double>(scan.get_entry_count()));
@@ -247,7 +230,6 @@ bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements)
 
 Task<> Aggregator::analyze_container(ContainerId container, ContainerState& state) {
   state.needs_analysis = state.has_dropped_replica = state.has_released_epoch = false;
-  state.analysis_start_time.reset();
   state.analyzed_epoch = state.highest_committed_epoch;
   LiveSpaceCounter counter;
   bool has_tombstones = false;
@@ -318,8 +300,9 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
 
 Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState& state,
                                           std::set<uint64_t> input_ids, bool should_scan_all) {
-  Compactor compactor(context_, table_, reader_, container, input_ids,
-                      estimate_output_bytes(list_usages(container, state), input_ids));
+  Compactor compactor(
+      context_, table_, reader_, container, input_ids,
+      is_nearly_full(context_) ? AccessPattern::kRepairScan : AccessPattern::kBackgroundScan);
   const auto is_other = [&](const auto& segment) {
     return !input_ids.contains(segment->info.id());
   };

@@ -3,13 +3,11 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "storage/aggregation/compaction_policy.h"
 #include "storage/read/chunk_assembler.h"
 
 namespace epochstore::storage {
 namespace {
 
-constexpr auto kBusyDelay = std::chrono::milliseconds(20);
 // A live run's memory: in its version, in the output's region, and as a copy in the assembler.
 constexpr size_t kRunCost = 32;
 
@@ -91,7 +89,7 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
 
 // The live parts are disjoint from every other live part of their view, so they can all take the
 // highest order key among them.
-Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, AccessPattern pattern) {
+Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs) {
   ChunkAssembler assembler;
   std::vector<AssembledRecord> records;
   for (Output& output : outputs) {
@@ -116,7 +114,7 @@ Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, Acce
     if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
   }
   const Buffer payloads = Buffer::allocate(assembler.get_output_bytes());
-  CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern));
+  CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern_));
   for (char* data = payloads.data(); const auto& [record, byte_count, layout] : records) {
     record->payload = {data, byte_count};
     if (const auto compressed =
@@ -133,16 +131,14 @@ Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs, Acce
 }
 
 Task<Result<BufferList>> Compactor::read_records(std::span<Output> outputs) {
-  const AccessPattern pattern =
-      should_yield_to_writes(context_) ? AccessPattern::kBackgroundScan : AccessPattern::kScan;
-  const Result<Buffer> assembled_payloads = co_await assemble_records(outputs, pattern);
+  const Result<Buffer> assembled_payloads = co_await assemble_records(outputs);
   CO_RETURN_IF_ERROR(assembled_payloads);
   std::vector<Entry> entries;
   entries.reserve(outputs.size());
   for (const Output& output : outputs) {
     if (output.is_verbatim()) entries.push_back(output.versions.front().entry);
   }
-  Result<BufferList> payloads = co_await read_stored_payloads(reader_, entries, pattern);
+  Result<BufferList> payloads = co_await read_stored_payloads(reader_, entries, pattern_);
   CO_RETURN_IF_ERROR(payloads);
   for (size_t index = 0; Output & output : outputs) {
     if (!output.is_verbatim()) continue;
@@ -163,7 +159,6 @@ Task<> Compactor::flag_damaged_replicas(std::span<Output> outputs) {
 }
 
 Task<Status> Compactor::copy_outputs(std::span<Output> outputs) {
-  if (context_.is_busy()) co_await context_.runtime.sleep_for(kBusyDelay);
   const Result<BufferList> payloads = co_await read_records(outputs);
   if (!payloads.is_ok()) {
     co_await flag_damaged_replicas(outputs);

@@ -15,13 +15,14 @@ namespace epochstore::storage {
 class Compactor {
  public:
   Compactor(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
-            ContainerId container, std::set<uint64_t> input_ids, uint64_t expected_bytes)
+            ContainerId container, std::set<uint64_t> input_ids, AccessPattern pattern)
       : context_(context),
         table_(table),
         reader_(reader),
         container_(container),
+        pattern_(pattern),
         input_ids_(std::move(input_ids)),
-        sink_(context, container, {.expected_bytes = expected_bytes}) {}
+        sink_(context, container, get_io_class(pattern)) {}
 
   // Precedes the replica's keys. The groups ascend.
   void add_replica(GroupId group, const Replica& replica);
@@ -49,13 +50,14 @@ class Compactor {
   Task<Status> copy_outputs(std::span<Output> outputs);
   // Returns the buffers that the payloads point into.
   Task<Result<BufferList>> read_records(std::span<Output> outputs);
-  Task<Result<Buffer>> assemble_records(std::span<Output> outputs, AccessPattern pattern);
+  Task<Result<Buffer>> assemble_records(std::span<Output> outputs);
   Task<> flag_damaged_replicas(std::span<Output> outputs);
 
   StoreContext& context_;
   ReplicaTable& table_;
   SegmentReader& reader_;
   const ContainerId container_;
+  const AccessPattern pattern_;
   const std::set<uint64_t> input_ids_;
   // By id. They must outlive the queued entries, also if a replica is dropped.
   std::map<uint64_t, std::shared_ptr<Segment>> inputs_;

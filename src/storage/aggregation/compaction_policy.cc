@@ -96,15 +96,15 @@ std::set<uint64_t> take_affordable(const StoreContext& context,
                                    std::span<const SegmentUsage> usages,
                                    std::span<const SegmentUsage> candidates) {
   constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;
-  const uint64_t step_bytes = std::max(
-      kMinStepSegmentCount * context.options.segment_bytes,
-      std::min(kStepBytesPerEntry * count_entries(usages), context.get_available_bytes() / 2));
+  const uint64_t step_bytes = std::max(kMinStepSegmentCount * context.options.segment_bytes,
+                                       std::min(kStepBytesPerEntry * count_entries(usages),
+                                                context.space.get_available_bytes() / 2));
   std::set<uint64_t> ids;
   uint64_t output_bytes = 0;
   for (const SegmentUsage& usage : candidates) {
     if (output_bytes >= step_bytes) break;
     const uint64_t byte_count = get_output_bytes(usage);
-    if (output_bytes + byte_count + kOverheadBytes > context.get_free_bytes()) continue;
+    if (output_bytes + byte_count + kOverheadBytes > context.space.get_free_bytes()) continue;
     output_bytes += byte_count;
     ids.insert(usage.segment->info.id());
   }
@@ -130,17 +130,8 @@ uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint
   return count;
 }
 
-uint64_t estimate_output_bytes(std::span<const SegmentUsage> usages,
-                               const std::set<uint64_t>& ids) {
-  uint64_t byte_count = 0;
-  for (const SegmentUsage& usage : usages) {
-    if (ids.contains(usage.segment->info.id())) byte_count += get_output_bytes(usage);
-  }
-  return byte_count;
-}
-
 bool is_nearly_full(const StoreContext& context) {
-  return context.get_available_bytes() < context.get_capacity_bytes() / 16;
+  return context.space.get_available_bytes() < context.space.get_capacity_bytes() / 16;
 }
 
 bool should_yield_to_writes(const StoreContext& context) {
@@ -153,7 +144,7 @@ bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsag
   const auto hidden = static_cast<double>(hidden_bytes);
   const bool may_exceed_limit = totals.stored_bytes + hidden > get_space_limit(context, totals);
   if ((may_exceed_limit && !should_yield_to_writes(context)) ||
-      hidden_bytes > context.get_available_bytes() / 8) {
+      hidden_bytes > context.space.get_available_bytes() / 8) {
     return hidden > kAnalysisFractionAtLimit * totals.stored_bytes;
   }
   return (may_exceed_limit || unproductive_analysis_count < kMaxUnproductiveAnalysisCount) &&
@@ -162,7 +153,7 @@ bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsag
 
 std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages) {
-  // Below the limit, a segment may still die as a whole, and its file be recycled.
+  // Below the limit, a segment may still die as a whole.
   const SpaceTotals totals = sum_analyzed_space(usages);
   if (context.runtime.get_time() < context.earliest_punch_time ||
       totals.stored_bytes <= get_space_limit(context, totals)) {

@@ -17,8 +17,6 @@ struct SegmentUsage {
 // Counts the index entries of all `usages`, or of the segments with `ids`.
 uint64_t count_entries(std::span<const SegmentUsage> usages,
                        const std::set<uint64_t>* ids = nullptr);
-// The size of the segments that a compaction of those with `ids` writes.
-uint64_t estimate_output_bytes(std::span<const SegmentUsage> usages, const std::set<uint64_t>& ids);
 
 bool is_nearly_full(const StoreContext& context);
 // Whether aggregation tolerates more dead space, to leave the disk and the core to clients.

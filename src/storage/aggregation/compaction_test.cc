@@ -38,7 +38,7 @@ class CompactionTest : public ::testing::Test {
   }
 
   simulation::Simulation simulation_{1};
-  TestStore store_{simulation_, "server", {.spare_file_retention = {}}};
+  TestStore store_{simulation_, "server"};
   EpochNumber epoch_ = 0;
   std::vector<std::string> chunks_{kGroupCount};
 };

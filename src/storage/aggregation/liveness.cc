@@ -29,7 +29,7 @@ bool DisjointRegionCache::are_disjoint(const KeyVersions& versions, size_t write
 
 LivenessScan::LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
                            std::vector<EpochNumber> views, DisjointRegionCache* region_cache)
-    : cursor_(reader, segments, make_group_scan(group)),
+    : cursor_(reader, segments, make_group_scan(group, AccessPattern::kBackgroundScan)),
       views_(std::move(views)),
       region_cache_(region_cache),
       held_bytes_(views_.size()) {}
@@ -47,19 +47,20 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   }
   key.versions.clear();
   key.dead_tombstones.clear();
-  if (!object_versions_.entries.empty() &&
-      (!has_unevaluated_key_ || versions_.get_object_prefix() != object_versions_.sort_key)) {
+  if (!object_versions_.is_empty() &&
+      (!has_unevaluated_key_ ||
+       versions_.get_object_prefix() != object_versions_.get_versions().sort_key)) {
     finish_object(key);
     co_return true;
   }
   if (!std::exchange(has_unevaluated_key_, false)) co_return false;
   entry_count_ += versions_.entries.size();
   if (versions_.get_key().empty()) {
-    object_versions_ = versions_;
-    std::erase_if(object_versions_.entries, std::not_fn(is_object_eraser));
-    is_eraser_needed_.assign(object_versions_.entries.size(), false);
-    has_lost_keys_ = std::ranges::any_of(
-        object_versions_.entries, [this](const Entry& eraser) { return is_live_loss(eraser); });
+    object_versions_ = ObjectErasers(versions_);
+    is_eraser_needed_.assign(object_versions_.get_versions().entries.size(), false);
+    has_lost_keys_ =
+        std::ranges::any_of(object_versions_.get_losses(),
+                            [this](const Entry& eraser) { return is_live_loss(eraser); });
   }
   evaluate_key(key);
   co_return true;
@@ -72,12 +73,19 @@ bool LivenessScan::is_live_loss(const Entry& eraser) const {
 }
 
 void LivenessScan::finish_object(LiveKey& key) {
-  key.sort_key = object_versions_.sort_key;
-  key.blocks = object_versions_.blocks;
+  key.sort_key = object_versions_.get_versions().sort_key;
+  key.blocks = object_versions_.get_versions().blocks;
   key.can_merge = false;
   std::set<std::pair<EpochNumber, std::string_view>> losses;  // Every rank may have sent the same.
-  for (size_t index = 0; index < object_versions_.entries.size(); ++index) {
-    const Entry& eraser = object_versions_.entries[index];
+  for (size_t index = 0; index < object_versions_.get_versions().entries.size(); ++index) {
+    const Entry& eraser = object_versions_.get_versions().entries[index];
+    const auto is_erased_box = [&](const Entry& other) {
+      return other.kind == RecordKind::kPunchBox && other.order < eraser.order;
+    };
+    if (eraser.kind != RecordKind::kPunchBox &&
+        std::ranges::any_of(object_versions_.get_sender_erasers(eraser.order), is_erased_box)) {
+      is_eraser_needed_[index] = true;
+    }
     const bool is_first_loss =
         is_live_loss(eraser) && losses.emplace(eraser.order.epoch, eraser.region).second;
     keep_or_drop_tombstone({.entry = eraser, .view_index = get_view_index(eraser.order.epoch)},
@@ -101,11 +109,13 @@ void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, L
 // The views in which the key can look different from the view before.
 std::vector<int> LivenessScan::list_changing_views() const {
   std::vector<int> indexes;
-  for (const KeyVersions* source : {&versions_, &object_versions_}) {
-    for (const Entry& entry : source->entries) {
-      const int index = get_view_index(entry.order.epoch);
-      if (index >= 0 && (indexes.empty() || indexes.back() != index)) indexes.push_back(index);
-    }
+  const auto add_view = [&](const Entry& entry) {
+    const int index = get_view_index(entry.order.epoch);
+    if (index >= 0 && (indexes.empty() || indexes.back() != index)) indexes.push_back(index);
+  };
+  std::ranges::for_each(versions_.entries, add_view);
+  for (const size_t index : object_versions_.get_distinct_indexes()) {
+    add_view(object_versions_.get_versions().entries[index]);
   }
   std::ranges::sort(indexes);
   indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
@@ -137,7 +147,7 @@ void LivenessScan::add_visible_version(LiveVersion version, const Entry& entry, 
 // writes to the same regions in each epoch. Returns 0 for any other history.
 size_t LivenessScan::count_entries_per_replacement() const {
   const std::vector<Entry>& entries = versions_.entries;
-  if (!object_versions_.entries.empty()) return 0;
+  if (!object_versions_.is_empty()) return 0;
   if (std::ranges::all_of(entries, is_key_update)) return 1;
   size_t count = 1;
   while (count < entries.size() && entries[count].order.epoch == entries[0].order.epoch) ++count;
@@ -228,7 +238,7 @@ void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, 
 void LivenessScan::evaluate_key(LiveKey& key) {
   key.sort_key = versions_.sort_key;
   key.blocks.swap(versions_.blocks);
-  key.can_merge = object_versions_.entries.empty();
+  key.can_merge = object_versions_.is_empty();
   const std::vector<Entry>& entries = versions_.entries;
 
   if (const size_t entry_count = count_entries_per_replacement(); entry_count != 0) {
@@ -236,7 +246,7 @@ void LivenessScan::evaluate_key(LiveKey& key) {
   }
   const RunList enclosing_runs = get_enclosing_runs(entries);
   const auto is_write = [](const Entry& entry) { return entry.kind == RecordKind::kWrite; };
-  if (object_versions_.entries.empty() && !enclosing_runs.empty() &&
+  if (object_versions_.is_empty() && !enclosing_runs.empty() &&
       std::ranges::all_of(entries, is_write)) {
     return evaluate_writes(enclosing_runs, key);
   }
@@ -246,12 +256,12 @@ void LivenessScan::evaluate_key(LiveKey& key) {
       return is_affected_by(entry, eraser, versions_.get_key());
     });
   };
-  for (size_t index = 0; index < object_versions_.entries.size(); ++index) {
-    if (!is_eraser_needed_[index]) {
-      is_eraser_needed_[index] = affects_any_version(object_versions_.entries[index]);
-    }
-  }
   for (const Entry& entry : entries) {
+    object_versions_.visit_candidates(entry.order, [&](const Entry& eraser) {
+      const size_t index = &eraser - object_versions_.get_versions().entries.data();
+      if (is_eraser_needed_[index]) return;
+      is_eraser_needed_[index] = is_affected_by(entry, eraser, versions_.get_key());
+    });
     const LiveVersion whole{entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)};
     if (entry.kind == RecordKind::kEraseKey) {
       keep_or_drop_tombstone(whole, affects_any_version(entry) || has_lost_keys_, key);

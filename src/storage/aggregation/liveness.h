@@ -95,10 +95,10 @@ class LivenessScan {
   DisjointRegionCache* const region_cache_;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
-  KeyVersions object_versions_;
+  ObjectErasers object_versions_;
   // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.
   bool has_lost_keys_ = false;
-  std::vector<bool> is_eraser_needed_;  // Parallel to object_versions_.entries.
+  std::vector<bool> is_eraser_needed_;  // Parallel to the entries of `object_versions_`.
   // Parallel to versions_.entries, for the view being evaluated and the one before it.
   std::vector<uint64_t> visible_bytes_;
   std::vector<uint64_t> previous_visible_bytes_;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/aggregation/test_aggregation.h"
+#include "storage/read/object_erasers.h"
 
 namespace epochstore::storage::testing {
 namespace {
@@ -82,6 +83,25 @@ TEST(LivenessTest, RepeatedCheckpointsMatchModel) {
       check_retained_views(simulation, store, views);
     }
   }
+}
+
+TEST(LivenessTest, VersionIsTestedAgainstFewOfTheTruncationsOfAllRanks) {
+  const std::string truncation = encode_truncation({4}, {8}, 1);
+  KeyVersions versions;
+  for (uint32_t rank = 20'000; rank-- > 0;) {
+    versions.entries.push_back(
+        {.kind = RecordKind::kTruncate, .order = {2, rank, 1}, .region = truncation});
+  }
+  const ObjectErasers erasers(versions);
+  const auto list_candidate_ranks = [&](const OrderKey& order) {
+    std::vector<uint32_t> ranks;
+    erasers.visit_candidates(order,
+                             [&](const Entry& eraser) { ranks.push_back(eraser.order.rank); });
+    return ranks;
+  };
+  EXPECT_EQ(list_candidate_ranks({1, 7, 0}), std::vector({19'999U}));
+  EXPECT_EQ(list_candidate_ranks({2, 7, 0}), std::vector({19'999U, 7U}));
+  EXPECT_TRUE(list_candidate_ranks({3, 7, 0}).empty());
 }
 
 }  // namespace

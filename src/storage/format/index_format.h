@@ -112,7 +112,7 @@ struct EntryContext {
 
 inline bool erases_object(RecordKind kind) {
   return kind == RecordKind::kEraseObject || kind == RecordKind::kTruncate ||
-         kind == RecordKind::kLostKeys;
+         kind == RecordKind::kLostKeys || kind == RecordKind::kPunchBox;
 }
 inline bool updates_chunk(RecordKind kind) {
   return kind == RecordKind::kWrite || kind == RecordKind::kPunch ||

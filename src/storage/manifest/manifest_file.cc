@@ -74,7 +74,7 @@ Task<Status> ManifestFile::prepare_files(const std::vector<FileInfo>& files) {
     if (file == files.end()) {
       CO_RETURN_IF_ERROR(co_await context_.disk.create_file(name));
     } else {
-      context_.used_bytes += logs_[index].file_bytes = file->size;
+      context_.space.record_resize(std::exchange(logs_[index].file_bytes, file->size), file->size);
       CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name));
     }
   }
@@ -122,7 +122,7 @@ Task<> ManifestFile::reserve_space(size_t file_index, uint64_t byte_count) {
   if (logs_[file_index].file_bytes >= byte_count + byte_count / 2) co_return;
   const uint64_t size = round_up(2 * byte_count, kDiskBlockBytes);
   if ((co_await context_.disk.allocate_file(get_file_name(file_index), size)).is_ok()) {
-    context_.used_bytes += size - std::exchange(logs_[file_index].file_bytes, size);
+    context_.space.record_resize(std::exchange(logs_[file_index].file_bytes, size), size);
   }
 }
 
@@ -160,7 +160,7 @@ Task<Status> ManifestFile::write_frame(const disk::Manifest& message) {
   if (status.is_ok()) {
     log.end_offset += frame.size();
     if (log.end_offset > log.file_bytes) {
-      context_.used_bytes += log.end_offset - std::exchange(log.file_bytes, log.end_offset);
+      context_.space.record_resize(std::exchange(log.file_bytes, log.end_offset), log.end_offset);
     }
     status = co_await context_.disk.sync_file(name);
   }

@@ -30,7 +30,7 @@ TEST(ManifestFileTest, PreallocationKeepsManifestThatExtendedItsFileOnFullDisk) 
   // The manifest of 30,000 bytes fits, but the preallocation of twice that size fails.
   disk.get_options().capacity_bytes = 48 << 10;
   ASSERT_TRUE(write_snapshot(10'000).is_ok());
-  EXPECT_EQ(context.used_bytes, disk.get_used_bytes());
+  EXPECT_EQ(context.space.get_used_bytes(), disk.get_used_bytes());
   // The next one is smaller, but exceeds the last successful preallocation.
   disk.get_options() = {.write_failure_probability = 1};
   ASSERT_FALSE(write_snapshot(2'000).is_ok());

@@ -362,12 +362,9 @@ void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
 }
 
 Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
-  Status status;
-  if (!co_await context_.spare_pool.add_file(file)) {
-    status = co_await context_.disk.remove_file(file.name);
-  }
+  const Status status = co_await context_.disk.remove_file(file.name);
   const bool is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
-  if (is_absent) context_.used_bytes -= file.size;
+  if (is_absent) context_.space.record_release(file.size);
   if (status.is_ok()) co_return context_.count_event("storage_deleted_segments_total");
   // Also after kNotFound, since an abandoned writer's creation of the file may still be in flight.
   if (undeleted_files_.size() == kMaxUndeletedFileCount) co_return;
@@ -384,7 +381,7 @@ Task<> ReplicaTable::retry_deletions() {
       const Status status = co_await context_.disk.remove_file(file.name);
       undeleted_files_.pop_front();
       is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
-      if (is_absent) context_.used_bytes -= file.size;
+      if (is_absent) context_.space.record_release(file.size);
       if (!is_absent) undeleted_files_.push_back(file);
       if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
     }
@@ -396,7 +393,7 @@ Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
   const Status status =
       co_await context_.disk.punch_holes(file.name, list_holes(info.holes(), info));
   if (status.is_ok()) {
-    context_.used_bytes -= file.size;
+    context_.space.record_release(file.size);
     context_.count_event("storage_punched_segments_total");
     co_return;
   }
@@ -418,7 +415,7 @@ Task<> ReplicaTable::run_deletions() {
     if (std::exchange(deleted_bytes, 0) >= kMinSyncedDeletionBytes) {
       std::ignore = co_await context_.disk.sync_directory();
     }
-    co_await context_.measure_space();
+    co_await context_.space.measure_file_system();
   }
 }
 

@@ -60,8 +60,8 @@ Task<Status> VersionCursor::read_ahead(Source& source) {
     byte_count += directory.get_block(last_index++).size;
   }
   if (last_index == first_index) co_return Status();
-  const Result<BufferList> blocks =
-      co_await reader_.read_blocks(*source.segment, directory, first_index, last_index + 1);
+  const Result<BufferList> blocks = co_await reader_.read_blocks(
+      *source.segment, directory, first_index, last_index + 1, get_io_class(range_.pattern));
   CO_RETURN_IF_ERROR(blocks);
   source.prefetched_blocks.insert(source.prefetched_blocks.begin(), blocks->rbegin(),
                                   blocks->rend());
@@ -78,7 +78,7 @@ Task<Status> VersionCursor::read_all_ahead() {
 }
 
 Task<Status> VersionCursor::load_next_block(Source& source) {
-  if (range_.pattern == AccessPattern::kScan && source.prefetched_blocks.empty()) {
+  if (is_scan(range_.pattern) && source.prefetched_blocks.empty()) {
     // The sources are opened concurrently, each by a task of its own.
     CO_RETURN_IF_ERROR(co_await (merger_.is_empty() ? read_ahead(source) : read_all_ahead()));
   }

@@ -57,8 +57,8 @@ inline bool is_superseded_by(const Entry& entry, const Entry& newer) {
          entry.region == newer.region;
 }
 
-inline KeyRange make_group_scan(GroupId group) {
-  return {make_group_prefix(group), make_group_prefix(group), AccessPattern::kScan};
+inline KeyRange make_group_scan(GroupId group, AccessPattern pattern) {
+  return {make_group_prefix(group), make_group_prefix(group), pattern};
 }
 
 // Merges the indexes of several segments in sort key order, holding few blocks of each.

@@ -125,11 +125,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // Most objects have no erasing record in any segment, which spares a lookup.
-  Task<Result<KeyVersions>> find_object_erasers(const ObjectId& object) {
-    if (!has_object_erasers_) co_return KeyVersions();
+  Task<Result<ObjectErasers>> find_object_erasers(const ObjectId& object) {
+    if (!has_object_erasers_) co_return ObjectErasers();
     KeyVersions versions = make_versions(object, {});
     CO_RETURN_IF_ERROR(co_await add_versions(eraser_scope_, versions));
-    co_return versions;
+    co_return ObjectErasers(std::move(versions));
   }
 
   // `newest_versions` are those of `newest_scope_`. Returns false, and leaves `output`
@@ -138,7 +138,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                    const RunList& runs, std::string_view fill_value,
                                    const Buffer& output, AccessPattern pattern,
                                    CompressedRecords* compressed = nullptr) {
-    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
+    const Result<ObjectErasers> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     std::vector<Semaphore::Permit> permits;
     if (const size_t byte_count = estimate_excess_overlay_bytes(newest_versions, output.size())) {
@@ -291,7 +291,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<std::vector<std::optional<Entry>>>> find_puts(const ObjectId& object,
                                                             std::span<const std::string_view> keys,
                                                             BufferList& blocks) {
-    const Result<KeyVersions> object_versions = co_await find_object_erasers(object);
+    const Result<ObjectErasers> object_versions = co_await find_object_erasers(object);
     CO_RETURN_IF_ERROR(object_versions);
     std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
     std::ranges::sort(distinct_keys);
@@ -377,15 +377,15 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // No deletion can end the loss of a permanent object's keys, so later epochs list the known ones.
-  bool is_key_list_lost(const ObjectId& object, const KeyVersions& object_versions) const {
-    return std::ranges::any_of(object_versions.entries, [&](const Entry& loss) {
+  bool is_key_list_lost(const ObjectId& object, const ObjectErasers& object_versions) const {
+    return std::ranges::any_of(object_versions.get_losses(), [&](const Entry& loss) {
       return loss.kind == RecordKind::kLostKeys && is_loss_visible(loss, object_versions, epoch_) &&
              (loss.order.epoch == epoch_ || !is_permanent_object(object));
     });
   }
 
   Task<Result<KeyPage>> read_page(ListQuery query) {
-    const Result<KeyVersions> object_versions = co_await find_object_erasers(query.object);
+    const Result<ObjectErasers> object_versions = co_await find_object_erasers(query.object);
     CO_RETURN_IF_ERROR(object_versions);
     if (!query.may_omit_lost_keys && is_key_list_lost(query.object, *object_versions)) {
       co_return make_loss_error("part of the listing");
@@ -436,7 +436,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return page;
   }
 
-  Task<Status> add_chunk(const KeyVersions& versions, const KeyVersions& object_versions,
+  Task<Status> add_chunk(const KeyVersions& versions, const ObjectErasers& object_versions,
                          ViewSummary& summary) {
     const std::vector<VisiblePart> parts =
         find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions.entries));
@@ -474,10 +474,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   Task<Result<ViewSummary>> read_everything() {
     VersionCursor cursor(source_.reader, source_.replica.segments,
-                         make_group_scan(source_.id.group), {0, epoch_});
+                         make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
     ViewSummary summary;
     KeyVersions versions;
-    KeyVersions object_versions;
+    ObjectErasers object_versions;
     std::vector<KeyVersions> values;
     size_t value_bytes = 0;
     for (size_t key_count = 1;; ++key_count) {

@@ -24,18 +24,47 @@ bool is_removed_by(const Entry& entry, const Entry& eraser, std::string_view key
   return eraser.kind == RecordKind::kEraseObject;
 }
 
-// Considers the `erasers` of at most `epoch` that satisfy `is_eraser`.
-bool is_erased(const Entry& entry, std::string_view key, const KeyVersions& erasers, auto is_eraser,
-               EpochNumber epoch) {
-  for (const Entry& eraser : erasers.entries) {
+// Both consider the erasing records of at most `epoch`.
+bool is_key_erased(const Entry& entry, const KeyVersions& versions, EpochNumber epoch) {
+  for (const Entry& eraser : versions.entries) {
     if (eraser.order.epoch < entry.order.epoch) break;
-    if (is_eraser(eraser) && eraser.order.epoch <= epoch && is_removed_by(entry, eraser, key))
+    if (eraser.kind == RecordKind::kEraseKey && eraser.order.epoch <= epoch &&
+        is_removed_by(entry, eraser, versions.get_key())) {
       return true;
+    }
   }
   return false;
 }
 
-bool is_key_eraser(const Entry& entry) { return entry.kind == RecordKind::kEraseKey; }
+bool is_erased(const Entry& entry, std::string_view key, const ObjectErasers& erasers,
+               EpochNumber epoch) {
+  bool is_removed = false;
+  erasers.visit_candidates(entry.order, [&](const Entry& eraser) {
+    is_removed |= eraser.order.epoch <= epoch && is_removed_by(entry, eraser, key);
+  });
+  return is_removed;
+}
+
+// Returns the bytes of a chunk that `eraser` leaves to a version at `order`, if it is a kTruncate
+// or kPunchBox that applies.
+std::optional<RunList> find_kept_runs(const OrderKey& order, const Entry& eraser,
+                                      std::string_view key, const ObjectErasers& erasers) {
+  if (eraser.kind == RecordKind::kTruncate && is_erased_by(order, eraser.order)) {
+    return get_kept_runs(eraser.region, key);
+  }
+  if (eraser.kind != RecordKind::kPunchBox || order >= eraser.order) return std::nullopt;
+  // Like a kPunch, the box loses what its own rank erases later in the epoch.
+  RunList punched_runs = get_punched_runs(eraser.region, key);
+  for (const Entry& later : erasers.get_sender_erasers(eraser.order)) {
+    if (later.order <= eraser.order || later.kind == RecordKind::kPunchBox) continue;
+    if (later.kind == RecordKind::kTruncate) {
+      punched_runs = intersect_runs(punched_runs, get_kept_runs(later.region, key));
+    } else if (is_removed_by(eraser, later, key)) {
+      return std::nullopt;
+    }
+  }
+  return subtract_runs({{0, kMaxChunkBytes}}, punched_runs);
+}
 
 RegionBounds get_bounds(const Entry& entry) {
   const Result<RegionBounds> bounds = get_region_bounds(entry.region);
@@ -51,40 +80,38 @@ RunList get_runs(const Entry& entry) {
 
 bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key) {
   const bool is_loss = entry.kind == RecordKind::kLostKeys;
-  if (eraser.kind != RecordKind::kTruncate) {
-    return (is_key_update(entry) || is_chunk_update(entry) || is_loss) &&
-           is_removed_by(entry, eraser, key);
+  if (const std::optional<RunList> kept_runs = find_kept_runs(entry.order, eraser, key, {})) {
+    return is_loss ||
+           (is_chunk_update(entry) && !subtract_runs(get_runs(entry), *kept_runs).empty());
   }
-  if (!is_erased_by(entry.order, eraser.order)) return false;
-  return is_loss || (is_chunk_update(entry) &&
-                     !subtract_runs(get_runs(entry), get_kept_runs(eraser.region, key)).empty());
+  return (is_key_update(entry) || is_chunk_update(entry) || is_loss) &&
+         is_removed_by(entry, eraser, key);
 }
 
-bool is_loss_visible(const Entry& loss, const KeyVersions& object_versions, EpochNumber epoch) {
-  return loss.order.epoch <= epoch &&
-         !is_erased(loss, {}, object_versions, is_object_eraser, epoch);
+bool is_loss_visible(const Entry& loss, const ObjectErasers& object_versions, EpochNumber epoch) {
+  return loss.order.epoch <= epoch && !is_erased(loss, {}, object_versions, epoch);
 }
 
-const Entry* find_key_loss(const KeyVersions& versions, const KeyVersions& object_versions,
+const Entry* find_key_loss(const KeyVersions& versions, const ObjectErasers& object_versions,
                            EpochNumber epoch) {
   const std::string_view key = versions.get_key();
-  for (const Entry& loss : object_versions.entries) {
+  for (const Entry& loss : object_versions.get_losses()) {
     if (loss.kind != RecordKind::kLostKeys || !is_in_key_range(loss.region, key)) continue;
     const Entry lost_value{.kind = RecordKind::kLostValue, .order = loss.order};
     if (is_loss_visible(loss, object_versions, epoch) &&
-        !is_erased(lost_value, key, versions, is_key_eraser, epoch)) {
+        !is_key_erased(lost_value, versions, epoch)) {
       return &loss;
     }
   }
   return nullptr;
 }
 
-const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions& object_versions,
+const Entry* find_visible_update(const KeyVersions& versions, const ObjectErasers& object_versions,
                                  EpochNumber epoch) {
   for (const Entry& entry : versions.entries) {
     if (entry.order.epoch <= epoch && is_key_update(entry) &&
-        !is_erased(entry, versions.get_key(), versions, is_key_eraser, epoch) &&
-        !is_erased(entry, versions.get_key(), object_versions, is_object_eraser, epoch)) {
+        !is_key_erased(entry, versions, epoch) &&
+        !is_erased(entry, versions.get_key(), object_versions, epoch)) {
       return &entry;
     }
   }
@@ -99,7 +126,7 @@ void ChunkOverlay::add_versions(std::string_view key, std::span<const Entry> ver
     const bool is_remembered = entry.get_decoded_bytes() >= kMinRememberedPayloadBytes;
     if ((is_box_region(entry.region) && !unclaimed_.may_overlap(get_bounds(entry))) ||
         (is_remembered && claimed_regions_.contains(entry.region)) ||
-        is_erased(entry, key, object_versions_, is_object_eraser, epoch_) || !decode_entry(entry)) {
+        is_erased(entry, key, object_versions_, epoch_) || !decode_entry(entry)) {
       continue;
     }
     const std::optional<RunList> kept_runs = apply_truncations(key);
@@ -125,7 +152,7 @@ bool ChunkOverlay::decode_entry(const Entry& entry) {
 }
 
 bool ChunkOverlay::claim_lost_bytes(std::string_view key) {
-  for (const Entry& loss : object_versions_.entries) {
+  for (const Entry& loss : object_versions_.get_losses()) {
     if (is_complete()) break;
     if (loss.kind != RecordKind::kLostKeys || !is_in_key_range(loss.region, key) ||
         !is_loss_visible(loss, object_versions_, epoch_)) {
@@ -142,21 +169,17 @@ bool ChunkOverlay::claim_lost_bytes(std::string_view key) {
 std::optional<RunList> ChunkOverlay::apply_truncations(std::string_view key) const {
   const OrderKey& order = part_.entry->order;
   std::optional<RunList> kept_runs;
-  std::string_view last_truncation;  // Every rank may have sent the same one.
-  for (const Entry& eraser : object_versions_.entries) {
-    if (eraser.order.epoch < order.epoch) break;
-    if (eraser.kind == RecordKind::kTruncate && eraser.order.epoch <= epoch_ &&
-        is_erased_by(order, eraser.order) &&
-        std::exchange(last_truncation, eraser.region) != eraser.region) {
-      kept_runs = intersect_runs(kept_runs ? *kept_runs : part_.entry_runs,
-                                 get_kept_runs(eraser.region, key));
+  object_versions_.visit_candidates(order, [&](const Entry& eraser) {
+    if (eraser.order.epoch > epoch_ || (kept_runs && kept_runs->empty())) return;
+    if (const std::optional<RunList> runs = find_kept_runs(order, eraser, key, object_versions_)) {
+      kept_runs = intersect_runs(kept_runs ? *kept_runs : part_.entry_runs, *runs);
     }
-  }
+  });
   return kept_runs;
 }
 
 std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
-                                            const KeyVersions& object_versions, EpochNumber epoch,
+                                            const ObjectErasers& object_versions, EpochNumber epoch,
                                             const RunList& runs) {
   std::vector<VisiblePart> parts;
   if (runs.empty() || versions.entries.empty()) return parts;
@@ -190,10 +213,10 @@ RunList unite_written_runs(std::span<const VisiblePart> parts) {
   return runs;
 }
 
-void track_object(const KeyVersions& versions, KeyVersions& object_versions) {
+void track_object(const KeyVersions& versions, ObjectErasers& object_versions) {
   if (versions.get_key().empty()) {
-    object_versions = versions;
-  } else if (versions.get_object_prefix() != object_versions.sort_key) {
+    object_versions = ObjectErasers(versions);
+  } else if (versions.get_object_prefix() != object_versions.get_versions().sort_key) {
     object_versions = {};
   }
 }

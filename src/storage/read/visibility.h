@@ -6,8 +6,8 @@
 #include <optional>
 #include <span>
 
+#include "storage/read/object_erasers.h"
 #include "storage/read/unclaimed_bytes.h"
-#include "storage/read/version_cursor.h"
 
 // Which versions a view shows. Reads and aggregation share these rules.
 namespace epochstore::storage {
@@ -22,18 +22,15 @@ RunList get_runs(const Entry& entry);
 // Whether `eraser` removes any part of `entry`, a version of `key`.
 bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key);
 
-// In the functions below, `object_versions` are the versions of the object's empty key, which
-// include its erasing records.
-
 // Whether the kLostKeys record `loss` applies at `epoch`. A deletion of its object ends it.
-bool is_loss_visible(const Entry& loss, const KeyVersions& object_versions, EpochNumber epoch);
+bool is_loss_visible(const Entry& loss, const ObjectErasers& object_versions, EpochNumber epoch);
 // Returns the kLostKeys record that makes a key without a visible update lost rather than absent,
 // or null.
-const Entry* find_key_loss(const KeyVersions& versions, const KeyVersions& object_versions,
+const Entry* find_key_loss(const KeyVersions& versions, const ObjectErasers& object_versions,
                            EpochNumber epoch);
 
 // Returns the kPut, kDeleteKey or kLostValue that is visible at `epoch`, or null.
-const Entry* find_visible_update(const KeyVersions& versions, const KeyVersions& object_versions,
+const Entry* find_visible_update(const KeyVersions& versions, const ObjectErasers& object_versions,
                                  EpochNumber epoch);
 
 struct VisiblePart {
@@ -54,7 +51,7 @@ class ChunkOverlay {
   using PartVisitor = absl::FunctionRef<void(const VisiblePart&)>;
 
   // `runs` is not empty.
-  ChunkOverlay(const KeyVersions& object_versions, EpochNumber epoch, const RunList& runs)
+  ChunkOverlay(const ObjectErasers& object_versions, EpochNumber epoch, const RunList& runs)
       : object_versions_(object_versions),
         epoch_(epoch),
         range_{runs.front().offset, runs.back().get_end() - runs.front().offset},
@@ -73,10 +70,10 @@ class ChunkOverlay {
  private:
   // Sets `part_` to the entry and its runs. Returns false if its region is malformed.
   bool decode_entry(const Entry& entry);
-  // Returns what is left of `part_.entry_runs`, or nothing if no truncation applies.
+  // Returns what is left of `part_.entry_runs`, or nothing if no kTruncate or kPunchBox applies.
   std::optional<RunList> apply_truncations(std::string_view key) const;
 
-  const KeyVersions& object_versions_;
+  const ObjectErasers& object_versions_;
   const EpochNumber epoch_;
   const Run range_;
   UnclaimedBytes unclaimed_;
@@ -87,7 +84,7 @@ class ChunkOverlay {
 
 // Returns the parts of a ChunkOverlay, newest first.
 std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
-                                            const KeyVersions& object_versions, EpochNumber epoch,
+                                            const ObjectErasers& object_versions, EpochNumber epoch,
                                             const RunList& runs);
 // A run that contains every version of the chunk.
 RunList get_enclosing_runs(std::span<const Entry> versions);
@@ -95,7 +92,7 @@ RunList get_enclosing_runs(std::span<const Entry> versions);
 // The runs that the kWrite `parts` supply.
 RunList unite_written_runs(std::span<const VisiblePart> parts);
 // Keeps `object_versions` current while a scan passes `versions` in sort key order.
-void track_object(const KeyVersions& versions, KeyVersions& object_versions);
+void track_object(const KeyVersions& versions, ObjectErasers& object_versions);
 
 // Reads the visible bytes of the kWrite `parts` into `output`, which holds the data of
 // `output_runs`.

@@ -190,7 +190,8 @@ class SalvageExport final : public Export {
   void add_erasers(EpochRange epochs) {
     for (const Entry& entry : versions_.entries) {
       if (is_object_eraser(entry) && epochs.contains(entry.order.epoch) &&
-          (entry.kind != RecordKind::kLostKeys || is_loss_visible(entry, versions_, epochs.last))) {
+          (entry.kind != RecordKind::kLostKeys ||
+           is_loss_visible(entry, object_versions_, epochs.last))) {
         add_record({.kind = entry.kind, .order = entry.order, .region = entry.region}, epochs);
       }
     }
@@ -312,7 +313,7 @@ class SalvageExport final : public Export {
   std::vector<Gap> gaps_;
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
-  KeyVersions object_versions_;
+  ObjectErasers object_versions_;
   std::set<size_t> changed_epoch_indexes_;  // Those of `versions_` that are not yet in the stream.
   TransferPartBuilder part_;
   bool is_finished_ = false;

@@ -28,8 +28,15 @@ enum class AccessPattern : uint8_t {
   kLookup,          // Index blocks and small payloads go through the cache.
   kSharedRead,      // So do larger payloads that are used in part, since neighbours need the rest.
   kScan,            // Reads ahead and leaves the cache to the lookups.
-  kBackgroundScan,  // The same, with few bytes in flight.
+  kRepairScan,      // A scan in IoClass::kRepair.
+  kBackgroundScan,  // A scan in IoClass::kBackground.
 };
+
+inline bool is_scan(AccessPattern pattern) { return pattern >= AccessPattern::kScan; }
+inline IoClass get_io_class(AccessPattern pattern) {
+  if (pattern == AccessPattern::kRepairScan) return IoClass::kRepair;
+  return pattern == AccessPattern::kBackgroundScan ? IoClass::kBackground : IoClass::kRead;
+}
 
 // Bytes [begin, end) of a segment's file, which hold whole checksummed pieces of one range.
 struct Extent {

@@ -6,9 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "runtime/disk/disk_queue.h"
 #include "storage/format/storage.pb.h"
+#include "storage/segment/space_account.h"
 #include "storage/segment/space_reserve.h"
-#include "storage/segment/spare_pool.h"
 #include "storage/store.h"
 
 namespace epochstore::storage {
@@ -20,8 +21,6 @@ struct ReleasedFile {
   std::string name;
   uint64_t size = 0;
   bool may_be_needed = false;  // By a restart from the manifest that is durable now.
-  bool has_holes = false;
-  uint64_t tail_bytes = 0;  // Allocated after `size`; see SparePool.
   // If set, the file stays, and only the `size` bytes of this segment's new holes are released.
   std::shared_ptr<Segment> punched_segment;
 };
@@ -32,14 +31,10 @@ struct StoreContext {
   Disk& disk;
   StoreOptions options;
   uint64_t next_segment_id = 1;
-  uint64_t used_bytes = 0;
-  // The file system's free space plus `used_bytes`, when it was last measured.
-  uint64_t file_system_bytes = 0;
-  // Since the start. The capacity shrinks while other stores fill a shared file system.
-  uint64_t max_capacity_bytes = 0;
-  size_t buffered_bytes = 0;
+  SpaceAccount space{disk, options};
+  // Segments are read and written through it.
+  DiskQueue disk_queue{runtime, disk, std::min(options.memory_bytes / 32, uint64_t{8} << 20)};
   Time earliest_punch_time = Time::min();  // Postponed when punching holes fails.
-  SparePool spare_pool{*this};
   SpaceReserve reserve{*this};
   Time last_append_time = Time::min();
   Time last_read_time = Time::min();
@@ -49,20 +44,12 @@ struct StoreContext {
   double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
 
   void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
-  // Whether clients are writing, in which case background work yields to them.
+  // Whether clients are writing, in which case aggregation tolerates more dead space.
   bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
-  uint64_t get_capacity_bytes() const;
-  uint64_t get_free_bytes() const;
-  // The reserve lets deletions, aggregation and the manifest proceed on a full disk.
-  uint64_t get_reserve_bytes() const;
-  // The free bytes and the capacity, each without the reserve. Spare files count as usable.
-  uint64_t get_available_bytes() const;
-  uint64_t get_usable_bytes() const;
   // Limits the index entries that a segment holds in memory while it is written.
   uint64_t get_max_entry_memory_bytes() const {
     return std::min(options.memory_bytes / 16, uint64_t{1} << 30);
   }
-  Task<> measure_space();
 };
 
 // One file, whose live bytes never change. It is deleted after its last reference has gone.

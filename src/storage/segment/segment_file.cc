@@ -15,11 +15,6 @@ constexpr uint64_t kMaxPreallocationBytes = uint64_t{64} << 20;
 constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
 // Staged bytes are written after this long, so that little is left for the flush at seal.
 constexpr auto kStagingDelay = std::chrono::milliseconds(100);
-// Equal epochs differ by less than 1/kSizeMarginDivisor in their padding and framing.
-constexpr uint64_t kSizeMarginDivisor = 32;
-// A tail of more than 1/kLongTailDivisor of its segment is freed, late enough to follow the commit.
-constexpr uint64_t kLongTailDivisor = 4;
-constexpr auto kLongTailRetention = std::chrono::milliseconds(500);
 
 std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
                                       EpochNumber batch_epoch) {
@@ -33,17 +28,16 @@ std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId contain
 }  // namespace
 
 SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-                         AllocationPolicy policy)
+                         IoClass io_class)
     : context_(context),
       segment_(make_segment(context, container, batch_epoch)),
-      max_expected_bytes_(round_up(
-          policy.expected_bytes + policy.expected_bytes / kSizeMarginDivisor, kDiskBlockBytes)),
+      io_class_(io_class),
       write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
-  tasks_.spawn(create_file(policy));
+  tasks_.spawn(create_file());
 }
 
 SegmentFile::~SegmentFile() {
-  context_.buffered_bytes -= buffered_bytes_;
+  context_.space.remove_buffered_bytes(buffered_bytes_);
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
 
@@ -104,7 +98,7 @@ void SegmentFile::submit_write() {
   if (size == 0) return;
   waiting_writes_.push_back(std::exchange(next_write_, {.offset = next_write_.offset + size}));
   buffered_bytes_ += size;
-  context_.buffered_bytes += size;
+  context_.space.add_buffered_bytes(size);
   if (is_created_ && worker_count_ < kMaxWorkerCount) tasks_.spawn(run_writes());
 }
 
@@ -123,18 +117,8 @@ void SegmentFile::record_result(const Status& status) {
   });
 }
 
-Task<> SegmentFile::create_file(AllocationPolicy policy) {
-  const std::optional<SparePool::File> spare =
-      policy.may_recycle ? context_.spare_pool.take_file(segment_->info, policy.expected_bytes)
-                         : std::nullopt;
-  if (spare) {
-    write_limit_ = spare->size;
-    has_tail_ = true;
-    record_result(co_await context_.disk.rename_file(spare->name, segment_->get_name()));
-    if (has_failed()) context_.spare_pool.release_file(*spare);
-  } else {
-    record_result(co_await context_.disk.create_file(segment_->get_name()));
-  }
+Task<> SegmentFile::create_file() {
+  record_result(co_await context_.disk.create_file(segment_->get_name()));
   is_created_ = true;
   while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
   record_result(co_await context_.disk.sync_directory());
@@ -142,18 +126,15 @@ Task<> SegmentFile::create_file(AllocationPolicy policy) {
 }
 
 uint64_t SegmentFile::choose_allocation_limit() const {
-  const bool is_expected_size = size_ <= max_expected_bytes_;
   // A full segment only adds its index.
-  if (!is_expected_size && size_ >= context_.options.segment_bytes) {
+  if (size_ >= context_.options.segment_bytes) {
     return round_up(size_, kDiskBlockBytes);
   }
-  const uint64_t step_bytes = std::min(
-      {7 * (is_expected_size ? size_ : size_ - max_expected_bytes_), kMaxPreallocationBytes,
-       context_.options.segment_bytes, context_.get_available_bytes() / 16});
+  const uint64_t step_bytes =
+      std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
+                context_.space.get_available_bytes() / 16});
   // Powers of two give aligned extents.
-  const uint64_t limit =
-      round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
-  return is_expected_size ? std::min(limit, max_expected_bytes_) : limit;
+  return round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
 }
 
 // ext4 serializes direct writes that extend a file, so all but small files are allocated ahead of
@@ -162,10 +143,9 @@ Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
   if (end_offset <= write_limit_) co_return;
   const uint64_t limit = choose_allocation_limit();
-  is_allocating_ = has_tail_ = true;
+  is_allocating_ = is_preallocated_ = true;
   // After a failure, the writes extend the file or report the error.
-  const Status status = co_await context_.disk.allocate_file(segment_->get_name(), limit);
-  is_tail_size_known_ = status.is_ok();
+  std::ignore = co_await context_.disk.allocate_file(segment_->get_name(), limit);
   is_allocating_ = false;
   write_limit_ = limit;
   record_result({});
@@ -179,11 +159,12 @@ Task<> SegmentFile::run_writes() {
     Status status;
     if (!has_failed()) {
       co_await allocate_through(write.offset + write.size);
-      status = co_await context_.disk.write_file(segment_->get_name(), write.offset, write.data);
+      status = co_await context_.disk_queue.write_file(io_class_, segment_->get_name(),
+                                                       write.offset, write.data);
       context_.written_bytes += static_cast<double>(write.size);
     }
     buffered_bytes_ -= write.size;
-    context_.buffered_bytes -= write.size;
+    context_.space.remove_buffered_bytes(write.size);
     context_.on_drain();
     record_result(status);
   }
@@ -199,22 +180,13 @@ Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
   while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
-  const bool should_keep_tail =
-      has_tail_ && is_tail_size_known_ && context_.spare_pool.has_capacity();
-  if (has_tail_ && !should_keep_tail && !has_failed()) {
+  if (is_preallocated_ && !has_failed()) {
     record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
   }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
   while (!is_name_durable_) co_await progress_.wait();
   segment_->is_durable = !has_failed();
   if (has_failed()) context_.count_event("storage_failed_segments_total");
-  if (should_keep_tail && segment_->is_durable) {
-    const uint64_t tail_bytes = write_limit_ - size_;
-    const bool is_long = tail_bytes > size_ / kLongTailDivisor;
-    context_.spare_pool.add_tail(
-        *segment_, tail_bytes,
-        is_long ? context_.runtime.get_time() + kLongTailRetention : Time::max());
-  }
   co_return status_;
 }
 

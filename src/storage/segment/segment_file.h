@@ -6,18 +6,12 @@
 
 namespace epochstore::storage {
 
-// How a new segment gets its disk blocks.
-struct AllocationPolicy {
-  bool may_recycle = true;      // Whether it may overwrite a spare file.
-  uint64_t expected_bytes = 0;  // 0 if unknown. A wrong value only costs time.
-};
-
 // Streams one new segment to disk. It is synced once, by finish(), so a failure loses only data
 // that was never reported as durable.
 class SegmentFile {
  public:
   SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-              AllocationPolicy policy);
+              IoClass io_class);
   ~SegmentFile();
 
   void append_bytes(std::string_view bytes);
@@ -44,7 +38,7 @@ class SegmentFile {
   void add_staged_blocks();
   void submit_write();
   void submit_whole_blocks();
-  Task<> create_file(AllocationPolicy policy);
+  Task<> create_file();
   uint64_t choose_allocation_limit() const;
   Task<> allocate_through(uint64_t end_offset);
   Task<> run_writes();
@@ -52,7 +46,7 @@ class SegmentFile {
 
   StoreContext& context_;
   std::shared_ptr<Segment> segment_;
-  const uint64_t max_expected_bytes_;
+  const IoClass io_class_;
   uint64_t size_ = 0;
   Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
   size_t staged_bytes_ = 0;
@@ -65,8 +59,7 @@ class SegmentFile {
   // A write that ends beyond this waits for a preallocation.
   uint64_t write_limit_ = 0;
   bool is_allocating_ = false;
-  bool has_tail_ = false;  // The file may end after the data, at `write_limit_`.
-  bool is_tail_size_known_ = true;
+  bool is_preallocated_ = false;  // The file may end after the data, at `write_limit_`.
   bool is_created_ = false;
   bool is_name_durable_ = false;
   Status status_;

@@ -55,15 +55,6 @@ CacheKey get_read_key(const DiskRead& read) {
           read.begin, read.end - read.begin};
 }
 
-// A deep queue of reads would delay the flush of each epoch. `reads` is not empty.
-size_t choose_background_concurrency(std::span<const DiskRead> reads) {
-  constexpr uint64_t kMaxBytesInFlight = uint64_t{512} << 10;
-  uint64_t byte_count = 0;
-  for (const DiskRead& read : reads) byte_count += read.end - read.begin;
-  return std::clamp<size_t>(kMaxBytesInFlight * reads.size() / byte_count, 1,
-                            kMaxConcurrentReadCount);
-}
-
 }  // namespace
 
 SegmentReader::SegmentReader(StoreContext& context)
@@ -80,16 +71,17 @@ Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
 }
 
 Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_t offset,
-                                                 size_t size) {
+                                                 size_t size, IoClass io_class) {
   if (size > segment.get_size() || offset > segment.get_size() - size) {
     co_return report_corruption(segment, offset, "the file is missing or truncated");
   }
-  Result<Buffer> data = co_await context_.disk.read_file(segment.get_name(), offset, size);
+  Result<Buffer> data =
+      co_await context_.disk_queue.read_file(io_class, segment.get_name(), offset, size);
   for (int attempt_count = 1;
        data.status().code() == ErrorCode::kIoError && attempt_count < kMaxReadAttemptCount;
        ++attempt_count) {
     context_.count_event("storage_read_retries_total");
-    data = co_await context_.disk.read_file(segment.get_name(), offset, size);
+    data = co_await context_.disk_queue.read_file(io_class, segment.get_name(), offset, size);
   }
   if (!data.is_ok()) co_return report_corruption(segment, offset, data.status().message());
   if (data->size() != size) co_return report_corruption(segment, offset, "the file is truncated");
@@ -99,7 +91,7 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
 Task<Result<CacheValue>> SegmentReader::read_value(std::shared_ptr<const Segment> segment,
                                                    CacheRequest request) {
   const CacheKey& key = request.key;
-  const Result<Buffer> data = co_await read_exactly(*segment, key.offset, key.size);
+  const Result<Buffer> data = co_await read_exactly(*segment, key.offset, key.size, IoClass::kRead);
   CO_RETURN_IF_ERROR(data);
   if (!is_payload(key.kind) && compute_hash64(data->view()) != request.checksum) {
     co_return report_corruption(*segment, key.offset, "index checksum mismatch");
@@ -192,11 +184,12 @@ Task<> SegmentReader::load_index(std::shared_ptr<const Segment> segment) {
 
 Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
                                                     const IndexDirectory& directory,
-                                                    int first_index, int end_index) {
+                                                    int first_index, int end_index,
+                                                    IoClass io_class) {
   const uint64_t offset = segment.info.index_offset() + directory.get_block(first_index).offset;
   size_t size = 0;
   for (int index = first_index; index < end_index; ++index) size += directory.get_block(index).size;
-  const Result<Buffer> data = co_await read_exactly(segment, offset, size);
+  const Result<Buffer> data = co_await read_exactly(segment, offset, size, io_class);
   CO_RETURN_IF_ERROR(data);
   BufferList blocks;
   size_t block_offset = 0;
@@ -253,14 +246,16 @@ Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const Dis
 
 // Several of these take their work from the same `reads`.
 Task<Status> SegmentReader::run_reads(std::span<const PayloadRange> ranges,
-                                      std::span<const DiskRead>& reads, PayloadVisitor visit) {
+                                      std::span<const DiskRead>& reads, IoClass io_class,
+                                      PayloadVisitor visit) {
   while (!reads.empty()) {
     const DiskRead& read = reads.front();
     reads = reads.subspan(1);
     const Segment& segment = *read.extents[0].segment;
     const CacheKey key = get_read_key(read);
-    const Result<Buffer> data = co_await (
-        read.cache_kind ? load_bytes(segment, {key}) : read_exactly(segment, key.offset, key.size));
+    const Result<Buffer> data =
+        co_await (read.cache_kind ? load_bytes(segment, {key})
+                                  : read_exactly(segment, key.offset, key.size, io_class));
     CO_RETURN_IF_ERROR(data);
     CO_RETURN_IF_ERROR(visit_read(ranges, read, *data, visit));
   }
@@ -295,11 +290,8 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
   if (reads.empty()) co_return Status();
   std::span<const DiskRead> remaining_reads = reads;
   std::vector<Task<Status>> tasks;
-  const size_t concurrency = pattern == AccessPattern::kBackgroundScan
-                                 ? choose_background_concurrency(reads)
-                                 : kMaxConcurrentReadCount;
-  while (tasks.size() < std::min(reads.size(), concurrency)) {
-    tasks.push_back(run_reads(ranges, remaining_reads, visit));
+  while (tasks.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
+    tasks.push_back(run_reads(ranges, remaining_reads, get_io_class(pattern), visit));
   }
   co_return co_await wait_for_success(std::move(tasks));
 }

@@ -28,7 +28,8 @@ class SegmentReader {
   Task<Result<Buffer>> load_block(const Segment& segment, const IndexDirectory::Block& block);
   // Reads the blocks [first_index, end_index) with one request, past the cache.
   Task<Result<BufferList>> read_blocks(const Segment& segment, const IndexDirectory& directory,
-                                       int first_index, int end_index);
+                                       int first_index, int end_index,
+                                       IoClass io_class = IoClass::kRead);
   // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
   // concurrently.
   Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,
@@ -72,8 +73,9 @@ class SegmentReader {
   Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
                     PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
-                         PayloadVisitor visit);
-  Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size);
+                         IoClass io_class, PayloadVisitor visit);
+  Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size,
+                                    IoClass io_class);
   Status report_corruption(const Segment& segment, uint64_t offset, std::string_view cause) const;
 
   StoreContext& context_;

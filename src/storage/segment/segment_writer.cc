@@ -124,11 +124,7 @@ Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
 }
 
 void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record) {
-  if (!writer_) {
-    const AllocationPolicy policy{policy_.may_recycle,
-                                  std::min(policy_.expected_bytes, context_.options.segment_bytes)};
-    writer_ = std::make_unique<SegmentWriter>(context_, container_, 0, policy);
-  }
+  if (!writer_) writer_ = std::make_unique<SegmentWriter>(context_, container_, 0, io_class_);
   SegmentList& segments = segments_[group];
   if (segments.empty() || segments.back() != writer_->get_segment()) {
     segments.push_back(writer_->get_segment());
@@ -146,7 +142,6 @@ Task<Status> RecordSink::wait_for_capacity() {
 Task<Status> RecordSink::finish() {
   if (!writer_) co_return Status();
   const Status status = co_await writer_->finish([] { return true; });
-  policy_.expected_bytes -= std::min(policy_.expected_bytes, writer_->get_segment()->get_size());
   writer_.reset();
   co_return status;
 }

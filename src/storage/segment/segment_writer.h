@@ -11,8 +11,8 @@ class SegmentWriter {
  public:
   // `batch_epoch` is 0 for a segment that takes add_record() instead of add_batch().
   SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-                AllocationPolicy policy)
-      : context_(context), file_(context, container, batch_epoch, policy) {}
+                IoClass io_class)
+      : context_(context), file_(context, container, batch_epoch, io_class) {}
 
   // Stores `batch` verbatim.
   void add_batch(const NumberedBatch& batch);
@@ -58,9 +58,8 @@ class SegmentWriter {
 // Writes sorted or unsorted records into as many segments as they need.
 class RecordSink {
  public:
-  // `policy.expected_bytes` is the total of all segments.
-  RecordSink(StoreContext& context, ContainerId container, AllocationPolicy policy)
-      : context_(context), container_(container), policy_(policy) {}
+  RecordSink(StoreContext& context, ContainerId container, IoClass io_class)
+      : context_(context), container_(container), io_class_(io_class) {}
 
   void add_record(GroupId group, std::string_view sort_key, const Record& record);
   // Finishes a full segment and applies backpressure; call it between keys.
@@ -77,7 +76,7 @@ class RecordSink {
 
   StoreContext& context_;
   const ContainerId container_;
-  AllocationPolicy policy_;  // Of the unfinished segments.
+  const IoClass io_class_;
   std::unique_ptr<SegmentWriter> writer_;
   size_t unpaced_bytes_ = 0;
   std::map<GroupId, SegmentList> segments_;

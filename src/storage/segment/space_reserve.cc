@@ -12,6 +12,7 @@ SpaceUse classify_record(const Record& record) {
     case RecordKind::kEraseKey:
     case RecordKind::kEraseObject:
     case RecordKind::kTruncate:
+    case RecordKind::kPunchBox:
       return SpaceUse::kObjectDeletion;
     case RecordKind::kDeleteKey:
     case RecordKind::kPunch:
@@ -32,21 +33,22 @@ SpaceUse classify_batch(const BatchView& batch) {
 
 bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
   if (use != SpaceUse::kObjectDeletion) {
-    const uint64_t reserve_bytes = context_.get_reserve_bytes();
+    const uint64_t reserve_bytes = context_.space.get_reserve_bytes();
     const uint64_t usable_bytes =
         use == SpaceUse::kData ? 0 : reserve_bytes / (use == SpaceUse::kCatchUp ? 4 : 2);
-    return byte_count + reserve_bytes - usable_bytes <= context_.get_free_bytes();
+    return byte_count + reserve_bytes - usable_bytes <= context_.space.get_free_bytes();
   }
   // For a segment's index, trailer and padding.
   constexpr uint64_t kOverheadBytes = 4 * kDiskBlockBytes;
-  const uint64_t required_bytes = context_.used_bytes + byte_count + kOverheadBytes;
-  if (required_bytes + context_.options.reserve_file_bytes > context_.file_system_bytes &&
+  const uint64_t required_bytes = context_.space.get_used_bytes() + byte_count + kOverheadBytes;
+  if (required_bytes + context_.options.reserve_file_bytes >
+          context_.space.get_file_system_bytes() &&
       file_state_ == FileState::kPresent) {
     tasks_.spawn(remove_file());
   }
   const uint64_t released_bytes =
       file_state_ == FileState::kRemoving ? context_.options.reserve_file_bytes : 0;
-  return required_bytes <= context_.file_system_bytes + released_bytes;
+  return required_bytes <= context_.space.get_file_system_bytes() + released_bytes;
 }
 
 Task<> SpaceReserve::remove_file() {
@@ -55,7 +57,7 @@ Task<> SpaceReserve::remove_file() {
   const Status status = co_await context_.disk.remove_file(kFileName);
   // A journaling file system reuses freed blocks only after its transaction has committed.
   std::ignore = co_await context_.disk.sync_directory();
-  co_await context_.measure_space();
+  co_await context_.space.measure_file_system();
   file_state_ = status.is_ok() ? FileState::kMissing : FileState::kUnknown;
   on_removal_.notify_all();
 }
@@ -73,7 +75,7 @@ Task<> SpaceReserve::restore_file() {
     file_state_ =
         last_byte.is_ok() && !last_byte->empty() ? FileState::kPresent : FileState::kMissing;
   }
-  if (file_state_ != FileState::kMissing || context_.get_available_bytes() < size) co_return;
+  if (file_state_ != FileState::kMissing || context_.space.get_available_bytes() < size) co_return;
   if (!(co_await context_.disk.create_file(kFileName)).is_ok()) co_return;
   // Not every file system can allocate without writing.
   const Buffer contents = context_.runtime.get_buffer_pool().allocate_aligned(size);

@@ -57,7 +57,8 @@ class SectionReader {
 
   Task<Status> read_verbatim_batches(std::vector<Request> requests) {
     std::ranges::sort(requests, {}, [](const Request& request) { return request.stored->offset; });
-    std::vector<std::pair<std::span<const Request>, Completion<Result<Buffer>>>> reads;
+    std::vector<Task<Result<Buffer>>> reads;
+    std::vector<std::span<const Request>> requests_by_read;
     for (std::span<const Request> rest = requests; !rest.empty();) {
       const uint64_t begin = rest.front().stored->offset;
       uint64_t end = begin;
@@ -66,12 +67,14 @@ class SectionReader {
         end = std::max(end, rest[count].stored->offset + rest[count].stored->size);
       }
       if (count == 0 || begin > end || end > segment_.get_size()) co_return report_mismatch();
-      reads.emplace_back(rest.first(count),
-                         context_.disk.read_file(segment_.get_name(), begin, end - begin));
+      requests_by_read.push_back(rest.first(count));
+      reads.push_back(
+          context_.disk_queue.read_file(IoClass::kRepair, segment_.get_name(), begin, end - begin));
       rest = rest.subspan(count);
     }
-    for (auto& [covered_requests, completion] : reads) {
-      const Result<Buffer> data = co_await completion;
+    const std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(reads));
+    for (size_t index = 0; const std::span<const Request> covered_requests : requests_by_read) {
+      const Result<Buffer>& data = results[index++];
       CO_RETURN_IF_ERROR(data);
       for (const auto [stored, result] : covered_requests) {
         const uint64_t offset = stored->offset - covered_requests.front().stored->offset;
@@ -97,7 +100,8 @@ class SectionReader {
     // The group's last entries can be in a block that ends with a later group.
     co_return co_await reader_.read_blocks(
         segment_, **directory, static_cast<int>(first - blocks.begin()),
-        std::min(static_cast<int>(end - blocks.begin()) + 1, (*directory)->get_block_count()));
+        std::min(static_cast<int>(end - blocks.begin()) + 1, (*directory)->get_block_count()),
+        IoClass::kRepair);
   }
 
   // Returns the group's entries at `positions`.
@@ -138,7 +142,7 @@ class SectionReader {
     const Result<EntryList> list = co_await read_entries(positions);
     CO_RETURN_IF_ERROR(list);
     const Result<BufferList> payloads =
-        co_await read_stored_payloads(reader_, list->entries, AccessPattern::kScan);
+        co_await read_stored_payloads(reader_, list->entries, AccessPattern::kRepairScan);
     CO_RETURN_IF_ERROR(payloads);
 
     size_t index = 0;
@@ -179,8 +183,8 @@ class SectionReader {
 Task<Result<BatchTable>> load_batch_table(StoreContext& context, const Segment& segment,
                                           std::optional<GroupId> only_group) {
   const disk::SegmentInfo& info = segment.info;
-  const Result<Buffer> encoded = co_await context.disk.read_file(
-      segment.get_name(), info.directory_offset() + info.directory_size(),
+  const Result<Buffer> encoded = co_await context.disk_queue.read_file(
+      IoClass::kRepair, segment.get_name(), info.directory_offset() + info.directory_size(),
       std::min(info.batch_table_size(), segment.get_size()));
   CO_RETURN_IF_ERROR(encoded);
   if (compute_hash64(encoded->view()) == info.batch_table_checksum()) {

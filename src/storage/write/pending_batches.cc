@@ -22,6 +22,11 @@ constexpr size_t kMaxPackBytes = size_t{1} << 20;
 constexpr size_t kMaxPackRecordCount = 8192;
 constexpr size_t kRangesPerSlice = 4096;
 
+void remove_pending_group(Segment& segment) {
+  EPOCHSTORE_CHECK(segment.pending_group_count != 0);
+  segment.pending_group_count -= 1;
+}
+
 }  // namespace
 
 void PendingBatches::Part::set_summary(BatchSection& stored_section) {
@@ -65,12 +70,12 @@ Status PendingBatches::append_batch(const Batch& batch) {
                       header.epoch, installed_through);
   }
   if (const uint64_t byte_count = batch.bytes.size() + window_bytes_;
-      byte_count > context_.get_available_bytes() &&
+      byte_count > context_.space.get_available_bytes() &&
       !context_.reserve.admit_write(byte_count, classify_batch(batch))) {
     context_.count_event("storage_no_space_total");
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used; {}",
-                      batch.bytes.size(), context_.used_bytes, context_.get_capacity_bytes(),
-                      kNoSpaceRemedy);
+                      batch.bytes.size(), context_.space.get_used_bytes(),
+                      context_.space.get_capacity_bytes(), kNoSpaceRemedy);
   }
 
   context_.last_append_time = context_.runtime.get_time();
@@ -148,9 +153,8 @@ void PendingBatches::write_expired_windows() {
 SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch, Group& group) {
   if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
   if (!epoch.writer) {
-    const AllocationPolicy policy{.expected_bytes =
-                                      last_segment_sizes_[key.first][epoch.closed_segment_count]};
-    epoch.writer = std::make_unique<SegmentWriter>(context_, key.first, key.second, policy);
+    epoch.writer =
+        std::make_unique<SegmentWriter>(context_, key.first, key.second, IoClass::kWrite);
   }
   const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
   // The open segment usually has the highest id, which spares a search among hundreds of parts.
@@ -209,7 +213,7 @@ void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSectio
   const EpochNumber epoch = segment.info.batch_epoch();
   Group* const group = find_group(replica, epoch);
   if (group == nullptr || group->parts.erase(segment.info.id()) == 0) return;
-  --segment.pending_group_count;
+  remove_pending_group(segment);
   const bool can_erase_keys = section != nullptr && !group->has_duplicates;
   if (can_erase_keys) {
     for (const StoredBatch& batch : section->batches) group->keys.erase_key(batch.key);
@@ -220,12 +224,11 @@ void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSectio
 
 void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
   closing_segments_[{key, epoch.writer->get_segment()->info.id()}];
-  tasks_.spawn(finish_segment(key, epoch.closed_segment_count++, std::move(epoch.writer)));
+  tasks_.spawn(finish_segment(key, std::move(epoch.writer)));
   epoch.close_timer.reset();
 }
 
-Task<> PendingBatches::finish_segment(EpochKey key, size_t segment_index,
-                                      std::unique_ptr<SegmentWriter> writer) {
+Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
   // Any other segment usually ends at a seal, so it is pending only briefly.
   const bool should_list = writer->is_full();
   // Reads go first, unless a flush waits or the indexes of several segments are in memory.
@@ -236,9 +239,6 @@ Task<> PendingBatches::finish_segment(EpochKey key, size_t segment_index,
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
   Segment& segment = *writer->get_segment();
-  if (const auto sizes = last_segment_sizes_.find(key.first); sizes != last_segment_sizes_.end()) {
-    sizes->second[segment_index] = segment.get_size();
-  }
   if (!status.is_ok()) {
     context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
                          status.to_string());
@@ -256,7 +256,7 @@ Task<> PendingBatches::finish_segment(EpochKey key, size_t segment_index,
   }
   auto waiters = closing_segments_.extract({key, segment.info.id()});
   for (Callback<Status>& waiter : waiters.mapped()) waiter(status);
-  co_await context_.measure_space();
+  co_await context_.space.measure_file_system();
 }
 
 Task<Status> PendingBatches::flush_epoch(ContainerId container, EpochNumber epoch,
@@ -398,7 +398,7 @@ void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochN
   while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
     if (const auto group = epoch->second.groups.extract(replica.group)) {
       take_window(group.mapped());
-      for (const auto& [id, part] : group.mapped().parts) --part.segment->pending_group_count;
+      for (const auto& [id, part] : group.mapped().parts) remove_pending_group(*part.segment);
       // Installing a segment shows all of a group's batches in it, so later ones need another.
       if (epoch->second.writer && !epoch->second.groups.empty()) {
         close_segment(epoch->first, epoch->second);
@@ -410,7 +410,6 @@ void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochN
 
 void PendingBatches::drop_replica(ReplicaId replica) {
   discard_epochs(replica, 0, ~EpochNumber{0});
-  last_segment_sizes_.erase(replica.container);
 }
 
 }  // namespace epochstore::storage

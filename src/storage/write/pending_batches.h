@@ -66,7 +66,6 @@ class PendingBatches {
     SessionTable sessions;
     std::map<GroupId, Group> groups;
     std::unique_ptr<SegmentWriter> writer;
-    size_t closed_segment_count = 0;
     std::unique_ptr<Timer> close_timer;  // Set while `writer` has packed batches.
   };
   using EpochKey = std::pair<ContainerId, EpochNumber>;
@@ -90,7 +89,7 @@ class PendingBatches {
   void write_expired_windows();
   uint64_t get_max_window_bytes() const;
   void close_segment(const EpochKey& key, Epoch& epoch);
-  Task<> finish_segment(EpochKey key, size_t segment_index, std::unique_ptr<SegmentWriter> writer);
+  Task<> finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer);
   // Forgets the group's batches in a segment that could not be made durable, or is damaged.
   // Without their `section`, it forgets all of the group's batches of that epoch.
   void forget_part(GroupId id, Segment& segment, const BatchSection* section);
@@ -101,8 +100,6 @@ class PendingBatches {
   std::map<EpochKey, Epoch> epochs_;
   // The segments being finished, each with the calls of flush_epoch() that wait for it.
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
-  // The size of each epoch's n-th segment predicts that of the next epoch's n-th segment.
-  std::map<ContainerId, std::map<size_t, uint64_t>> last_segment_sizes_;
   std::deque<WindowStart> window_starts_;  // Ascending. A window may have ended early.
   size_t window_bytes_ = 0;                // The memory of all groups' windows.
   std::unique_ptr<Timer> window_timer_;

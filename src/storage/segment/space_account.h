@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "storage/store.h"
+
+namespace epochstore::storage {
+
+// The disk space of one store: what its files take, and what is left for new ones.
+class SpaceAccount {
+ public:
+  SpaceAccount(Disk& disk, const StoreOptions& options) : disk_(disk), options_(options) {}
+
+  // A file counts from the moment at which it takes bytes, even if they are still buffered.
+  void record_resize(uint64_t old_bytes, uint64_t new_bytes) {
+    EPOCHSTORE_CHECK(old_bytes <= used_bytes_);
+    used_bytes_ += new_bytes - old_bytes;
+  }
+  void record_release(uint64_t byte_count) { record_resize(byte_count, 0); }
+  void add_buffered_bytes(size_t byte_count) { buffered_bytes_ += byte_count; }
+  void remove_buffered_bytes(size_t byte_count) {
+    EPOCHSTORE_CHECK(byte_count <= buffered_bytes_);
+    buffered_bytes_ -= byte_count;
+  }
+  // Other programs can fill the file system too.
+  Task<> measure_file_system() {
+    const Result<DiskSpace> space = co_await disk_.get_space();
+    if (!space.is_ok()) co_return;
+    file_system_bytes_ = space->available_bytes + subtract_saturating(used_bytes_, buffered_bytes_);
+  }
+
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  size_t get_buffered_bytes() const { return buffered_bytes_; }
+  // The file system's free space plus the used bytes, when it was last measured.
+  uint64_t get_file_system_bytes() const { return file_system_bytes_; }
+  uint64_t get_capacity_bytes() const {
+    return options_.capacity_bytes == 0 ? file_system_bytes_
+                                        : std::min(options_.capacity_bytes, file_system_bytes_);
+  }
+  uint64_t get_free_bytes() const { return subtract_saturating(get_capacity_bytes(), used_bytes_); }
+  // The reserve lets deletions, aggregation and the manifest proceed on a full disk.
+  uint64_t get_reserve_bytes() const {
+    constexpr uint64_t kMinReserveBytes = 16 * kDiskBlockBytes;
+    return std::max(kMinReserveBytes,
+                    std::min(get_capacity_bytes() / 8, 2 * options_.segment_bytes));
+  }
+  // The free bytes and the capacity, each without the reserve.
+  uint64_t get_available_bytes() const {
+    return subtract_saturating(get_free_bytes(), get_reserve_bytes());
+  }
+  uint64_t get_usable_bytes() const {
+    return subtract_saturating(get_capacity_bytes(), get_reserve_bytes());
+  }
+
+ private:
+  static uint64_t subtract_saturating(uint64_t left, uint64_t right) {
+    return left - std::min(left, right);
+  }
+
+  Disk& disk_;
+  const StoreOptions& options_;
+  uint64_t used_bytes_ = 0;
+  uint64_t file_system_bytes_ = 0;
+  size_t buffered_bytes_ = 0;
+};
+
+}  // namespace epochstore::storage
