@@ -9,7 +9,7 @@ namespace {
 
 // Each commit changes the report of every later sealed epoch, so only the lowest ones are
 // processed. The others refuse writes and wait.
-constexpr size_t kMaxActiveSealCount = 16;
+constexpr size_t kMaxActiveSealCount = 2;
 constexpr size_t kMaxConcurrentLookupCount = 64;
 
 using CatalogUpdates = std::map<std::string, std::vector<CatalogUpdate>>;
