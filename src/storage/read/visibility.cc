@@ -55,6 +55,7 @@ std::optional<RunList> find_kept_runs(const OrderKey& order, const Entry& eraser
   if (eraser.kind != RecordKind::kPunchBox || order >= eraser.order) return std::nullopt;
   // Like a kPunch, the box loses what its own rank erases later in the epoch.
   RunList punched_runs = get_punched_runs(eraser.region, key);
+  if (punched_runs.empty()) return std::nullopt;
   for (const Entry& later : erasers.get_sender_erasers(eraser.order)) {
     if (later.order <= eraser.order || later.kind == RecordKind::kPunchBox) continue;
     if (later.kind == RecordKind::kTruncate) {
