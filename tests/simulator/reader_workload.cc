@@ -48,9 +48,11 @@ Task<> ReaderWorkload::run_session(ClientProcess& process, ContainerHandle handl
   const auto container = co_await process.open_container(handle);
   const Status status =
       container.is_ok() ? co_await run_random_action(node, *container) : container.status();
-  if (status.is_ok() || (status.code() == ErrorCode::kNoSpace && environment_.has_filled_disks)) {
-    co_return;
-  }
+  // Full disks may refuse a pin or a name, but never a read, a release or a deletion.
+  const bool is_refused_hold = environment_.has_filled_disks &&
+                               status.code() == ErrorCode::kNoSpace &&
+                               status.message().starts_with("holding epoch");
+  if (status.is_ok() || is_refused_hold) co_return;
   history_.report_violation("{} of container {} got {}", node.get_name(), handle.id,
                             status.to_string());
 }
