@@ -78,9 +78,16 @@ Result<wire::EpochList> Session::list_epochs(uint64_t container_id) {
 Result<wire::PinList> Session::list_pins(uint64_t container_id) {
   wire::Message request;
   request.mutable_list_pins()->set_container(container_id);
-  const auto response = call_leader(std::move(request));
-  RETURN_IF_ERROR(response);
-  return response->pin_list();
+  wire::PinList list;
+  while (true) {
+    const auto response = call_leader(request);
+    RETURN_IF_ERROR(response);
+    const wire::PinList& page = response->pin_list();
+    list.mutable_pins()->MergeFrom(page.pins());
+    if (!page.has_more() || page.pins().empty()) return list;
+    request.mutable_list_pins()->set_after_name(page.pins().rbegin()->name());
+    request.mutable_list_pins()->set_after_pin(page.pins().rbegin()->pin());
+  }
 }
 
 std::filesystem::path get_own_executable() {

@@ -98,7 +98,7 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
   } else if (request.has_list_epochs()) {
     *response.mutable_epoch_list() = list_epochs(container);
   } else if (request.has_list_pins()) {
-    *response.mutable_pin_list() = list_pins(requester.principal, container);
+    *response.mutable_pin_list() = list_pins(requester.principal, container, request.list_pins());
   } else if (request.wait_for_epoch().epoch() > container.get_committed_epoch()) {
     hold_request(commit_requests_, {container.get_id(), request.wait_for_epoch().epoch()},
                  requester);
@@ -211,14 +211,25 @@ wire::EpochList QueryService::list_epochs(const Container& container) const {
   return list;
 }
 
-wire::PinList QueryService::list_pins(const Principal& principal,
-                                      const Container& container) const {
+wire::PinList QueryService::list_pins(const Principal& principal, const Container& container,
+                                      const wire::ListPinsRequest& request) const {
+  constexpr size_t kPageBytes = size_t{1} << 20;
   wire::PinList list;
-  for (const auto& [name, snapshot] : container.get_retention().get_named_snapshots()) {
-    *list.add_pins() = snapshot;
-  }
-  for (const auto& [id, pin] : container.get_retention().get_pins()) {
-    wire::PinInfo& info = *list.add_pins() = pin.info();
+  size_t byte_count = 0;
+  const auto add_entry = [&](const wire::PinInfo& info) {
+    list.set_has_more(byte_count >= kPageBytes);
+    if (!list.has_more()) byte_count += (*list.add_pins() = info).ByteSizeLong();
+    return !list.has_more();
+  };
+  const auto& snapshots = container.get_retention().get_named_snapshots();
+  auto snapshot =
+      request.after_pin() == 0 ? snapshots.upper_bound(request.after_name()) : snapshots.end();
+  while (snapshot != snapshots.end() && add_entry(snapshot->second)) ++snapshot;
+  const auto& pins = container.get_retention().get_pins();
+  for (auto next = pins.upper_bound(request.after_pin());
+       next != pins.end() && add_entry(next->second.info()); ++next) {
+    const stored::Pin& pin = next->second;
+    wire::PinInfo& info = *list.mutable_pins()->rbegin();
     info.set_last_contact_unix_ms(leases_.get_last_contact_unix_ms(pin));
     info.set_can_prune(can_prune_pin(principal, pin));
     // Holders that share a credential tell their pins apart by client_id.

@@ -50,7 +50,8 @@ class QueryService {
   void hold_request(HeldRequests& held, EpochId id, const Requester& requester);
   wire::EpochInfo describe_epoch(const Container& container, EpochNumber epoch) const;
   wire::EpochList list_epochs(const Container& container) const;
-  wire::PinList list_pins(const Principal& principal, const Container& container) const;
+  wire::PinList list_pins(const Principal& principal, const Container& container,
+                          const wire::ListPinsRequest& request) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;

@@ -53,7 +53,7 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
 }
 
-TEST_F(RebuildTest, SnapshotNamesArePagedInDirectivesAndInventories) {
+TEST_F(RebuildTest, SnapshotNamesArePagedInEveryMessage) {
   constexpr int kSnapshotCount = 2500;
   ASSERT_TRUE(create_container("later").is_ok());
   LeaderChannel channel(simulation.add_node("caller"), definition);
@@ -74,7 +74,15 @@ TEST_F(RebuildTest, SnapshotNamesArePagedInDirectivesAndInventories) {
 
   EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
   request.mutable_list_pins()->set_container(1);
-  EXPECT_EQ(call_leader(request)->message.pin_list().pins_size(), kSnapshotCount + 1);
+  int listed_count = 0;
+  for (bool has_more = true; has_more;) {
+    const wire::PinList page = call_leader(request)->message.pin_list();
+    ASSERT_LT(page.ByteSizeLong(), 1'200'000);
+    listed_count += page.pins_size();
+    has_more = page.has_more();
+    request.mutable_list_pins()->set_after_name(page.pins().rbegin()->name());
+  }
+  EXPECT_EQ(listed_count, kSnapshotCount + 1);  // With recovered-1.
   request.mutable_get_container()->set_name("later");
   EXPECT_TRUE(call_leader(request).is_ok());
 }
