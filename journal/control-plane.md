@@ -51,7 +51,8 @@ paused coordinator adds 1.2 s to a commit of 20,000 processes, against 0.8 s bef
 
 The scaled-down test first used coordinators that were 40 times slower, and had an election. The model still accepted 64
 connections per iteration although each stood for 40, and now scales that limit. The election is gone, but that load, equal to
-80,000 processes, launches only 98% of them in 30 s. The test uses a factor of 20.
+80,000 processes, launches only 98% of them in 30 s. With a longer limit the launch ends after 39.7 s, still without an
+election, so the overload costs only time. The test was weakened to a factor of 20, twice the design load.
 
 ## Limits
 
