@@ -1,5 +1,6 @@
-// Takeovers and checkpointers.
+// Takeovers, rollbacks and checkpointers.
 #include "conversion.h"
+#include "epochstore/rollback.h"
 #include "handles.h"
 
 using namespace epochstore;
@@ -46,6 +47,21 @@ epochstore_status epochstore_release_ownership(const epochstore_container* conta
     RETURN_IF_NULL(container);
     RETURN_IF_NULL(run_id);
     return container->container.release_ownership(run_id, owner_generation);
+  });
+}
+
+epochstore_status epochstore_rollback(const epochstore_container* container,
+                                      const epochstore_snapshot* source,
+                                      const epochstore_communicator* communicator, bool force,
+                                      epochstore_commit_result* result) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(container);
+    RETURN_IF_NULL(source);
+    const Result<CommitResult> commit =
+        rollback(container->container, source->snapshot, to_communicator(communicator), {force});
+    RETURN_IF_ERROR(commit);
+    if (result != nullptr) *result = {commit->epoch, commit->min_copy_count};
+    return {};
   });
 }
 

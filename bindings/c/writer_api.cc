@@ -155,6 +155,13 @@ epochstore_status epochstore_punch_array(epochstore_array_writer* writer,
   });
 }
 
+epochstore_status epochstore_clear_array(epochstore_array_writer* writer) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(writer);
+    return writer->writer.clear();
+  });
+}
+
 epochstore_status epochstore_resize_array(epochstore_array_writer* writer, size_t dimension_count,
                                           const uint64_t* shape) {
   return run_call([&]() -> Status {

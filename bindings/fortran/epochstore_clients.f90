@@ -24,7 +24,7 @@ module epochstore_clients
   type, public :: epochstore_container
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: take_over, release_ownership
+    procedure :: take_over, release_ownership, rollback
     procedure :: open_epoch, acquire_snapshot, borrow_snapshot
     procedure :: get_committed_epoch, get_next_epoch, wait_for_epoch
     procedure :: create_named_snapshot, delete_named_snapshot
@@ -153,6 +153,23 @@ contains
     integer :: code
     code = c_release_ownership(self%handle, get_c_run_id(job), job%owner_generation)
     call finish_call(code, status)
+  end subroutine
+
+  !> Takes the container over, commits a new epoch whose contents equal those of `source`, and
+  !> yields its number. With `communicator` it is collective; see epochstore_get_mpi_communicator.
+  subroutine rollback(self, source, epoch, communicator, force, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_snapshot), intent(in) :: source
+    integer(int64), intent(out), optional :: epoch
+    type(epochstore_communicator), intent(in), optional :: communicator
+    logical, intent(in), optional :: force
+    integer, intent(out), optional :: status
+    type(c_commit_result) :: commit
+    logical(c_bool) :: c_force
+    c_force = .false.
+    if (present(force)) c_force = force
+    call finish_call(c_rollback(self%handle, source%handle, communicator, c_force, commit), status)
+    if (present(epoch)) epoch = commit%epoch
   end subroutine
 
   function get_c_run_id(job) result(run_id)

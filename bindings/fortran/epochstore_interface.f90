@@ -268,6 +268,15 @@ module epochstore_interface
       integer(c_int64_t), value :: owner_generation
     end function
 
+    integer(c_int32_t) function c_rollback(container, source, communicator, force, decision) &
+        bind(c, name='epochstore_rollback')
+      import
+      type(c_ptr), value :: container, source
+      type(epochstore_communicator), intent(in), optional :: communicator
+      logical(c_bool), value :: force
+      type(c_commit_result), intent(inout) :: decision
+    end function
+
     integer(c_int32_t) function c_open_epoch(container, number, options, conditions, epoch) &
         bind(c, name='epochstore_open_conditional_epoch')
       import
@@ -355,6 +364,11 @@ module epochstore_interface
       import
       type(c_ptr), value :: writer
       type(c_selection), intent(in) :: selection
+    end function
+
+    integer(c_int32_t) function c_clear_array(writer) bind(c, name='epochstore_clear_array')
+      import
+      type(c_ptr), value :: writer
     end function
 
     integer(c_int32_t) function c_resize_array(writer, dimension_count, shape) &

@@ -7,7 +7,7 @@ module epochstore_mpi
   use mpi_f08
   implicit none
   private
-  public :: epochstore_create_job, epochstore_start_mpi_checkpointer
+  public :: epochstore_create_job, epochstore_get_mpi_communicator, epochstore_start_mpi_checkpointer
 
   !> Collective; call it once per launch. Starts the checkpointer for the ranks of the communicator,
   !> which is a type(MPI_Comm) or an integer.
@@ -23,6 +23,15 @@ module epochstore_mpi
 
 contains
 
+  !> Returns the ranks of `communicator`, for a collective procedure such as rollback.
+  type(epochstore_communicator) function epochstore_get_mpi_communicator(communicator) result(ranks)
+    type(MPI_Comm), intent(in) :: communicator
+    integer :: rank, rank_count
+    call MPI_Comm_rank(communicator, rank)
+    call MPI_Comm_size(communicator, rank_count)
+    ranks = epochstore_communicator(rank, rank_count, c_funloc(reduce_max), communicator%MPI_VAL)
+  end function
+
   subroutine start_checkpointer(container, communicator, checkpointer, force, writer_timeout, &
       status)
     type(epochstore_container), intent(in) :: container
@@ -31,12 +40,8 @@ contains
     logical, intent(in), optional :: force
     real(real64), intent(in), optional :: writer_timeout
     integer, intent(out), optional :: status
-    integer :: rank, rank_count
-    call MPI_Comm_rank(communicator, rank)
-    call MPI_Comm_size(communicator, rank_count)
-    call checkpointer%start(container, &
-      epochstore_communicator(rank, rank_count, c_funloc(reduce_max), communicator%MPI_VAL), &
-      force, writer_timeout, status)
+    call checkpointer%start(container, epochstore_get_mpi_communicator(communicator), force, &
+      writer_timeout, status)
   end subroutine
 
   subroutine start_checkpointer_from_integer(container, communicator, checkpointer, force, &

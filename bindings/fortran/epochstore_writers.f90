@@ -16,6 +16,7 @@ module epochstore_writers
     procedure, private :: write_int8, write_int16, write_int32, write_int64, write_real32, &
       write_real64, write_complex64, write_complex128, write_bool
     procedure :: punch => punch_array
+    procedure :: clear => clear_array
     procedure :: resize => resize_array
     procedure :: get_shape
   end type
@@ -104,6 +105,14 @@ contains
     call convert_selection(spec, start, count, step, selection, code)
     if (code == epochstore_ok) code = c_punch_array(self%handle, make_c_selection(selection))
     call finish_call(code, status)
+  end subroutine
+
+  !> Declares that this epoch replaces the array: elements that no rank writes in it read as the
+  !> fill value. It erases this rank's earlier writes, but not other ranks'.
+  subroutine clear_array(self, status)
+    class(epochstore_array_writer), intent(in) :: self
+    integer, intent(out), optional :: status
+    call finish_call(c_clear_array(self%handle), status)
   end subroutine
 
   subroutine resize_array(self, shape, status)

@@ -250,6 +250,13 @@ epochstore_status epochstore_take_over(const epochstore_container* container, co
 // Lets other runs write although this process lives on.
 epochstore_status epochstore_release_ownership(const epochstore_container* container,
                                                const char* run_id, uint64_t owner_generation);
+// Takes `container` over, and commits a new epoch whose contents equal those of `source`, which may
+// belong to another container. Collective: each rank passes a snapshot of the same epoch, and
+// copies a share of it. A NULL `communicator` means this process. `result` may be NULL.
+epochstore_status epochstore_rollback(const epochstore_container* container,
+                                      const epochstore_snapshot* source,
+                                      const epochstore_communicator* communicator, bool force,
+                                      epochstore_commit_result* result);
 
 epochstore_status epochstore_open_epoch(const epochstore_container* container, uint64_t number,
                                         const epochstore_epoch_options* options,
@@ -292,6 +299,9 @@ epochstore_status epochstore_write_array(epochstore_array_writer* writer,
                                          size_t byte_count, const int64_t* strides);
 epochstore_status epochstore_punch_array(epochstore_array_writer* writer,
                                          const epochstore_selection* selection);
+// Declares that this epoch replaces the array: elements that no rank writes in it read as the fill
+// value. It erases this rank's earlier writes, but not other ranks'. One rank's call suffices.
+epochstore_status epochstore_clear_array(epochstore_array_writer* writer);
 epochstore_status epochstore_resize_array(epochstore_array_writer* writer, size_t dimension_count,
                                           const uint64_t* shape);
 

@@ -22,6 +22,10 @@ class ArrayWriter {
   Status write(const Selection& selection, const MemoryView& source);
   // Resets the selected elements to the fill value.
   Status punch(const Selection& selection);
+  // Declares that this epoch replaces the array: elements that no rank writes in it read as the
+  // fill value. It erases this rank's earlier writes, but not other ranks', so it needs no barrier,
+  // and one rank's call suffices. The specification and the attributes stay.
+  Status clear();
   // Every rank that uses the array in this epoch must end with the same shape.
   Status resize(const Shape& shape);
 

@@ -1,5 +1,6 @@
 #include <iostream>
 
+#include "cli/archive/commands.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/version.h"
@@ -48,6 +49,7 @@ Status run_command_line(int argument_count, char** arguments) {
   add_list_command(table);
   add_get_command(table);
   add_put_command(table);
+  add_archive_commands(table);
   add_verify_command(table);
   add_loss_commands(table);
   add_credential_commands(table);

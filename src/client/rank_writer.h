@@ -56,6 +56,7 @@ class RankWriter {
 
   Task<Status> write(WritableObject& array, const Selection& selection, const MemoryView& source);
   Task<Status> punch(WritableObject& array, const Selection& selection);
+  Task<Status> clear(WritableObject& array);
   Task<Status> resize(WritableObject& array, const Shape& shape);
 
   Task<Status> put(WritableObject& object, std::string_view key, std::string_view value);

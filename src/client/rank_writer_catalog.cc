@@ -145,6 +145,17 @@ Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tom
   co_return Status();
 }
 
+Task<Status> RankWriter::clear(WritableObject& array) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(check_object(array));
+  PartialUpdateGuard guard(*this);
+  CO_RETURN_IF_ERROR(
+      co_await add_tombstones(array, {.kind = RecordKind::kEraseObject, .object = array.id}));
+  writes_.add_elements(array.name);
+  guard.dismiss();
+  co_return Status();
+}
+
 Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(array));

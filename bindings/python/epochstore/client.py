@@ -1,8 +1,10 @@
 """Connections and containers. Threads may share both. Timeouts are in seconds."""
 
+import contextlib
 import functools
 import os
 import uuid
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from . import _core
@@ -11,7 +13,7 @@ from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
 from .reader import Snapshot
-from .writer import Epoch
+from .writer import CommitResult, Epoch
 
 
 class Takeover(NamedTuple):
@@ -20,6 +22,14 @@ class Takeover(NamedTuple):
     """The epoch to restart from. No epoch of an earlier run commits after it."""
     next_epoch: int
     owner_generation: int
+
+
+def _unpack_communicator(
+    communicator: Communicator | None,
+) -> tuple[int, int, Callable[[list[int]], list[int]] | None]:
+    if communicator is None:
+        return 0, 1, None
+    return communicator.rank, communicator.size, functools.partial(reduce_max, communicator)
 
 
 class Container:
@@ -41,10 +51,7 @@ class Container:
 
         Collective; call it once per launch. `force` is as in take_over().
         """
-        rank, size, reduction = 0, 1, None
-        if communicator is not None:
-            rank, size = communicator.rank, communicator.size
-            reduction = functools.partial(reduce_max, communicator)
+        rank, size, reduction = _unpack_communicator(communicator)
         handle = self._handle.start_checkpointer(rank, size, reduction, bool(force), writer_timeout)
         return Checkpointer(self, handle, size)
 
@@ -62,6 +69,37 @@ class Container:
     def release_ownership(self, takeover: Takeover) -> None:
         """Lets other runs write although this process lives on."""
         self._handle.release_ownership(takeover.run_id, takeover.owner_generation)
+
+    def rollback(
+        self,
+        epoch: int | None = None,
+        *,
+        name: str | None = None,
+        snapshot: Snapshot | None = None,
+        communicator: Communicator | None = None,
+        force: bool = False,
+        thread_count: int | None = None,
+    ) -> CommitResult:
+        """Takes the container over, and commits a new epoch with the contents of an earlier one.
+
+        The source is a retained `epoch`, the snapshot called `name`, or a `snapshot` of any
+        container, which is thereby cloned. With an mpi4py `communicator` the call is collective,
+        and each rank copies a share. `force` is as in take_over().
+        """
+        if sum(source is not None for source in (epoch, name, snapshot)) != 1:
+            raise InvalidArgumentError("rollback() needs exactly one of epoch, name and snapshot")
+        if not isinstance(snapshot, Snapshot | None):
+            raise TypeError(f"snapshot is {snapshot!r}; expected a Snapshot")
+        if thread_count is not None:
+            thread_count = check_unsigned("thread_count", thread_count, 32)
+        rank, size, reduction = _unpack_communicator(communicator)
+        with contextlib.ExitStack() as stack:
+            if snapshot is None:
+                snapshot = stack.enter_context(self.acquire_snapshot(epoch, name=name))
+            result = self._handle.rollback(
+                snapshot._handle, rank, size, reduction, bool(force), thread_count
+            )
+        return CommitResult(result.epoch, result.min_copy_count)
 
     def open_epoch(
         self,

@@ -155,6 +155,15 @@ class ArrayWriter(ArrayDescription):
             parts = index.list_parts(np.broadcast_to(np.False_, index.shape))
             self._epoch._apply_updates("punch()", self._handle.punch, (part[:1] for part in parts))
 
+    def clear(self) -> None:
+        """Declares that this epoch replaces the array's elements.
+
+        Those that no rank writes in it read as the fill value. The call erases this rank's earlier
+        writes, but not other ranks', so it needs no barrier, and one rank's call suffices.
+        """
+        with self._epoch._lock:
+            self._handle.clear()
+
     def resize(self, shape: ShapeLike) -> None:
         """Every rank that uses the array in this epoch must end with the same shape."""
         with self._epoch._lock:

@@ -16,6 +16,7 @@
 #include "blocking_call.h"
 #include "epochstore/client.h"
 #include "epochstore/limits.h"
+#include "epochstore/rollback.h"
 
 namespace epochstore::python {
 namespace {
@@ -140,6 +141,7 @@ void bind_writers(nb::module_& module) {
              call_with_selection(index,
                                  [&](const Selection& selection) { return self.punch(selection); });
            })
+      .def("clear", [](ArrayWriter& self) { call_blocking([&] { return self.clear(); }); })
       .def("resize", [](ArrayWriter& self, const Shape& shape) {
         call_blocking([&] { return self.resize(shape); });
       });
@@ -391,6 +393,16 @@ void bind_container(nb::module_& module) {
           },
           nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(), nb::arg("force"),
           nb::arg("writer_timeout").none())
+      .def(
+          "rollback",
+          [](const Container& self, const Snapshot& source, uint32_t rank, uint32_t size,
+             nb::object reduce_max, bool force, std::optional<uint32_t> thread_count) {
+            const Communicator communicator = make_communicator(rank, size, std::move(reduce_max));
+            const RollbackOptions options{force, thread_count};
+            return call_blocking([&] { return rollback(self, source, communicator, options); });
+          },
+          nb::arg("source"), nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(),
+          nb::arg("force"), nb::arg("thread_count").none())
       .def("take_over",
            [](const Container& self, const std::string& run_id, bool force) {
              const Takeover takeover =

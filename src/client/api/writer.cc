@@ -43,6 +43,8 @@ Status ArrayWriter::punch(const Selection& selection) {
   return state_->run(state_->get_rank().punch(*state_->object, selection));
 }
 
+Status ArrayWriter::clear() { return state_->run(state_->get_rank().clear(*state_->object)); }
+
 Status ArrayWriter::resize(const Shape& shape) {
   return state_->run(state_->get_rank().resize(*state_->object, shape));
 }

@@ -1,0 +1,146 @@
+"""The commands export and import."""
+
+import os
+import sys
+import uuid
+import warnings
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+import zarr
+from copy_support import (
+    make_run_option,
+    read_contents,
+    run_cli,
+    run_ranks,
+    write_epoch,
+    write_random_epoch,
+)
+from harness import EXECUTABLE, list_pins, run_command
+from test_guides import read_examples
+
+from epochstore.dataset import write_dataset
+
+
+def write_field(container):
+    with write_epoch(container) as epoch:
+        epoch.require_array("field", (4, 4), chunk_shape=(2, 2))[:3] = epoch.number
+        epoch.require_key_value("table")["key"] = b"value"
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_import_restores_random_contents(client, container, output_directory, seed):
+    write_random_epoch(container, seed)
+    target = client.create_container(uuid.uuid4().hex)
+    write_random_epoch(target, seed + 100)
+    archive = output_directory / "archive"
+    rank_count = 1 + seed % 3
+    results = run_ranks([["export", container.name, archive, "--epoch", 1]] * rank_count)
+    assert any(result["is_complete"] for result in results)
+    assert list(output_directory.iterdir()) == [archive] and list_pins(container) == []
+    run_ranks([["import", target.name, archive, *make_run_option()]] * (4 - rank_count))
+    assert read_contents(target, 2) == read_contents(container)
+
+    snapshot = container.acquire_snapshot()
+    names = [name for name, is_array in snapshot.list_objects() if is_array]
+    expected = [snapshot.open_array(name)[...] for name in names]
+    dataset = xarray.open_zarr(archive, decode_cf=False, chunks=None)
+    actual = [np.asarray(item.values, item.dtype) for item in dataset.variables.values()]
+    assert sorted((item.shape, item.dtype.str, item.tobytes()) for item in actual) == sorted(
+        (item.shape, item.dtype.str, item.tobytes()) for item in expected
+    )
+
+
+def test_xarray_reads_an_export_as_it_reads_the_snapshot(client, container, output_directory):
+    dataset = xarray.Dataset(
+        {"packed": (("time", "x"), [[1.5, np.nan], [2.5, 3.5]], {"range": [1.0, 4.0]})},
+        {"time": np.array(["2020-01-01", "2020-01-02"], "M8[ns]"), "label": ("n", ["a", "é"])},
+        {"title": "ocean"},
+    )
+    dataset["packed"].encoding = {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -9}
+    with write_epoch(container) as epoch:
+        write_dataset(epoch, dataset)
+    with write_epoch(container) as epoch:
+        epoch.require_array("staggered", 3, dimension_names=["x"])[...] = 1
+        epoch.require_array("level", ())[...] = 2
+        epoch.require_array("profile", 2, dimension_names=["level"])[...] = 3
+        epoch.require_array("filled", (4, 4), fill_value=1e20, chunk_shape=(3, 2))[:2] = 4
+        for attribute in "_FillValue", "missing_value":
+            for dtype, marker in ("f4", 1e20), ("f2", -99.9), ("i2", -9.0), ("f8", np.nan):
+                array = epoch.require_array(f"{dtype}{attribute}", 6, dtype, chunk_shape=4)
+                array[:3] = np.array([0, 1, marker]).astype(dtype)
+                array.attrs[attribute] = marker
+    run_cli("export", container.name, output_directory)
+    with warnings.catch_warnings(action="error"):
+        actual = xarray.open_zarr(output_directory).load()
+    xarray.testing.assert_identical(actual, xarray.load_dataset(container.acquire_snapshot()))
+    assert zarr.open_array(output_directory / "filled", mode="r").chunks == (3, 2)
+
+    run_cli("import", f"{container.name}-restored", output_directory)
+    restored = client.open_container(f"{container.name}-restored")
+    assert read_contents(restored) == read_contents(container)
+
+
+def test_incomplete_export_is_refused_and_resumed(container, output_directory):
+    write_field(container)
+    expected = read_contents(container)
+    export = ["export", container.name, output_directory]
+    assert "--snapshot" in run_cli(*export, "--rank", 0, "--rank-count", 2, exit_code=2)
+    assert not run_cli(*export, "--epoch", 1, "--rank", 0, "--rank-count", 2)["is_complete"]
+    assert list(output_directory.rglob("zarr.json")) == []
+    assert "incomplete" in run_cli("import", container.name, output_directory, exit_code=2)
+
+    write_field(container)
+    (output_directory / "field/c/0/0").unlink()
+    assert run_cli(*export) == {"epoch": 1, "is_complete": True, "written_bytes": 3 * 32}
+    assert "holds an export of epoch 1" in run_cli(*export, exit_code=1)
+    error = run_cli("export", container.name, output_directory / "field", exit_code=1)
+    assert "neither empty nor an export" in error
+    run_cli("import", container.name, output_directory)
+    assert read_contents(container, 3) == expected
+
+
+def test_damaged_archive_is_not_imported(container, output_directory):
+    write_field(container)
+    run_cli("export", container.name, output_directory)
+    paths = [path for path in output_directory.rglob("*") if path.is_file()]
+    paths = [path for path in paths if path.name != "zarr.json"]
+    assert len(paths) == 9
+    for path in paths:
+        original = path.read_bytes()
+        altered = bytearray(original)
+        altered[len(altered) // 2] ^= 1
+        for contents in altered, original[: len(original) // 2]:
+            path.write_bytes(contents)
+            run_cli("import", container.name, output_directory, exit_code=6)
+        path.unlink()
+        exit_code = 3 if path.name == "manifest.json" else 6
+        run_cli("import", container.name, output_directory, exit_code=exit_code)
+        path.write_bytes(original)
+    assert container.get_committed_epoch() == 1
+    run_cli("import", container.name, output_directory)
+
+
+def test_writing_commands_yield_to_a_running_job(container, output_directory):
+    with container.open_epoch(1) as epoch:
+        epoch.attrs["step"] = 1
+    run_cli("export", container.name, output_directory)
+    for command in "import", "put-files":
+        assert "is running" in run_cli(command, container.name, output_directory, exit_code=1)
+    assert container.get_next_epoch() == 2
+
+
+def test_archive_guide(client, container, output_directory):
+    write_field(container)
+    expected = read_contents(container)
+    write_field(container)
+    directories = [EXECUTABLE.parent, Path(sys.executable).parent, os.environ["PATH"]]
+    environment = os.environ | {"PATH": os.pathsep.join(map(str, directories))}
+    for language, interpreter in ("sh", ["bash", "-e"]), ("python", [sys.executable]):
+        source = read_examples("archives.md", language).replace("ocean", container.name)
+        run_command(*interpreter, "-c", source, cwd=output_directory, env=environment)
+    assert container.get_committed_epoch() == 4
+    for suffix in "", "-experiment", "-restored":
+        assert read_contents(client.open_container(container.name + suffix)) == expected

@@ -1,0 +1,145 @@
+"""Rollback and clone, and the declaration that an epoch replaces an array."""
+
+import sys
+import uuid
+from pathlib import Path
+
+import numpy as np
+import pytest
+from copy_support import (
+    make_run_option,
+    read_contents,
+    run_cli,
+    run_ranks,
+    write_epoch,
+    write_random_epoch,
+)
+from harness import (
+    EXECUTABLE,
+    compile_program,
+    kill_server,
+    list_pins,
+    make_python_command,
+    run_command,
+    start_process,
+    wait_until,
+)
+from numpy.testing import assert_array_equal
+
+import epochstore
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_rollback_restores_random_contents(container, seed):
+    source_epoch = write_random_epoch(container, seed)
+    container.create_named_snapshot("stable")
+    abandoned_epoch = write_random_epoch(container, seed + 100)
+    expected, abandoned = read_contents(container, source_epoch), read_contents(container)
+    command = ["container", "rollback", container.name, "--snapshot", "stable"]
+    if seed % 3 == 0:
+        assert container.rollback(source_epoch).epoch == 3
+    elif seed % 3 == 1:
+        assert run_cli(*command)["epoch"] == 3
+    else:
+        results = run_ranks([[*command, *make_run_option()]] * 3)
+        assert [result["epoch"] for result in results] == [3] * 3
+    assert read_contents(container, 3) == expected
+    assert read_contents(container, abandoned_epoch) == abandoned
+    wait_until(lambda: len(list_pins(container)) == 1)
+    assert write_random_epoch(container, seed + 200) == 4
+
+
+def test_clone_copies_many_keys_and_an_array_with_every_byte_value(client, container):
+    with write_epoch(container) as epoch:
+        epoch.require_key_value("table").update({str(key): b"%d" % key for key in range(20_000)})
+        epoch.require_array("bytes", 300, "uint8")[:256] = np.arange(256)
+    first_clone = client.create_container(uuid.uuid4().hex)
+    with container.acquire_snapshot() as snapshot:
+        first_clone.rollback(snapshot=snapshot)
+    run_cli("container", "rollback", container.name, "--target", f"{container.name}-clone")
+    second_clone = client.open_container(f"{container.name}-clone")
+    assert read_contents(first_clone) == read_contents(second_clone) == read_contents(container)
+    first_clone.rollback(snapshot=client.create_container(uuid.uuid4().hex).acquire_snapshot())
+    assert first_clone.acquire_snapshot().list_objects() == []
+
+
+def test_collective_rollback_in_python_and_fortran(container, install_prefix, output_directory):
+    write_random_epoch(container, 1)
+    with write_epoch(container) as epoch:
+        epoch.require_array("tiles", 4)[...] = 9
+    expected = read_contents(container)
+    write_random_epoch(container, 2)
+    source = (
+        "from mpi4py import MPI\nassert container.rollback(2, communicator=MPI.COMM_WORLD)[0] == 4"
+    )
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    run_command(mpiexec, "-n", 3, *make_python_command(container, source))
+    assert read_contents(container) == expected
+
+    write_random_epoch(container, 3)
+    program = compile_program(
+        "mpifort.mpich",
+        Path(__file__).with_name("fortran_rollback_check.f90"),
+        "epochstore-fortran",
+        install_prefix,
+        output_directory,
+        next(install_prefix.rglob("epochstore_mpi.f90")),
+    )
+    run_command("mpiexec.mpich", "-n", 3, program, container.name)
+    assert read_contents(container, 6) == expected
+    assert_array_equal(container.acquire_snapshot(7).open_array("tiles"), [1, 2, 3, 0])
+
+
+def test_refused_rollback_leaves_the_running_job_alone(container):
+    command = ["container", "rollback", container.name, "--epoch"]
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("sparse", (2**40, 2**40))
+    with container.open_epoch(2) as epoch:
+        epoch.delete_object("sparse")
+    assert "--force" in run_cli(*command, 2, exit_code=1)
+    with container.open_epoch(3):
+        with pytest.raises(epochstore.LimitExceededError, match="sparse"):
+            container.rollback(1)
+        with pytest.raises(epochstore.InvalidArgumentError, match="thread_count"):
+            container.rollback(2, thread_count=0)
+        with pytest.raises(epochstore.InvalidArgumentError, match="exactly one"):
+            container.rollback()
+
+    checkpointer = container.start_checkpointer()
+    assert "owns the container" in run_cli(*command, 2, exit_code=1)
+    assert run_cli(*command, 2, "--force")["epoch"] == 4
+    with pytest.raises(epochstore.FencedError):
+        checkpointer.open_checkpoint()
+
+
+def test_killed_rollback_changes_nothing_and_is_repeated_without_a_server(container):
+    write_random_epoch(container, 1)
+    write_random_epoch(container, 2)
+    expected, newest = read_contents(container, 1), read_contents(container)
+    command = ["container", "rollback", container.name, "--epoch", 1]
+    with start_process(EXECUTABLE, *command, "--rank", 0, "--rank-count", 2, *make_run_option()):
+        wait_until(lambda: container.get_next_epoch() == 4)
+        wait_until(lambda: run_cli("epoch", "show", container.name)["finished_count"] > 0)
+    assert read_contents(container) == newest
+    with kill_server():
+        run_cli(*command)
+    assert read_contents(container) == expected
+
+
+def test_cleared_array_shows_only_the_writes_of_its_epoch(container):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("tiles", 4, chunk_shape=2, fill_value=-1)
+        array[...] = 9
+        array.attrs["units"] = "K"
+    ranks = [container.open_epoch(2, run_id="job", rank=rank, writer_count=2) for rank in (0, 1)]
+    ranks[0].open_array("tiles")[0] = 1
+    array = ranks[1].open_array("tiles")
+    array[3] = 5
+    array.clear()
+    array[2] = 2
+    for future in [rank.commit_async() for rank in ranks]:
+        future.result()
+    reader = container.acquire_snapshot().open_array("tiles")
+    assert_array_equal(reader, [1, -1, 2, -1])
+    assert reader.attrs == {"units": "K"}
+    assert_array_equal(container.acquire_snapshot(1).open_array("tiles"), [9] * 4)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "epochstore/client.h"
+
+namespace epochstore {
+
+struct RollbackOptions {
+  bool force = false;  // See TakeoverOptions.
+  // Per process, and equal in all of them. Default: 8 for a single process, and otherwise 1.
+  std::optional<uint32_t> thread_count;
+};
+
+// Takes `container` over, and commits a new epoch whose objects and attributes equal those of
+// `source`. A snapshot of another container, or of another cluster, is cloned. After a failure,
+// the container's contents are unchanged, unless the error is a kTimeout or kInterrupted of the
+// commit itself.
+//
+// Collective: each rank passes a snapshot of the same epoch, and copies a share of it.
+Result<CommitResult> rollback(const Container& container, const Snapshot& source,
+                              const Communicator& communicator = {},
+                              const RollbackOptions& options = {});
+
+}  // namespace epochstore

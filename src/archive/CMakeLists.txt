@@ -1,0 +1,1 @@
+epochstore_add_module(archive DEPENDS epochstore_client)

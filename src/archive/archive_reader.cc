@@ -1,0 +1,116 @@
+#include "archive/archive_reader.h"
+
+#include <fcntl.h>
+
+#include "archive/file_io.h"
+#include "common/coding.h"
+#include "common/error.h"
+#include "common/hash.h"
+
+namespace epochstore::archive {
+namespace {
+
+namespace fs = std::filesystem;
+using client::Coverage;
+
+constexpr size_t kMaxFrameBytes =
+    kMinFrameBytes + kMaxKeyBytes + kMaxValueBytes + 2 * kMaxVarintBytes;
+
+Status make_damage_error(const fs::path& path) {
+  return make_error(ErrorCode::kCorruption, "{} differs from what the export wrote", path.native());
+}
+
+Result<ScopedDescriptor> open_input(const fs::path& path) {
+  auto file = open_file(path, O_RDONLY);
+  if (file.status().code() != ErrorCode::kNotFound) return file;
+  return make_error(ErrorCode::kCorruption, "{} is missing from the export", path.native());
+}
+
+Status read_file(const fs::path& path, std::string& buffer) {
+  const auto file = open_input(path);
+  RETURN_IF_ERROR(file);
+  const auto size = read_at(file->get(), 0, buffer, path);
+  RETURN_IF_ERROR(size);
+  const bool has_size =
+      *size == buffer.size() && ::lseek(file->get(), 0, SEEK_END) == static_cast<off_t>(*size);
+  return has_size ? Status() : make_damage_error(path);
+}
+
+}  // namespace
+
+Result<ArchiveReader> ArchiveReader::open(const fs::path& directory,
+                                          const client::WorkShare& share) {
+  auto manifest = read_manifest(directory);
+  if (manifest.status().code() == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} was not written by `epochstore export`: it has no {}", directory.native(),
+                      kManifestPath);
+  }
+  RETURN_IF_ERROR(manifest);
+  if (!does_path_exist(directory / kZarrMetadataName)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the export in {} is incomplete: repeat `epochstore export` to resume it",
+                      directory.native());
+  }
+  auto tasks = RecordedTasks::read_logs(directory, *manifest, share);
+  RETURN_IF_ERROR(tasks);
+  if (const uint64_t count = tasks->count_missing_tasks(); count > 0) {
+    return make_error(ErrorCode::kCorruption,
+                      "the logs of the export in {} are damaged: {} of {} checksums are missing",
+                      directory.native(), count, manifest->plan.task_count);
+  }
+  return ArchiveReader(directory, *std::move(manifest), *std::move(tasks));
+}
+
+Status ArchiveReader::read_block(const client::CopyTask& task, client::Block& block) const {
+  const TaskRecord record = tasks_.find_record(task.index).value();
+  block.coverage = record.coverage;
+  if (record.coverage == Coverage::kNone) return {};
+  const fs::path path = layout_.get_chunk_path(task, block);
+  RETURN_IF_ERROR(read_file(path, block.elements));
+  std::string description = path;
+  if (record.coverage == Coverage::kPartial) {
+    RETURN_IF_ERROR(read_file(layout_.get_private_path(task), block.unwritten_mask));
+    description += " or " + layout_.get_private_path(task).native();
+  }
+  if (compute_block_checksum(block) == record.checksum) return {};
+  return make_damage_error(description);
+}
+
+Status ArchiveReader::read_pairs(const client::CopyTask& task,
+                                 const client::PairVisitor& visit) const {
+  const fs::path path = layout_.get_private_path(task);
+  const auto file = open_input(path);
+  RETURN_IF_ERROR(file);
+  uint64_t checksum = 0;
+  std::string header(sizeof(uint64_t), '\0');
+  std::string frame;
+  for (uint64_t offset = 0;; offset += header.size() + frame.size()) {
+    const auto header_size = read_at(file->get(), offset, header, path);
+    RETURN_IF_ERROR(header_size);
+    if (*header_size == 0) break;
+    const auto frame_size = ByteReader(header).read_fixed<uint64_t>();
+    if (*header_size < header.size() || frame_size > kMaxFrameBytes) return make_damage_error(path);
+    frame.resize(frame_size);
+    const auto size = read_at(file->get(), offset + header.size(), frame, path);
+    RETURN_IF_ERROR(size);
+    if (*size < frame_size) return make_damage_error(path);
+    checksum = compute_hash64(frame, checksum);
+
+    std::vector<KeyValuePair> pairs;
+    for (ByteReader reader(frame); !reader.is_at_end();) {
+      const bool is_frame_full = frame.size() - reader.get_remaining().size() >= kMinFrameBytes;
+      const std::string_view key = reader.read_length_prefixed();
+      const std::string_view value = reader.read_length_prefixed();
+      if (is_frame_full || reader.has_failed() || key.size() > kMaxKeyBytes) {
+        return make_damage_error(path);
+      }
+      pairs.push_back({std::string(key), std::string(value)});
+    }
+    RETURN_IF_ERROR(visit(pairs));
+  }
+  if (checksum == tasks_.find_record(task.index).value().checksum) return {};
+  return make_damage_error(path);
+}
+
+}  // namespace epochstore::archive

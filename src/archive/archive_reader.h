@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+
+#include "archive/layout.h"
+#include "archive/task_log.h"
+#include "client/copy/copy.h"
+
+namespace epochstore::archive {
+
+// Reads one process's share of an archive. A missing or altered file is kCorruption.
+class ArchiveReader : public client::CopySource {
+ public:
+  // Fails unless the archive is complete.
+  static Result<ArchiveReader> open(const std::filesystem::path& directory,
+                                    const client::WorkShare& share);
+
+  const Manifest& get_manifest() const { return manifest_; }
+  Status read_block(const client::CopyTask& task, client::Block& block) const override;
+  // Verifies the pairs only after it has visited all of them.
+  Status read_pairs(const client::CopyTask& task, const client::PairVisitor& visit) const override;
+
+ private:
+  ArchiveReader(const std::filesystem::path& directory, Manifest manifest, RecordedTasks tasks)
+      : manifest_(std::move(manifest)),
+        layout_(directory, manifest_.plan),
+        tasks_(std::move(tasks)) {}
+
+  Manifest manifest_;
+  Layout layout_;
+  RecordedTasks tasks_;
+};
+
+}  // namespace epochstore::archive

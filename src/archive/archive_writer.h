@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "client/copy/work_share.h"
+
+namespace epochstore::archive {
+
+struct ExportResult {
+  bool is_complete = false;    // False while the shares of other processes are missing.
+  uint64_t written_bytes = 0;  // By this call.
+};
+
+// Writes this process's share of `snapshot`, except what an earlier attempt has written. The
+// process that finds all shares written completes the archive. `directory` must be absent or empty,
+// or hold an export of the same epoch.
+Result<ExportResult> export_snapshot(const Container& container, const Snapshot& snapshot,
+                                     const std::filesystem::path& directory,
+                                     const client::WorkShare& share);
+
+// Returns the epoch if `directory` holds an incomplete export of `container`.
+std::optional<EpochNumber> find_unfinished_export(const std::filesystem::path& directory,
+                                                  const Container& container);
+
+}  // namespace epochstore::archive

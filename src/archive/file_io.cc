@@ -1,0 +1,60 @@
+#include "archive/file_io.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <random>
+
+#include "common/error.h"
+
+namespace epochstore::archive {
+
+namespace fs = std::filesystem;
+
+Result<std::vector<std::string>> list_directory(const fs::path& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error == std::errc::no_such_file_or_directory) {
+    return make_error(ErrorCode::kNotFound, "directory {} does not exist", path.native());
+  }
+  if (error) return make_system_error(error.value(), "list " + path.native());
+  std::ranges::sort(names);
+  return names;
+}
+
+std::string generate_unique_name() {
+  std::random_device device;
+  return fmt::format("{:016x}", std::uniform_int_distribution<uint64_t>()(device));
+}
+
+Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
+                       const fs::path& path) {
+  size_t size = 0;
+  while (size < buffer.size()) {
+    const ssize_t count =
+        ::pread(descriptor, &buffer[size], buffer.size() - size, static_cast<off_t>(offset + size));
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) return make_system_error(errno, "read " + path.native());
+    if (count > 0) size += static_cast<size_t>(count);
+  }
+  return size;
+}
+
+Status write_at(int descriptor, uint64_t offset, std::string_view bytes, const fs::path& path) {
+  if (::lseek(descriptor, static_cast<off_t>(offset), SEEK_SET) < 0) {
+    return make_system_error(errno, "seek in " + path.native());
+  }
+  return write_all(descriptor, bytes, path.native());
+}
+
+Status close_written_file(ScopedDescriptor file, const fs::path& path) {
+  // Linux flushes on the close of every duplicate.
+  const int duplicate = ::dup(file.get());
+  if (duplicate >= 0 && ::close(duplicate) == 0) return {};
+  return make_system_error(errno, "write " + path.native());
+}
+
+}  // namespace epochstore::archive

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/file.h"
+
+namespace epochstore::archive {
+
+// Returns the names in ascending order.
+Result<std::vector<std::string>> list_directory(const std::filesystem::path& path);
+// Returns a file name that no other process chooses.
+std::string generate_unique_name();
+
+// `path` is only for error messages in the following.
+
+// Returns less than the size of `buffer` only at the end of the file.
+Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
+                       const std::filesystem::path& path);
+Status write_at(int descriptor, uint64_t offset, std::string_view bytes,
+                const std::filesystem::path& path);
+// Returns the write errors that a network file system reports only when a file is closed.
+Status close_written_file(ScopedDescriptor file, const std::filesystem::path& path);
+
+}  // namespace epochstore::archive

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/copy/work_share.h"
+
+// A directory tree as the contents of an epoch.
+namespace epochstore::archive {
+
+// A regular file, a directory or a symbolic link.
+struct FileEntry {
+  std::string path;   // Relative to the tree's root.
+  uint32_t mode = 0;  // The type and the permission bits of st_mode.
+  uint64_t size = 0;  // Of a regular file.
+  int64_t modification_seconds = 0;
+  uint32_t modification_nanoseconds = 0;
+  std::string link_target;
+  // Each of `tree_count` processes stored a tree of its own. Only with several trees can a path
+  // occur twice, and only then is `checksum` computed.
+  uint32_t tree_index = 0;
+  uint32_t tree_count = 1;
+  uint64_t checksum = 0;
+};
+
+// A directory precedes its entries.
+using FileTree = std::vector<FileEntry>;
+
+// Does not follow the symbolic links below `directory`.
+Result<FileTree> scan_directory(const std::filesystem::path& directory);
+uint64_t compute_fingerprint(const FileTree& tree);
+
+// Replaces the container's files. If `is_shared`, all processes pass the same tree and divide its
+// blocks; otherwise each stores its own. `ranks` is the result of open_thread_ranks().
+Status put_files(std::span<Epoch> ranks, const std::filesystem::path& directory, FileTree tree,
+                 bool is_shared, const client::WorkShare& share);
+
+// Restores the union of the stored trees; if `is_shared`, the processes divide its files.
+// Otherwise, with as many processes as trees, each restores the tree of its rank. No file of
+// `directory` is replaced before all of this process's files are written.
+Status get_files(const Snapshot& snapshot, const std::filesystem::path& directory, bool is_shared,
+                 const client::WorkShare& share);
+
+}  // namespace epochstore::archive

@@ -1,0 +1,232 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <tuple>
+
+#include "archive/file_format.h"
+#include "archive/file_io.h"
+#include "common/error.h"
+
+namespace epochstore::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns the entries in ascending order of their paths, each path once.
+Result<FileTree> merge_trees(FileTree entries) {
+  std::ranges::sort(entries, {},
+                    [](const FileEntry& entry) { return std::tie(entry.path, entry.tree_index); });
+  FileTree tree;
+  for (FileEntry& entry : entries) {
+    if (tree.empty() || tree.back().path != entry.path) {
+      tree.push_back(std::move(entry));
+      continue;
+    }
+    const FileEntry& first = tree.back();
+    if ((first.mode & S_IFMT) != (entry.mode & S_IFMT) || first.size != entry.size ||
+        first.checksum != entry.checksum || first.link_target != entry.link_target) {
+      return make_error(ErrorCode::kConflict,
+                        "ranks {} and {} stored different files as {:?}: restore each rank to its "
+                        "own directory, with --rank and --rank-count {}",
+                        first.tree_index, entry.tree_index, entry.path, entry.tree_count);
+    }
+  }
+  return tree;
+}
+
+Result<FileTree> read_own_entries(const Snapshot& snapshot, bool is_shared,
+                                  const client::WorkShare& share) {
+  const auto reader = snapshot.open_key_value(kFileIndexObject);
+  if (reader.status().code() == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kNotFound, "epoch {} has no files of `epochstore put-files`",
+                      snapshot.get_epoch());
+  }
+  RETURN_IF_ERROR(reader);
+  FileTree entries;
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    auto page =
+        reader->list_keys({.start_key = *start_key, .limit = 65536, .include_values = true});
+    RETURN_IF_ERROR(page);
+    for (const KeyValuePair& pair : page->entries) {
+      auto entry = decode_file_entry(pair);
+      RETURN_IF_ERROR(entry);
+      if (is_shared || entry->tree_count != share.rank_count || entry->tree_index == share.rank) {
+        entries.push_back(*std::move(entry));
+      }
+    }
+    start_key = std::move(page->next_start_key);
+  }
+  auto tree = merge_trees(std::move(entries));
+  if (!tree.is_ok() || !is_shared) return tree;
+  FileTree own_entries;
+  uint64_t file_index = 0;
+  for (FileEntry& entry : *tree) {
+    if (S_ISDIR(entry.mode) || file_index++ % share.rank_count == share.rank) {
+      own_entries.push_back(std::move(entry));
+    }
+  }
+  return own_entries;
+}
+
+// Writes the files under temporary names, and then renames them. It follows no symbolic link below
+// the output directory, so neither a stored link nor one that was there before leads out of it.
+class TreeWriter {
+ public:
+  TreeWriter(fs::path directory, ScopedDescriptor root, const FileTree& tree)
+      : directory_(std::move(directory)), root_(std::move(root)), tree_(tree) {}
+
+  // The owner keeps access, since other processes may still be writing there.
+  Status create_directory(const FileEntry& entry) const {
+    return run_in_parent(entry, "create directory", [&](int parent, const char* name, auto) {
+      if (::mkdirat(parent, name, S_IRWXU) != 0) return errno == EEXIST;
+      const ScopedDescriptor directory(
+          ::openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      return directory.is_open() && ::fchmod(directory.get(), (entry.mode & 0777) | S_IRWXU) == 0;
+    });
+  }
+
+  // Opens a regular file, and creates it if this is its first use.
+  Result<ScopedDescriptor> open_temporary_file(const FileEntry& entry) const {
+    ScopedDescriptor file;
+    RETURN_IF_ERROR(run_in_parent(entry, "create", [&](int parent, auto, const char* temporary) {
+      file = ScopedDescriptor(
+          ::openat(parent, temporary, O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+      return file.is_open();
+    }));
+    return file;
+  }
+
+  Status write_block(const FileBlock& block, std::string_view bytes) const {
+    const fs::path path = directory_ / block.file->path;
+    auto file = open_temporary_file(*block.file);
+    RETURN_IF_ERROR(file);
+    RETURN_IF_ERROR(write_at(file->get(), block.get_offset(), bytes, path));
+    return close_written_file(*std::move(file), path);
+  }
+
+  // Does everything that can fail, so that the renames follow each other without an error.
+  Status finish_temporary_file(const FileEntry& entry) const {
+    if (S_ISREG(entry.mode) && entry.size == 0) RETURN_IF_ERROR(open_temporary_file(entry));
+    const std::array<timespec, 2> times{
+        {{0, UTIME_OMIT}, {entry.modification_seconds, entry.modification_nanoseconds}}};
+    return run_in_parent(entry, "create", [&](int parent, const char* name, const char* temporary) {
+      struct stat previous{};
+      if (::fstatat(parent, name, &previous, AT_SYMLINK_NOFOLLOW) == 0 &&
+          S_ISDIR(previous.st_mode)) {
+        errno = EISDIR;
+        return false;
+      }
+      const int result = S_ISLNK(entry.mode)
+                             ? ::symlinkat(entry.link_target.c_str(), parent, temporary)
+                             : ::fchmodat(parent, temporary, entry.mode & 0777, 0);
+      return result == 0 && ::utimensat(parent, temporary, times.data(), AT_SYMLINK_NOFOLLOW) == 0;
+    });
+  }
+
+  Status rename_temporary_file(const FileEntry& entry) const {
+    return run_in_parent(entry, "replace", [](int parent, const char* name, const char* temporary) {
+      return ::renameat(parent, temporary, parent, name) == 0;
+    });
+  }
+
+  Status remove_temporary_file(const FileEntry& entry) const {
+    std::ignore = run_in_parent(entry, "remove", [](int parent, auto, const char* temporary) {
+      return ::unlinkat(parent, temporary, 0) == 0;
+    });
+    return {};
+  }
+
+ private:
+  // `operation` gets the entry's parent directory, its name and its temporary name. It returns
+  // false with errno set.
+  Status run_in_parent(const FileEntry& entry, std::string_view verb,
+                       const std::function<bool(int, const char*, const char*)>& operation) const {
+    ScopedDescriptor subdirectory;
+    int parent = root_.get();
+    size_t start = 0;
+    for (size_t end = entry.path.find('/'); end != std::string::npos;
+         end = entry.path.find('/', start)) {
+      const std::string name = entry.path.substr(start, end - start);
+      parent = ::openat(parent, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+      if (const int error_number = errno; parent < 0) {
+        return make_system_error(error_number,
+                                 fmt::format("open directory {} without following a symbolic link",
+                                             (directory_ / entry.path.substr(0, end)).native()));
+      }
+      subdirectory = ScopedDescriptor(parent);
+      start = end + 1;
+    }
+    const std::string temporary = fmt::format(".epochstore-{}-{}", token_, &entry - tree_.data());
+    if (operation(parent, &entry.path[start], temporary.c_str())) return {};
+    const int error_number = errno;
+    return make_system_error(error_number,
+                             fmt::format("{} {}", verb, (directory_ / entry.path).native()));
+  }
+
+  const fs::path directory_;
+  const ScopedDescriptor root_;
+  const FileTree& tree_;
+  const std::string token_ = generate_unique_name();
+};
+
+Status copy_blocks(const KeyValueReader& reader, const std::vector<FileBlock>& blocks,
+                   const TreeWriter& writer) {
+  std::vector<std::string> keys(blocks.size());
+  std::ranges::transform(blocks, keys.begin(), &FileBlock::get_key);
+  const auto values = reader.get_many(keys);
+  RETURN_IF_ERROR(values);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const FileBlock& block = blocks[index];
+    const std::optional<std::string>& value = (*values)[index];
+    if (!value || value->size() != block.get_size()) {
+      return make_error(ErrorCode::kCorruption, "block {} of file {:?} does not have {} bytes",
+                        block.index, block.file->path, block.get_size());
+    }
+    RETURN_IF_ERROR(writer.write_block(block, *value));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status get_files(const Snapshot& snapshot, const fs::path& directory, bool is_shared,
+                 const client::WorkShare& share) {
+  auto tree = read_own_entries(snapshot, is_shared, share);
+  RETURN_IF_ERROR(tree);
+  const auto reader = snapshot.open_key_value(kFileBlockObject);
+  RETURN_IF_ERROR(reader);
+  RETURN_IF_ERROR(ensure_directory(directory));
+  auto root = open_file(directory, O_PATH | O_DIRECTORY);
+  RETURN_IF_ERROR(root);
+  const TreeWriter writer(directory, *std::move(root), *tree);
+  for (const FileEntry& entry : *tree) {
+    if (S_ISDIR(entry.mode)) RETURN_IF_ERROR(writer.create_directory(entry));
+  }
+  std::erase_if(*tree, [](const FileEntry& entry) { return S_ISDIR(entry.mode); });
+
+  const auto visit_files = [&](Status (TreeWriter::*visit)(const FileEntry&) const) {
+    return client::run_tasks(
+        {.thread_count = share.thread_count}, tree->size(),
+        [&](uint32_t, uint64_t index) { return (writer.*visit)((*tree)[index]); });
+  };
+  absl::Cleanup remove_files = [&] {
+    std::ignore = visit_files(&TreeWriter::remove_temporary_file);
+  };
+  const FileTasks tasks(*tree);
+  RETURN_IF_ERROR(client::run_tasks(
+      {.thread_count = share.thread_count, .report_progress = share.report_progress},
+      tasks.get_task_count(), [&](uint32_t, uint64_t index) {
+        return copy_blocks(*reader, tasks.list_blocks(index), writer);
+      }));
+  RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
+  RETURN_IF_ERROR(visit_files(&TreeWriter::rename_temporary_file));
+  std::move(remove_files).Cancel();
+  return {};
+}
+
+}  // namespace epochstore::archive

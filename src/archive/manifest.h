@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "client/copy/copy_plan.h"
+
+// The exact metadata of an archive; docs/archives.md describes the format. The Zarr metadata is
+// derived from it, and an import does not read that.
+namespace epochstore::archive {
+
+inline constexpr std::string_view kPrivateDirectory = "_epochstore";
+inline constexpr std::string_view kManifestPath = "_epochstore/manifest.json";
+// The one in the root directory is written last, and marks the archive as complete.
+inline constexpr std::string_view kZarrMetadataName = "zarr.json";
+
+struct Manifest {
+  std::string container_name;
+  std::string container_identity;
+  EpochNumber epoch = 0;
+  client::CopyPlan plan;
+  uint64_t checksum = 0;  // Of the other fields; set by read_manifest().
+};
+
+std::string encode_manifest(const Manifest& manifest);
+// Fails with kNotFound if the archive at `directory` has no manifest.
+Result<Manifest> read_manifest(const std::filesystem::path& directory);
+
+}  // namespace epochstore::archive

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "archive/manifest.h"
+#include "client/copy/block.h"
+#include "client/copy/work_share.h"
+#include "common/file.h"
+
+// Each exporting process appends a record to its own log for every task whose files are durable.
+// Together, the logs tell an export what remains, and an import what each file must contain.
+namespace epochstore::archive {
+
+struct TaskRecord {
+  client::Coverage coverage = client::Coverage::kNone;
+  uint64_t checksum = 0;
+};
+
+class RecordedTasks {
+ public:
+  // Reads all logs, and keeps the records of `share`. Torn or damaged records count as absent.
+  static Result<RecordedTasks> read_logs(const std::filesystem::path& directory,
+                                         const Manifest& manifest, const client::WorkShare& share);
+
+  // `task_index` must belong to the share.
+  std::optional<TaskRecord> find_record(uint64_t task_index) const;
+  // Of all shares.
+  uint64_t count_missing_tasks() const;
+
+ private:
+  uint32_t rank_count_ = 1;
+  std::vector<bool> is_recorded_;
+  std::vector<TaskRecord> own_records_;
+};
+
+// Thread-safe. One syncfs() covers the files of many tasks, where fsync() would cost a journal
+// commit per file.
+class TaskLogWriter {
+ public:
+  static Result<ScopedDescriptor> create_log(const std::filesystem::path& directory);
+  TaskLogWriter(ScopedDescriptor log, uint64_t manifest_checksum)
+      : log_(std::move(log)), manifest_checksum_(manifest_checksum) {}
+
+  // Call it once the task's files are written and closed.
+  Status add_record(uint64_t task_index, const TaskRecord& record);
+  // Makes the files of the added tasks durable, and then their records.
+  Status flush_records();
+  Status sync_file_system() const;
+
+ private:
+  const ScopedDescriptor log_;
+  const uint64_t manifest_checksum_;
+  std::mutex flush_mutex_;
+  Status flush_status_;  // Guarded by flush_mutex_. A later syncfs() would not repeat an error.
+  std::mutex mutex_;     // Guards the following fields.
+  std::string pending_records_;
+  std::chrono::steady_clock::time_point flush_time_ = std::chrono::steady_clock::now();
+  bool is_flushing_ = false;
+};
+
+}  // namespace epochstore::archive

@@ -1,0 +1,190 @@
+#include "cli/archive/commands.h"
+
+#include "archive/archive_reader.h"
+#include "archive/archive_writer.h"
+#include "archive/file_tree.h"
+#include "cli/archive/parallel_command.h"
+#include "common/hash.h"
+
+namespace epochstore::cli {
+namespace {
+
+struct RollbackArguments {
+  SnapshotSelector source;
+  std::optional<std::string> target;
+  WriteArguments write;
+};
+
+struct UploadArguments {
+  std::string container;
+  std::string directory;
+  WriteArguments write;
+  bool is_shared = false;
+};
+
+struct DownloadArguments {
+  SnapshotSelector source;
+  std::string directory;
+  client::WorkShare share;
+  bool is_shared = false;
+};
+
+Status run_rollback(Session& session, const RollbackArguments& arguments) {
+  const auto& [source_name, selected] = arguments.source;
+  if (!arguments.target && !selected.epoch && !selected.name) {
+    return {ErrorCode::kInvalidArgument, "give --epoch or --snapshot, or --target for a clone"};
+  }
+  RETURN_IF_ERROR(check_common_epoch(arguments.write.share, selected));
+  return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
+    const auto plan = client::plan_copy(snapshot, arguments.write.share.thread_count);
+    RETURN_IF_ERROR(plan);
+    const client::SnapshotSource source(snapshot);
+    return commit_shared_epoch(
+        session, arguments.write,
+        {.command = "rollback",
+         .container = arguments.target.value_or(source_name),
+         .creates_container = true,
+         .takes_over = true,
+         .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
+         .write_share = [&](const auto& container, auto ranks, const auto& share) {
+           return replace_contents(ranks, container, *plan, source, share);
+         }});
+  });
+}
+
+Status run_import(Session& session, const UploadArguments& arguments) {
+  const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
+  RETURN_IF_ERROR(reader);
+  const archive::Manifest& manifest = reader->get_manifest();
+  return commit_shared_epoch(
+      session, arguments.write,
+      {.command = "import",
+       .container = arguments.container,
+       .creates_container = true,
+       .input_fingerprint = manifest.checksum,
+       .write_share = [&](const auto& container, auto ranks, const auto& share) {
+         return replace_contents(ranks, container, manifest.plan, *reader, share);
+       }});
+}
+
+// Holds a pin and shows progress while `download` runs.
+Status run_download(
+    const Session& session, const SnapshotSelector& source,
+    const client::WorkShare& requested_share,
+    const std::function<Status(const Snapshot&, const client::WorkShare&)>& download) {
+  ProgressBar progress("reading");
+  const auto share = prepare_share(requested_share, progress);
+  RETURN_IF_ERROR(share);
+  RETURN_IF_ERROR(check_common_epoch(*share, source.snapshot));
+  return read_snapshot(session, source,
+                       [&](const Snapshot& snapshot) { return download(snapshot, *share); });
+}
+
+Status run_export(Session& session, const DownloadArguments& arguments) {
+  const auto container = open_container(session, arguments.source.container);
+  RETURN_IF_ERROR(container);
+  SnapshotSelector source = arguments.source;
+  if (!source.snapshot.epoch && !source.snapshot.name) {
+    source.snapshot.epoch = archive::find_unfinished_export(arguments.directory, *container);
+  }
+  EpochNumber epoch = 0;
+  archive::ExportResult result;
+  RETURN_IF_ERROR(
+      run_download(session, source, arguments.share, [&](const auto& snapshot, const auto& share) {
+        const auto exported =
+            archive::export_snapshot(*container, snapshot, arguments.directory, share);
+        epoch = snapshot.get_epoch();
+        if (exported.is_ok()) result = *exported;
+        return exported.status();
+      }));
+  print_result({{"epoch", epoch},
+                {"is_complete", result.is_complete},
+                {"written_bytes", result.written_bytes}},
+               session.use_json(),
+               result.is_complete
+                   ? fmt::format("exported epoch {}", epoch)
+                   : fmt::format("rank {} wrote its share of epoch {}; other ranks are unfinished",
+                                 arguments.share.rank, epoch));
+  return {};
+}
+
+Status run_put_files(Session& session, const UploadArguments& arguments) {
+  const auto tree = archive::scan_directory(arguments.directory);
+  RETURN_IF_ERROR(tree);
+  const bool is_whole_tree = arguments.is_shared || arguments.write.share.rank_count == 1;
+  if (tree->empty() && is_whole_tree) {
+    return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty", arguments.directory);
+  }
+  return commit_shared_epoch(
+      session, arguments.write,
+      {.command = "put-files",
+       .container = arguments.container,
+       .input_fingerprint = is_whole_tree ? archive::compute_fingerprint(*tree) : 0,
+       .write_share = [&](const auto& /*container*/, auto ranks, const auto& share) {
+         return archive::put_files(ranks, arguments.directory, *tree, is_whole_tree, share);
+       }});
+}
+
+Status run_get_files(Session& session, const DownloadArguments& arguments) {
+  EpochNumber epoch = 0;
+  RETURN_IF_ERROR(run_download(
+      session, arguments.source, arguments.share, [&](const auto& snapshot, const auto& share) {
+        epoch = snapshot.get_epoch();
+        return archive::get_files(snapshot, arguments.directory, arguments.is_shared, share);
+      }));
+  print_result({{"epoch", epoch}}, session.use_json(),
+               fmt::format("restored the files of epoch {}", epoch));
+  return {};
+}
+
+void add_directory(CLI::App& parser, std::string& directory, const std::string& description) {
+  parser.add_option("directory", directory, description)
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+}
+
+void add_arguments(const CommandTable::Command<UploadArguments>& command) {
+  const auto& [parser, arguments] = command;
+  parser.add_option("container", arguments.container, "Container name")->required();
+  add_directory(parser, arguments.directory, "Input directory");
+  add_write_options(parser, arguments.write);
+}
+
+void add_arguments(const CommandTable::Command<DownloadArguments>& command) {
+  const auto& [parser, arguments] = command;
+  add_snapshot_selector(parser, arguments.source);
+  add_directory(parser, arguments.directory, "Output directory");
+  add_share_options(parser, arguments.share);
+}
+
+template <typename Arguments>
+void add_file_arguments(const CommandTable::Command<Arguments>& command) {
+  add_arguments(command);
+  command.parser.add_flag("--shared", command.options.is_shared,
+                          "All processes see the same directory, and divide its files");
+}
+
+}  // namespace
+
+void add_archive_commands(CommandTable& table) {
+  CLI::App& root = table.get_root();
+  add_arguments(table.add_json_command(
+      root, "export", "Write a snapshot as a Zarr version 3 directory", run_export));
+  add_arguments(table.add_json_command(
+      root, "import", "Commit an epoch that equals an exported directory", run_import));
+  add_file_arguments(table.add_json_command(
+      root, "put-files", "Commit a directory tree as a new epoch", run_put_files));
+  add_file_arguments(table.add_json_command(
+      root, "get-files", "Restore the directory tree of an epoch", run_get_files));
+
+  auto [parser, arguments] =
+      table.add_json_command(*root.get_subcommand("container"), "rollback",
+                             "Commit a new epoch that equals a retained one", run_rollback);
+  add_snapshot_selector(parser, arguments.source);
+  parser.get_option("--epoch")->description("A retained epoch");
+  parser.add_option("--target", arguments.target, "Clone into this container instead");
+  parser.add_flag("--force", arguments.write.force, "Also take over from a job that is alive");
+  add_write_options(parser, arguments.write);
+}
+
+}  // namespace epochstore::cli

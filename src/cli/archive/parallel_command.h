@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+
+#include "cli/data_access.h"
+#include "cli/output.h"
+#include "client/copy/work_share.h"
+
+// What the commands share that run as several processes. The processes need no launcher and no
+// channel of their own: they find their epoch at the coordinator.
+namespace epochstore::cli {
+
+// Adds --rank, --rank-count and --threads.
+void add_share_options(CLI::App& parser, client::WorkShare& share);
+// Validates `share`, and makes it draw `progress` and stop on a signal.
+Result<client::WorkShare> prepare_share(client::WorkShare share, ProgressBar& progress);
+// Refuses several processes that would each choose the newest epoch for themselves.
+Status check_common_epoch(const client::WorkShare& share, const SnapshotOptions& snapshot);
+
+struct WriteArguments {
+  client::WorkShare share;
+  std::string run_id;
+  bool force = false;
+};
+
+// Adds the share options and --run-id.
+void add_write_options(CLI::App& parser, WriteArguments& arguments);
+
+struct SharedWrite {
+  std::string command;
+  std::string container;
+  bool creates_container = false;
+  bool takes_over = false;
+  uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.
+  std::function<Status(const Container&, std::span<Epoch>, const client::WorkShare&)> write_share;
+};
+
+// Commits one epoch with all processes of the command, and prints the result. It is refused while
+// a job that writes the container is alive, unless it takes over with --force.
+Status commit_shared_epoch(Session& session, const WriteArguments& arguments,
+                           const SharedWrite& write);
+
+}  // namespace epochstore::cli

@@ -1,0 +1,89 @@
+#include "epochstore/rollback.h"
+
+#include <array>
+#include <random>
+#include <tuple>
+
+#include "client/api/collective.h"
+#include "client/copy/copy.h"
+#include "common/error.h"
+
+namespace epochstore {
+namespace {
+
+// Collective. Everything that can be refused is checked here, before a takeover fences a job.
+Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicator& communicator,
+                                       uint32_t thread_count) {
+  Result<client::CopyPlan> plan =
+      thread_count >= 1 && thread_count <= client::kMaxThreadCount
+          ? client::plan_copy(source, thread_count)
+          : make_error(ErrorCode::kInvalidArgument, "thread_count is {}; it must be from 1 to {}",
+                       thread_count, client::kMaxThreadCount);
+  const auto epoch = static_cast<int64_t>(source.get_epoch());
+  std::array<int64_t, 4> maxima{epoch, -epoch, thread_count, -int64_t{thread_count}};
+  RETURN_IF_ERROR(client::share_error(communicator, plan.status(), maxima));
+  if (maxima[0] == -maxima[1] && maxima[2] == -maxima[3]) return plan;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the ranks disagree: their source epochs range from {} to {}, and their "
+                    "thread_count from {} to {}",
+                    -maxima[1], maxima[0], -maxima[3], maxima[2]);
+}
+
+std::string make_run_id(int64_t token) { return fmt::format("rollback-{:016x}", token); }
+
+// A commit that any rank has seen is the outcome. An abort is the result of another rank's error.
+uint8_t get_priority(const Status& status) {
+  if (status.is_ok()) return 2;
+  return status.code() == ErrorCode::kEpochAborted ? 0 : 1;
+}
+
+}  // namespace
+
+Result<CommitResult> rollback(const Container& container, const Snapshot& source,
+                              const Communicator& communicator, const RollbackOptions& options) {
+  RETURN_IF_ERROR(client::validate_communicator(communicator));
+  const client::WorkShare share{
+      communicator.rank, communicator.size,
+      options.thread_count.value_or(communicator.size == 1 ? client::kDefaultThreadCount : 1)};
+  const auto plan = plan_rollback(source, communicator, share.thread_count);
+  RETURN_IF_ERROR(plan);
+
+  std::array<int64_t, 3> shared_values{};
+  auto& [token, owner_generation, epoch] = shared_values;
+  Status status;
+  if (communicator.rank == 0) {
+    std::random_device device;
+    token = std::uniform_int_distribution<int64_t>()(device);
+    const Result<Takeover> takeover = container.take_over({make_run_id(token), options.force});
+    status = takeover.status();
+    if (status.is_ok()) {
+      owner_generation = static_cast<int64_t>(takeover->owner_generation);
+      epoch = static_cast<int64_t>(takeover->next_epoch);
+    }
+  }
+  RETURN_IF_ERROR(client::share_error(communicator, status, shared_values));
+
+  const EpochOptions join{.run_id = make_run_id(token),
+                          .independent = true,
+                          .owner_generation = static_cast<uint64_t>(owner_generation)};
+  auto ranks = client::open_thread_ranks(container, static_cast<EpochNumber>(epoch), join, share);
+  status = client::share_error(communicator, ranks.status());
+  if (status.is_ok()) {
+    status = replace_contents(*ranks, container, *plan, client::SnapshotSource(source), share);
+  }
+  const Result<CommitResult> commit =
+      ranks.is_ok() ? client::finish_thread_ranks(*ranks, status) : status;
+
+  // After a failure here, the ownership still ends with this process.
+  if (communicator.rank == 0) {
+    std::ignore = container.release_ownership(join.run_id, join.owner_generation);
+  }
+  CommitResult result = commit.is_ok() ? *commit : CommitResult{static_cast<EpochNumber>(epoch)};
+  int64_t copy_count = result.min_copy_count;
+  RETURN_IF_ERROR(client::reduce_status(communicator, commit.status(),
+                                        get_priority(commit.status()), {&copy_count, 1}));
+  result.min_copy_count = static_cast<uint32_t>(copy_count);
+  return result;
+}
+
+}  // namespace epochstore

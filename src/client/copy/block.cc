@@ -1,0 +1,216 @@
+#include "client/copy/block.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <numeric>
+
+#include "common/error.h"
+
+namespace epochstore::client {
+namespace {
+
+// Chunks are merged until a round trip and a file per block cost little. An array with few chunks
+// keeps them, so that it still occupies all threads.
+constexpr uint64_t kMinBlockBytes = 2 << 20;
+constexpr double kMaxUnmergedBlockCount = 64;
+constexpr size_t kMaxIndexListSize = 1 << 20;
+
+uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) {
+  return (value + divisor - 1) / divisor;
+}
+
+uint64_t count_elements(const Shape& shape) {
+  return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
+}
+
+// Calls `function` with the element size, as a constant where that lets its loop be vectorized.
+template <typename Function>
+auto dispatch_element_size(size_t element_bytes, const Function& function) {
+  if (element_bytes == 1) return function(std::integral_constant<size_t, 1>());
+  if (element_bytes == 2) return function(std::integral_constant<size_t, 2>());
+  if (element_bytes == 4) return function(std::integral_constant<size_t, 4>());
+  if (element_bytes == 8) return function(std::integral_constant<size_t, 8>());
+  return function(element_bytes);
+}
+
+uint64_t count_matches(std::string_view elements, std::string_view value) {
+  return dispatch_element_size(value.size(), [&](auto size) {
+    uint64_t count = 0;
+    for (size_t index = 0; index < elements.size() / size; ++index) {
+      count += std::memcmp(&elements[index * size], value.data(), size) == 0 ? 1 : 0;
+    }
+    return count;
+  });
+}
+
+// Sets the bit of each element that differs, and returns their number.
+uint64_t mark_differences(std::string_view left, std::string_view right, size_t element_bytes,
+                          std::string& mask) {
+  return dispatch_element_size(element_bytes, [&](auto size) {
+    const size_t element_count = left.size() / size;
+    uint64_t difference_count = 0;
+    for (size_t first = 0; first < element_count; first += 8) {
+      unsigned bits = 0;
+      for (size_t bit = 0; bit < std::min<size_t>(8, element_count - first); ++bit) {
+        const size_t offset = (first + bit) * size;
+        bits |= (std::memcmp(&left[offset], &right[offset], size) != 0 ? 1U : 0U) << bit;
+      }
+      mask[first / 8] = static_cast<char>(bits);
+      difference_count += static_cast<uint64_t>(std::popcount(bits));
+    }
+    return difference_count;
+  });
+}
+
+void fill_elements(std::string& elements, std::string_view value) {
+  value.copy(elements.data(), value.size());
+  for (size_t size = value.size(); size < elements.size(); size *= 2) {
+    std::memcpy(&elements[size], elements.data(), std::min(size, elements.size() - size));
+  }
+}
+
+// Returns an element that differs from `placeholder`, and is rare in real data.
+std::string make_sentinel(std::string_view placeholder) {
+  std::string sentinel;
+  for (size_t index = 0; index < placeholder.size(); ++index) {
+    sentinel += static_cast<char>(0xa7 + 0x3d * index);
+  }
+  if (sentinel == placeholder) ++sentinel.front();
+  return sentinel;
+}
+
+}  // namespace
+
+double count_blocks(const Shape& shape, const Shape& block_shape) {
+  if (std::ranges::count(shape, 0) > 0) return 0;
+  double count = 1;
+  for (size_t dimension = 0; dimension < shape.size(); ++dimension) {
+    count *= static_cast<double>(divide_rounding_up(shape[dimension], block_shape[dimension]));
+  }
+  return count;
+}
+
+Shape choose_block_shape(const ArraySpec& spec) {
+  Shape block_shape = spec.chunk_shape;
+  for (size_t dimension = 0; dimension < block_shape.size(); ++dimension) {
+    block_shape[dimension] = std::clamp<uint64_t>(spec.shape[dimension], 1, block_shape[dimension]);
+  }
+  for (size_t dimension = block_shape.size(); dimension-- > 0;) {
+    const uint64_t length = spec.shape[dimension];
+    const uint64_t chunk_length = spec.chunk_shape[dimension];
+    while (block_shape[dimension] < length &&
+           count_elements(block_shape) * spec.element_bytes < kMinBlockBytes &&
+           count_blocks(spec.shape, block_shape) > kMaxUnmergedBlockCount) {
+      // Halving the block count pads the last block less than doubling the length would.
+      const uint64_t block_count = divide_rounding_up(length, 2 * block_shape[dimension]);
+      const uint64_t chunk_count = divide_rounding_up(length, block_count * chunk_length);
+      block_shape[dimension] = std::min(length, chunk_count * chunk_length);
+    }
+  }
+  return block_shape;
+}
+
+void Block::select_block(const ArraySpec& spec, const Shape& block_shape, uint64_t index) {
+  spec_ = &spec;
+  block_shape_ = &block_shape;
+  box_ = {block_shape, block_shape};
+  for (size_t dimension = block_shape.size(); dimension-- > 0;) {
+    const uint64_t length = spec.shape[dimension];
+    const uint64_t block_count =
+        std::max<uint64_t>(1, divide_rounding_up(length, block_shape[dimension]));
+    box_.start[dimension] = index % block_count * block_shape[dimension];
+    box_.count[dimension] = std::min(block_shape[dimension], length - box_.start[dimension]);
+    index /= block_count;
+  }
+  element_count_ = count_elements(box_.count);
+  coverage = Coverage::kNone;
+  elements.resize(count_elements(block_shape) * spec.element_bytes);
+  unwritten_mask.resize(divide_rounding_up(count_elements(block_shape), 8));
+}
+
+Shape Block::get_grid_position() const {
+  Shape position(box_.start.size());
+  std::ranges::transform(box_.start, *block_shape_, position.begin(), std::divides());
+  return position;
+}
+
+std::vector<int64_t> Block::get_strides() const {
+  if (!is_padded()) return {};
+  std::vector<int64_t> strides(block_shape_->size());
+  uint64_t stride = spec_->element_bytes;
+  for (size_t dimension = strides.size(); dimension-- > 0;) {
+    strides[dimension] = static_cast<int64_t>(stride);
+    stride *= (*block_shape_)[dimension];
+  }
+  return strides;
+}
+
+Status Block::read_elements(const ArrayReader& reader, std::string_view fill_value) {
+  const auto overridden = reader.override_fill_value(fill_value);
+  RETURN_IF_ERROR(overridden);
+  return overridden->read(box_,
+                          {elements.data(), element_count_ * spec_->element_bytes, get_strides()});
+}
+
+// An element is unwritten if it changes with the fill value. The first fill value is a sentinel, so
+// a block that is wholly written almost always needs only one read.
+Status Block::read_from(const ArrayReader& reader, std::string_view placeholder) {
+  coverage = Coverage::kNone;
+  if (element_count_ == 0) return {};
+  if (is_padded()) fill_elements(elements, placeholder);
+  const std::string sentinel = make_sentinel(placeholder);
+  RETURN_IF_ERROR(read_elements(reader, sentinel));
+  uint64_t unwritten_count = 0;
+  if (count_matches(elements, sentinel) > 0) {
+    first_read_ = elements;
+    RETURN_IF_ERROR(read_elements(reader, placeholder));
+    unwritten_count = mark_differences(first_read_, elements, placeholder.size(), unwritten_mask);
+  }
+  if (unwritten_count < element_count_) {
+    coverage = unwritten_count == 0 ? Coverage::kAll : Coverage::kPartial;
+  }
+  return {};
+}
+
+Status Block::write_to(ArrayWriter& writer) const {
+  if (coverage == Coverage::kNone || element_count_ == 0) return {};
+  if (coverage == Coverage::kPartial) return write_masked_elements(writer);
+  return writer.write(box_,
+                      {elements.data(), element_count_ * spec_->element_bytes, get_strides()});
+}
+
+Status Block::write_masked_elements(ArrayWriter& writer) const {
+  Selection selection = IndexList();
+  std::vector<uint64_t>& indexes = std::get<IndexList>(selection).indexes;
+  std::string values;
+  const auto flush_elements = [&] {
+    Status status = writer.write(selection, {values.data(), values.size()});
+    indexes.clear();
+    values.clear();
+    return status;
+  };
+  const uint64_t row_length = box_.count.empty() ? 1 : box_.count.back();
+  for (uint64_t row_start = 0; row_start < element_count_; row_start += row_length) {
+    uint64_t array_index = 0;
+    uint64_t block_index = 0;
+    uint64_t inner_count = element_count_;
+    for (size_t dimension = 0; dimension < box_.count.size(); ++dimension) {
+      inner_count /= box_.count[dimension];
+      const uint64_t offset = row_start / inner_count % box_.count[dimension];
+      array_index = array_index * spec_->shape[dimension] + box_.start[dimension] + offset;
+      block_index = block_index * (*block_shape_)[dimension] + offset;
+    }
+    for (uint64_t column = 0; column < row_length; ++column, ++block_index) {
+      if ((static_cast<uint8_t>(unwritten_mask[block_index / 8]) >> block_index % 8 & 1) != 0) {
+        continue;
+      }
+      indexes.push_back(array_index + column);
+      values.append(&elements[block_index * spec_->element_bytes], spec_->element_bytes);
+      if (indexes.size() == kMaxIndexListSize) RETURN_IF_ERROR(flush_elements());
+    }
+  }
+  return indexes.empty() ? Status() : flush_elements();
+}
+
+}  // namespace epochstore::client

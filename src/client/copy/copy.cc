@@ -1,0 +1,121 @@
+#include "client/copy/copy.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::client {
+namespace {
+
+constexpr uint64_t kMaxPageKeyCount = 65536;
+
+// `objects` is sorted by name.
+template <typename Object>
+const Object* find_object(const std::vector<Object>& objects, const std::string& name) {
+  const auto position = std::ranges::lower_bound(objects, name, {}, &ObjectInfo::name);
+  return position != objects.end() && position->name == name ? &*position : nullptr;
+}
+
+Status set_attributes(Epoch& rank, std::string_view object_name, const Attributes& attributes) {
+  for (const auto& [name, value] : attributes) {
+    RETURN_IF_ERROR(rank.set_attribute(object_name, name, value));
+  }
+  return {};
+}
+
+Status replace_container_attributes(Epoch& rank, const Container& container,
+                                    const Attributes& attributes) {
+  const auto committed_epoch = container.get_committed_epoch();
+  RETURN_IF_ERROR(committed_epoch);
+  const auto snapshot = container.borrow_snapshot(*committed_epoch);
+  RETURN_IF_ERROR(snapshot);
+  const auto previous_attributes = snapshot->get_attributes("");
+  RETURN_IF_ERROR(previous_attributes);
+  for (const auto& [name, value] : *previous_attributes) {
+    if (!attributes.contains(name)) RETURN_IF_ERROR(rank.delete_attribute("", name));
+  }
+  return set_attributes(rank, "", attributes);
+}
+
+Status copy_part(Epoch& rank, const CopyTask& task, const ObjectInfo* previous,
+                 const CopySource& source, bool is_first_use, Block& block) {
+  const PlannedObject& object = task.object;
+  // One rank's deletion erases the earlier data and attributes. The other ranks need to repeat it
+  // only to declare another specification.
+  if (previous != nullptr && is_first_use &&
+      (task.part_index == 0 || previous->array != object.array)) {
+    RETURN_IF_ERROR(rank.delete_object(object.name));
+  }
+  if (object.array) {
+    auto writer = rank.require_array(object.name, *object.array);
+    RETURN_IF_ERROR(writer);
+    block.select_block(*object.array, object.block_shape, task.part_index);
+    RETURN_IF_ERROR(source.read_block(task, block));
+    RETURN_IF_ERROR(block.write_to(*writer));
+  } else {
+    auto writer = rank.require_key_value(object.name);
+    RETURN_IF_ERROR(writer);
+    RETURN_IF_ERROR(source.read_pairs(task, [&](auto pairs) { return writer->put_many(pairs); }));
+  }
+  return task.part_index == 0 ? set_attributes(rank, object.name, object.attributes) : Status();
+}
+
+}  // namespace
+
+Status SnapshotSource::read_block(const CopyTask& task, Block& block) const {
+  return read_block(task, block, task.object.array.value().fill_value);
+}
+
+Status SnapshotSource::read_block(const CopyTask& task, Block& block,
+                                  std::string_view placeholder) const {
+  const auto reader = snapshot_.open_array(task.object.name);
+  RETURN_IF_ERROR(reader);
+  return block.read_from(*reader, placeholder);
+}
+
+Status SnapshotSource::read_pairs(const CopyTask& task, const PairVisitor& visit) const {
+  const auto reader = snapshot_.open_key_value(task.object.name);
+  RETURN_IF_ERROR(reader);
+  auto [start_key, remaining_count] = task.object.key_ranges[task.part_index];
+  while (remaining_count > 0) {
+    const auto limit = static_cast<uint32_t>(std::min(remaining_count, kMaxPageKeyCount));
+    const auto page =
+        reader->list_keys({.start_key = start_key, .limit = limit, .include_values = true});
+    RETURN_IF_ERROR(page);
+    RETURN_IF_ERROR(visit(page->entries));
+    remaining_count -= page->entries.size();
+    if (!page->next_start_key) break;
+    start_key = *page->next_start_key;
+  }
+  if (remaining_count == 0) return {};
+  return make_error(ErrorCode::kCorruption, "{} keys of an earlier listing are missing",
+                    remaining_count);
+}
+
+Status replace_contents(std::span<Epoch> ranks, const Container& container, const CopyPlan& plan,
+                        const CopySource& source, const WorkShare& share) {
+  EPOCHSTORE_CHECK(ranks.size() == share.thread_count);
+  const auto previous_objects = ranks.front().list_objects();
+  RETURN_IF_ERROR(previous_objects);
+  if (share.rank == 0) {
+    RETURN_IF_ERROR(replace_container_attributes(ranks.front(), container, plan.attributes));
+    for (const ObjectInfo& object : *previous_objects) {
+      if (find_object(plan.objects, object.name) != nullptr) continue;
+      RETURN_IF_ERROR(ranks.front().delete_object(object.name));
+    }
+  }
+  std::vector<Block> blocks(ranks.size());
+  std::vector<const PlannedObject*> current_objects(ranks.size());
+  return run_tasks(share, plan.task_count, [&](uint32_t thread_index, uint64_t task_index) {
+    const CopyTask task = plan.get_task(task_index);
+    const std::string& name = task.object.name;
+    const bool is_first_use =
+        std::exchange(current_objects[thread_index], &task.object) != &task.object;
+    return add_object_name(
+        copy_part(ranks[thread_index], task, find_object(*previous_objects, name), source,
+                  is_first_use, blocks[thread_index]),
+        name);
+  });
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "epochstore/reader.h"
+
+// A snapshot's metadata, and the division of its data into tasks. Every process derives the same
+// plan from a snapshot, so they share the work without communicating.
+namespace epochstore::client {
+
+// Blocks of large arrays have at least 2 MiB, so this allows 512 TiB or more.
+inline constexpr uint64_t kMaxCopyTaskCount = uint64_t{1} << 28;
+
+struct KeyRange {
+  std::string start_key;
+  uint64_t key_count = 0;
+};
+
+struct PlannedObject : ObjectInfo {
+  Attributes attributes;
+  Shape block_shape;                 // Of an array. One task copies one block.
+  std::vector<KeyRange> key_ranges;  // Of a key-value object. One task copies one range.
+  uint64_t first_task_index = 0;     // Even an empty object has one task.
+};
+
+struct CopyTask {
+  uint64_t index = 0;
+  size_t object_index = 0;
+  const PlannedObject& object;
+  uint64_t part_index = 0;  // Of the block in row-major order, or of the key range.
+};
+
+struct CopyPlan {
+  // Validates `object`, and numbers its tasks. Names must be added in ascending order.
+  Status add_object(PlannedObject object);
+  CopyTask get_task(uint64_t index) const;
+
+  Attributes attributes;  // Of the container.
+  std::vector<PlannedObject> objects;
+  uint64_t task_count = 0;
+};
+
+Result<CopyPlan> plan_copy(const Snapshot& snapshot, uint32_t thread_count);
+
+// Prefixes the message of an error with the object's name.
+Status add_object_name(const Status& status, std::string_view name);
+
+}  // namespace epochstore::client

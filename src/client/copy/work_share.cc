@@ -1,0 +1,79 @@
+#include "client/copy/work_share.h"
+
+#include <algorithm>
+#include <atomic>
+#include <list>
+#include <tuple>
+
+#include "common/error.h"
+#include "runtime/thread.h"
+
+namespace epochstore::client {
+
+Status run_tasks(const WorkShare& share, uint64_t task_count,
+                 const std::function<Status(uint32_t, uint64_t)>& run_task) {
+  EPOCHSTORE_CHECK(share.rank < share.rank_count && share.thread_count > 0);
+  const uint64_t own_count = (task_count + share.rank_count - 1 - share.rank) / share.rank_count;
+  std::atomic<uint64_t> started_count = 0;
+  std::atomic<uint64_t> completed_count = 0;
+  std::atomic<bool> has_failed = false;
+  Status first_error;
+  const auto run_thread = [&](uint32_t thread_index) {
+    while (!has_failed) {
+      const uint64_t position = started_count++;
+      if (position >= own_count) return;
+      Status status = run_task(thread_index, position * share.rank_count + share.rank);
+      ++completed_count;
+      if (status.is_ok() && thread_index == 0 && share.report_progress) {
+        status = share.report_progress(completed_count, own_count);
+      }
+      if (!status.is_ok() && !has_failed.exchange(true)) first_error = std::move(status);
+    }
+  };
+  std::list<Thread> threads;
+  for (uint32_t index = 1; index < std::min<uint64_t>(share.thread_count, own_count); ++index) {
+    threads.emplace_back([&run_thread, index] { run_thread(index); });
+  }
+  run_thread(0);
+  threads.clear();
+  return first_error;
+}
+
+Result<std::vector<Epoch>> open_thread_ranks(const Container& container, EpochNumber epoch,
+                                             EpochOptions options, const WorkShare& share) {
+  if (uint64_t{share.rank_count} * share.thread_count > kMaxWriterCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "{} processes with {} threads each exceed the limit of {} writers",
+                      share.rank_count, share.thread_count, kMaxWriterCount);
+  }
+  options.writer_count = share.rank_count * share.thread_count;
+  std::vector<EpochOptions> ranks(share.thread_count, options);
+  for (uint32_t index = 0; index < share.thread_count; ++index) {
+    ranks[index].rank = share.rank * share.thread_count + index;
+  }
+  return container.open_epochs(epoch, ranks);
+}
+
+Result<CommitResult> finish_thread_ranks(std::span<Epoch> ranks, const Status& write_status) {
+  if (!write_status.is_ok()) {
+    std::ignore = ranks.front().abort(write_status.message());
+    return write_status;
+  }
+  for (Epoch& rank : ranks.subspan(1)) std::ignore = rank.commit_async();
+  Result<CommitResult> result = ranks.front().commit();
+  const ErrorCode code = result.status().code();
+  if (code == ErrorCode::kTimeout || code == ErrorCode::kInterrupted) {
+    // The other processes may never finish, and exit() would wait for the decision.
+    std::ignore = ranks.front().abort(result.status().message());
+    result = ranks.front().commit();
+    if (result.status().code() == ErrorCode::kTimeout) return result;
+  }
+  // A failure that a rank does not observe would be printed on standard error.
+  for (Epoch& rank : ranks.subspan(1)) std::ignore = rank.commit();
+  if (code == ErrorCode::kInterrupted && !result.is_ok()) {
+    return Status(code, result.status().message());
+  }
+  return result;
+}
+
+}  // namespace epochstore::client
