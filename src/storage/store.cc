@@ -1,7 +1,5 @@
 #include "storage/store.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "common/error.h"
 #include "storage/aggregation/aggregator.h"
 #include "storage/read/view_cache.h"
@@ -17,14 +15,6 @@ constexpr size_t kScrubPartBytes = size_t{1} << 20;
 constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
 constexpr auto kReaderTimeout = std::chrono::seconds(10);
 constexpr auto kSpaceInterval = std::chrono::milliseconds(2000);
-
-// By compression. Holes are taken to have had the mean ratio.
-uint64_t estimate_saved_bytes(const Segment& segment) {
-  const double stored_fraction =
-      static_cast<double>(segment.get_stored_bytes()) /
-      static_cast<double>(std::max<uint64_t>(segment.get_end_offset(), 1));
-  return static_cast<uint64_t>(stored_fraction * static_cast<double>(segment.info.saved_bytes()));
-}
 
 class SegmentStore final : public Store {
  public:
@@ -156,21 +146,9 @@ class SegmentStore final : public Store {
   }
   ContainerUsage get_container_usage(ContainerId container) const override {
     const auto estimator = checkpoints_.find(container);
-    ContainerUsage usage{
-        estimator != checkpoints_.end() ? estimator->second.get_checkpoint_bytes() : 0,
-        aggregator_.get_index_bytes(container)};
-    boost::unordered_flat_set<const Segment*> counted_segments;
-    for (auto replica = table_.get_replicas().lower_bound({container, GroupId(0)});
-         replica != table_.get_replicas().end() && replica->first.container == container;
-         ++replica) {
-      for (const auto& segment : replica->second.segments) {
-        if (!counted_segments.insert(segment.get()).second) continue;
-        const uint64_t stored_bytes = round_up(segment->get_stored_bytes(), kDiskBlockBytes);
-        usage.stored_bytes += stored_bytes;
-        usage.logical_bytes += stored_bytes + estimate_saved_bytes(*segment);
-      }
-    }
-    return usage;
+    const SegmentBytes bytes = table_.get_segment_bytes(container);
+    return {estimator != checkpoints_.end() ? estimator->second.get_checkpoint_bytes() : 0,
+            aggregator_.get_index_bytes(container), bytes.stored_bytes, bytes.logical_bytes};
   }
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),

@@ -19,6 +19,14 @@ constexpr size_t kMaxUndeletedFileCount = size_t{1} << 17;
 constexpr auto kPunchRetryDelay = std::chrono::minutes(60);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
+// By compression. Holes are taken to have had the mean ratio.
+uint64_t estimate_saved_bytes(const Segment& segment) {
+  const double stored_fraction =
+      static_cast<double>(segment.get_stored_bytes()) /
+      static_cast<double>(std::max<uint64_t>(segment.get_end_offset(), 1));
+  return static_cast<uint64_t>(stored_fraction * static_cast<double>(segment.info.saved_bytes()));
+}
+
 void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::Replica& stored) {
   stored.set_container(id.container.value);
   stored.set_group(id.group.value);
@@ -77,13 +85,36 @@ const InstalledSegments& ReplicaTable::get_segments(ContainerId container) const
   return position != segments_.end() ? position->second : kNoSegments;
 }
 
+SegmentBytes ReplicaTable::get_segment_bytes(ContainerId container) const {
+  const SegmentBytes* const bytes = find_or_null(segment_bytes_, container);
+  return bytes != nullptr ? *bytes : SegmentBytes();
+}
+
+void ReplicaTable::update_byte_counts(InstalledSegment& installed) {
+  const Segment& segment = *installed.segment;
+  SegmentBytes bytes;
+  if (installed.replica_count != 0) {
+    bytes.stored_bytes = round_up(segment.get_stored_bytes(), kDiskBlockBytes);
+    bytes.logical_bytes = bytes.stored_bytes + estimate_saved_bytes(segment);
+  }
+  const SegmentBytes previous = std::exchange(installed.counted_bytes, bytes);
+  SegmentBytes& sum = segment_bytes_[ContainerId(segment.info.container())];
+  sum.stored_bytes += bytes.stored_bytes - previous.stored_bytes;
+  sum.logical_bytes += bytes.logical_bytes - previous.logical_bytes;
+}
+
 void ReplicaTable::remove_reference(const Segment& segment) {
   const ContainerId container(segment.info.container());
   InstalledSegments& segments = segments_.at(container);
   InstalledSegment& installed = segments.at(segment.info.id());
   EPOCHSTORE_CHECK(installed.segment == &segment);
-  if (--installed.replica_count == 0) segments.erase(segment.info.id());
-  if (segments.empty()) segments_.erase(container);
+  if (--installed.replica_count != 0) return;
+  update_byte_counts(installed);
+  segments.erase(segment.info.id());
+  if (!segments.empty()) return;
+  EPOCHSTORE_CHECK(get_segment_bytes(container).logical_bytes == 0);
+  segments_.erase(container);
+  segment_bytes_.erase(container);
 }
 
 Replica& ReplicaTable::change_replica(ReplicaId id) {
@@ -135,7 +166,10 @@ void ReplicaTable::add_segments(ReplicaId id, SegmentList segments) {
     InstalledSegment& installed =
         segments_[id.container].try_emplace(segment->info.id(), segment.get()).first->second;
     EPOCHSTORE_CHECK(installed.segment == segment.get());  // Holes replace it in all replicas.
-    if (installed.replica_count++ == 0) describe_segment(segment);
+    if (installed.replica_count++ == 0) {
+      describe_segment(segment);
+      update_byte_counts(installed);
+    }
     change.add_segments(segment->info.id());
     segment->was_installed = true;
     replica.segments.push_back(std::move(segment));
@@ -214,7 +248,9 @@ void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
     predecessor = std::exchange(*position, successor);
   }
   if (!successor) return;
-  segments_.at(container).at(successor->info.id()).segment = successor.get();
+  InstalledSegment& installed = segments_.at(container).at(successor->info.id());
+  installed.segment = successor.get();
+  update_byte_counts(installed);
   changes_.segments[successor->info.id()] = successor->info;
 }
 
@@ -242,7 +278,13 @@ Task<Status> ReplicaTable::persist_changes() {
   co_return co_await completion;
 }
 
-void ReplicaTable::start() { tasks_.spawn(run_persistence()); }
+void ReplicaTable::start() {
+  // Recovery accounts for holes after it has added the segments.
+  for (auto& [container, segments] : segments_) {
+    for (auto& [id, installed] : segments) update_byte_counts(installed);
+  }
+  tasks_.spawn(run_persistence());
+}
 
 void ReplicaTable::start_persisting() {
   if (!std::exchange(is_persisting_, true)) tasks_.spawn(run_persistence());
@@ -398,7 +440,11 @@ Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
     co_return;
   }
   file.punched_segment->restore_hole_bytes(file.size);
-  context_.on_failed_punch(ContainerId(info.container()));
+  const ContainerId container(info.container());
+  if (get_segments(container).contains(info.id())) {
+    update_byte_counts(segments_.at(container).at(info.id()));
+  }
+  context_.on_failed_punch(container);
   if (context_.runtime.get_time() < context_.earliest_punch_time) co_return;
   context_.earliest_punch_time = context_.runtime.get_time() + kPunchRetryDelay;
   context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes for {} minutes",

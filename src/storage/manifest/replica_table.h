@@ -17,9 +17,15 @@ struct Replica {
   uint64_t generation = 0;
 };
 
+struct SegmentBytes {
+  uint64_t stored_bytes = 0;
+  uint64_t logical_bytes = 0;  // The same without compression.
+};
+
 struct InstalledSegment {
   const Segment* segment = nullptr;
   uint32_t replica_count = 0;
+  SegmentBytes counted_bytes;  // Its part of the container's sum.
 };
 using InstalledSegments = std::map<uint64_t /*segment id*/, InstalledSegment>;
 
@@ -42,6 +48,7 @@ class ReplicaTable {
   const Replica& get_replica(ReplicaId id) const;
   // Those that any replica of the container uses.
   const InstalledSegments& get_segments(ContainerId container) const;
+  SegmentBytes get_segment_bytes(ContainerId container) const;
 
   // These create the replica if needed. All changes of one loop step become durable together.
   const Replica& create_replica(ReplicaId id);
@@ -81,6 +88,8 @@ class ReplicaTable {
   Replica& change_replica(ReplicaId id);
   // Adds the description of `segment` to the next manifest edit.
   void describe_segment(const std::shared_ptr<Segment>& segment);
+  // Call after the segment's size or `replica_count` changed.
+  void update_byte_counts(InstalledSegment& installed);
   void remove_reference(const Segment& segment);
   void start_persisting();
   Task<> run_persistence();
@@ -100,6 +109,7 @@ class ReplicaTable {
   // A commit looks up every group of its container several times, among all containers' replicas.
   boost::unordered_flat_map<std::pair<uint64_t, uint32_t>, const Replica*> replica_index_;
   std::map<ContainerId, InstalledSegments> segments_;
+  std::map<ContainerId, SegmentBytes> segment_bytes_;
   Metadata metadata_;
   std::unique_ptr<Timer> metadata_timer_;  // Runs while no manifest write covers `metadata_`.
   // By id, those that the manifest lists as having pending batches.

@@ -26,6 +26,7 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
     info.set_id(context_.next_segment_id++);
     info.set_container(kContainer.value);
     info.set_index_offset(1 << 20);
+    info.set_directory_offset(1 << 20);
     auto segment = std::make_shared<Segment>(context_, info);
     segment->is_durable = true;
     return segment;
@@ -130,9 +131,12 @@ TEST_P(ManifestLogTest, EditsReproduceTheTableAcrossFailedWrites) {
     const std::string expected = start_random_update();
     ASSERT_TRUE(simulation_.run_task(table_.persist_changes()).is_ok());
     ASSERT_EQ(load_state(), expected) << "update " << update_count_;
+    uint64_t stored_bytes = 0;
     for (const auto& [id, replica] : table_.get_replicas()) {
       ASSERT_EQ(replica.state.durable_through, replica.state.installed_through);
+      for (const auto& segment : replica.segments) stored_bytes += segment->get_stored_bytes();
     }
+    ASSERT_EQ(table_.get_segment_bytes(kContainer).stored_bytes, stored_bytes);
   }
   EXPECT_LT(node_.get_metrics().get_series("storage_manifest_snapshots_total"), 50);
 }
