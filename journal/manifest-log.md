@@ -26,7 +26,8 @@ concatenation of two edits, and the manifests of older releases are logs without
 | the log | 30 commits beside 100 containers: server CPU 6.5 to 0.33 s. The catch-up takes 39 s and 387 MB. Beside 1,000 containers a commit wrote 46 kB, against 21 kB alone. |
 | the revision under a metadata key of its own, apart from the server's 256 groups | 46 to 9 kB beside 1,000 containers, 21 to 14 kB alone. The 9 kB of 1,000 commits include no snapshot. |
 | unchanged containers wait for the end of the writes, instead of being examined every second | their polling, about 30% of the servers' CPU beside 1,000 containers, left the profile |
-| a table of each container's segments, in place of a walk over all replicas' lists | not measured |
+| a table of each container's segments and their total size, in place of walks over all replicas' lists | 19% of the profile with 1,800 segments; the total did not change beyond the noise |
+| a hash index of the replicas | their lookup was 8% of the profile; not measured by itself |
 | coordinator snapshots become rarer as the state grows beyond 1 MiB | coordinator CPU beside 1,000 containers from 1.6 to 1.3 times that alone, one run each |
 
 ## Wrong guesses
@@ -37,5 +38,17 @@ concatenation of two edits, and the manifests of older releases are logs without
   15 s the figure is 13 kB.
 
 ## What remains
+
+CPU per one-key commit, relative to a second cluster that commits alternately; three rounds of 400 each. The target is 1.5.
+
+| | Servers | Coordinators | Bytes per commit and server |
+|---|---|---|---|
+| beside 1,000 containers of 256 replicas | 1.92 to 2.05 | 1.09 to 1.22 | 9, 9 and, with snapshots, 27 kB, against 11 |
+| the same with `GLIBC_TUNABLES=glibc.malloc.tcache_count=4000` | 1.33 to 1.63 | 1.17 to 1.27 | |
+| in a container with 1,800 segments | 1.73 to 2.28 | 1.0 | 15 kB against 9 |
+
+**The servers miss the target.** With many containers, most of the excess is `malloc`: a commit's reports make thousands of
+small allocations, which cycle through the free blocks of a heap of 200 MB. Disabling fastbins changed nothing. With many
+segments, aggregation's scheduling and the first view after a commit still visit each segment.
 
 A snapshot is encoded in one step of the event loop, and a restart reads both files whole.

@@ -37,4 +37,5 @@ it, and revive the older version in another segment.
 
 ## What remains
 
-One overlay is not divided. Reading or compacting a 64 MiB chunk that was *written* in runs of one byte needs gigabytes.
+Reads divide an overlay above 48 MiB, but aggregation does not. With a 64 MiB chunk that was *written* in runs of one byte,
+a server peaked at 986 MiB before any large read; four whole reads did not raise that peak, and left it at 224 MiB.
