@@ -219,7 +219,7 @@ def test_large_punches_compete_with_writes_by_rank_and_order(container):
                     array[box] = expected[box]
         for future in [epoch.commit_async() for epoch in epochs]:
             future.result()
-        with container.open_snapshot() as snapshot:
+        with container.acquire_snapshot() as snapshot:
             assert_array_equal(snapshot.open_array("field")[...], expected)
 
 
@@ -228,5 +228,5 @@ def test_punch_of_a_sparse_array_does_not_visit_its_chunks(container):
         epoch.require_array("sparse", (10**8, 10**8), chunk_shape=(8, 8))[4:6, 5] = 1
     with container.open_epoch(2) as epoch:
         epoch.open_array("sparse").punch(np.s_[5:])
-    with container.open_snapshot() as snapshot:
+    with container.acquire_snapshot() as snapshot:
         assert_array_equal(snapshot.open_array("sparse")[4:6, 5], [1, 0])
