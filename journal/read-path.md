@@ -197,7 +197,9 @@ Server CPU in s/GB on a loaded 32-core machine, with six servers and cold caches
 |---|---|---|
 | before | 5.8 | 90 |
 | an image at a chunk's fourth read | 5.9; 22 in a disturbed run | 25; 29 |
-| and checksums over 128 bytes of an image, not 1 KiB (16 KiB before) | 14.5, disturbed | 17 |
+| and checksums over 128 bytes of an image, not 1 KiB (16 KiB before) | 4.2; 14.5 in a disturbed run | 20; 17 |
+
+That is 4.7 times one reader's cost, against a target of 3. A read has only 1 kB per chunk, so fixed costs dominate.
 
 **Reads after 80 epochs of small overwrites were not improved.** Directly after the last commit they take 9 to 18 disk
 bytes per byte and 4 to 28 times the CPU of a fresh array. Part of that is the compaction that starts with the servers: it
