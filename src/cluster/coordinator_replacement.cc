@@ -17,6 +17,7 @@ namespace {
 using Responses = std::vector<Result<wire::Message>>;  // By coordinator.
 
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
+constexpr auto kStartTimeout = std::chrono::seconds(10);
 
 Responses call_coordinators(AdminClient& admin, const wire::Message& request) {
   std::vector<NodeCall> calls;
@@ -43,12 +44,26 @@ Status update_location(const NodeConfig& replacement, NodeConfig& node) {
   return {};
 }
 
-// The new coordinator must be able to recover, and the old one must not be needed by another's
-// recovery.
-Status check_other_coordinators(AdminClient& admin, uint32_t index) {
+// After a power cycle, they may still be starting. Returns the last status of each coordinator.
+Responses wait_for_other_coordinators(AdminClient& admin, uint32_t index) {
   wire::Message request;
   request.mutable_get_node_status();
-  const Responses responses = call_coordinators(admin, request);
+  const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  while (true) {
+    Responses responses = call_coordinators(admin, request);
+    const auto answer_count = std::ranges::count_if(responses, &Result<wire::Message>::is_ok) -
+                              (responses[index].is_ok() ? 1 : 0);
+    if (std::cmp_greater_equal(answer_count, get_recovery_quorum(responses.size())) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return responses;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// The new coordinator must be able to recover, and the old one must not be needed by another's
+// recovery.
+Status check_other_coordinators(const Responses& responses, uint32_t index) {
   std::vector<std::string> failures;
   for (uint32_t other = 0; other < responses.size(); ++other) {
     if (other == index) continue;
@@ -141,8 +156,9 @@ Result<Config> replace_coordinator(const std::filesystem::path& config_path, uin
   RETURN_IF_ERROR(update_location(replacement, node));
   ++node.generation;
   RETURN_IF_ERROR(validate_topology(*config));
+  const Responses responses = wait_for_other_coordinators(**admin, index);
   RETURN_IF_ERROR(check_config_is_current(**admin));
-  RETURN_IF_ERROR(check_other_coordinators(**admin, index));
+  RETURN_IF_ERROR(check_other_coordinators(responses, index));
   // Saving first keeps a repeated command from giving one generation to two hosts.
   RETURN_IF_ERROR(save_config(*config));
   RETURN_IF_ERROR(announce_replacement(**admin, index, node));

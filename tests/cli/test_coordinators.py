@@ -3,9 +3,10 @@
 import os
 import shutil
 import signal
+import subprocess
 import unittest
 
-from cli_fixture import CliTestCase, is_running, wait_until
+from cli_fixture import TIMEOUT_SECONDS, CliTestCase, is_running, wait_until
 
 
 def make_other_address(node):
@@ -79,6 +80,17 @@ class CoordinatorTest(CliTestCase):
         self.assertIn("outdated", self.run_command(*replace, 1, *old_config, exit_code=1))
         error = self.run_command("coordinator", "--id", 2, *old_config, exit_code=1)
         self.assertIn("replaced by generation 1", error)
+
+    def test_replacement_waits_for_coordinators_that_are_starting(self):
+        nodes = self.start_cluster_with_data(3, 3)
+        self.kill_nodes(*(nodes[f"coordinator-{index}"] for index in range(3)))
+        replacement = self.start_command("coordinator", "replace", 2, "--data-directory", "new")
+        with self.assertRaises(subprocess.TimeoutExpired):
+            replacement.wait(1)
+        for index in range(2):
+            self.start_command("coordinator", "--id", index)
+        self.assertEqual(replacement.wait(TIMEOUT_SECONDS), 0)
+        self.check_reads_and_writes()
 
     def test_running_coordinators_are_replaced_in_turn(self):
         nodes = self.start_cluster_with_data(3, 3)
