@@ -1,5 +1,7 @@
 # Spare files and their tails
 
+The mechanism described here was [removed](disk-queue.md).
+
 ## Problem
 
 A recycled file was truncated to its new segment's size. With `discard`, that cost 1.2 GB/s of discards beside 3.1 GB/s
