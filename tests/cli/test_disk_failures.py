@@ -73,8 +73,14 @@ class DiskFailureTest(CliTestCase):
         self.assertEqual(self.read_array(PIECE_BYTES, 2 * PIECE_BYTES), data[PIECE_BYTES:])
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
         self.assertIn("data_lost", self.run_command("verify", "ocean", exit_code=6))
+        self.assertIn("data_lost", self.run_command("export", "ocean", "archive", exit_code=6))
+        self.assertEqual(list(self.directory.glob("archive/**/zarr.json")), [])
+        rollback = ["container", "rollback", "ocean"]
+        self.assertIn("data_lost", self.run_command(*rollback, "--target", "clone", exit_code=6))
         self.run_command("put", "ocean", "state", stdin=encode_bytes(data))
         self.assertEqual(self.read_array(0, len(data)), data)
+        self.run_command(*rollback, "--snapshot", "before-loss-1")
+        self.assertEqual(self.read_array(0, len(data)), bytes(len(data)))
 
     def test_checkpoints_continue_after_a_whole_group_is_lost(self):
         directories = self.create_container(3, 1)
@@ -107,6 +113,13 @@ class DiskFailureTest(CliTestCase):
         self.assertEqual(self.read_array(0, 4, "--snapshot", "before-loss-1"), b"1111")
         self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["state"])
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+
+        self.run_command("container", "create", "backup")
+        self.run_command("put", "backup", "table", "key", "value")
+        self.run_command("export", "backup", "archive")
+        self.run_command("import", "ocean", "archive")
+        self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["table"])
+        self.assertEqual([entry["key"] for entry in self.run_json("ls", "ocean", "table")], ["key"])
 
 
 if __name__ == "__main__":

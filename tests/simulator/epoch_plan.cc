@@ -73,6 +73,10 @@ class PlanGenerator {
         add_operation(rank,
                       {.kind = should_open ? Kind::kOpenArray : Kind::kDeclare, .spec = *current});
         add_updates(rank, *current);
+        if (*current && random_.generate_bool(options_.schema_change_probability / 4)) {
+          add_operation(rank, {.kind = Kind::kClear});
+          add_updates(rank, *current);
+        }
       }
       return current;
     }

@@ -50,6 +50,9 @@ void add_operation(RankUpdates& updates, const Operation& operation) {
       }
       break;
     }
+    case Kind::kClear:
+      updates.elements.clear();
+      break;
     case Kind::kResize:
       updates.spec = operation.spec;
       erase_elements_outside(updates.elements, operation.spec.value().shape);
@@ -102,6 +105,7 @@ Result<std::shared_ptr<const ObjectState>> apply_to_object(
                           describe_object_spec(operation.spec), describe_object_spec(base->spec));
       }
       if (operation.kind == Kind::kDeleteObject) object = {};
+      if (operation.kind == Kind::kClear) object.elements.clear();
       if (operation.kind == Kind::kResize && object.spec &&
           object.spec->shape.size() == operation.spec.value().shape.size()) {
         erase_elements_outside(object.elements, operation.spec.value().shape);
@@ -239,9 +243,9 @@ std::string format_value_entry(std::string_view key, std::optional<std::string_v
 }
 
 std::string describe_operation(const Operation& operation) {
-  static constexpr std::array kNames = {"declare",       "open_array",      "write", "punch",
-                                        "resize",        "delete_object",   "put",   "delete_key",
-                                        "set_attribute", "delete_attribute"};
+  static constexpr std::array kNames = {"declare",       "open_array",       "write", "punch",
+                                        "resize",        "delete_object",    "put",   "delete_key",
+                                        "set_attribute", "delete_attribute", "clear"};
   std::string argument = operation.key;
   if (operation.spec || operation.kind == Kind::kDeclare) {
     argument = describe_object_spec(operation.spec);

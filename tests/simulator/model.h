@@ -29,6 +29,7 @@ struct Operation {
     kDeleteKey,        // `key`
     kSetAttribute,     // `key`, `data`
     kDeleteAttribute,  // `key`
+    kClear,
   };
   Kind kind = Kind::kDeclare;
   std::string object;

@@ -45,6 +45,8 @@ Task<Status> execute_operation(RankWriter& writer, const Operation& operation,
                                       {operation.data.data(), operation.data.size()});
     case Kind::kPunch:
       co_return co_await writer.punch(*object, operation.selection);
+    case Kind::kClear:
+      co_return co_await writer.clear(*object);
     case Kind::kResize:
       co_return co_await writer.resize(*object, operation.spec.value().shape);
     case Kind::kDeleteObject:

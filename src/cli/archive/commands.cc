@@ -61,6 +61,7 @@ Status run_import(Session& session, const UploadArguments& arguments) {
       {.command = "import",
        .container = arguments.container,
        .creates_container = true,
+       .takes_over = true,
        .input_fingerprint = manifest.checksum,
        .write_share = [&](const auto& container, auto ranks, const auto& share) {
          return replace_contents(ranks, container, manifest.plan, *reader, share);
@@ -137,6 +138,10 @@ Status run_get_files(Session& session, const DownloadArguments& arguments) {
   return {};
 }
 
+void add_force_flag(CLI::App& parser, WriteArguments& arguments) {
+  parser.add_flag("--force", arguments.force, "Also take over from a job that is alive");
+}
+
 void add_directory(CLI::App& parser, std::string& directory, const std::string& description) {
   parser.add_option("directory", directory, description)
       ->required()
@@ -170,8 +175,10 @@ void add_archive_commands(CommandTable& table) {
   CLI::App& root = table.get_root();
   add_arguments(table.add_json_command(
       root, "export", "Write a snapshot as a Zarr version 3 directory", run_export));
-  add_arguments(table.add_json_command(
-      root, "import", "Commit an epoch that equals an exported directory", run_import));
+  const auto import_command = table.add_json_command(
+      root, "import", "Commit an epoch that equals an exported directory", run_import);
+  add_arguments(import_command);
+  add_force_flag(import_command.parser, import_command.options.write);
   add_file_arguments(table.add_json_command(
       root, "put-files", "Commit a directory tree as a new epoch", run_put_files));
   add_file_arguments(table.add_json_command(
@@ -183,7 +190,7 @@ void add_archive_commands(CommandTable& table) {
   add_snapshot_selector(parser, arguments.source);
   parser.get_option("--epoch")->description("A retained epoch");
   parser.add_option("--target", arguments.target, "Clone into this container instead");
-  parser.add_flag("--force", arguments.write.force, "Also take over from a job that is alive");
+  add_force_flag(parser, arguments.write);
   add_write_options(parser, arguments.write);
 }
 

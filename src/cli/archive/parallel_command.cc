@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "protocol/data/catalog.h"
+#include "runtime/process_limits.h"
 
 namespace epochstore::cli {
 namespace {
@@ -27,13 +28,12 @@ struct Join {
   EpochOptions options;
 };
 
-// With the explicit base, the epoch aborts if another one commits first, which the replacement of
-// the container's contents would not have seen.
-Join make_join(EpochNumber epoch, std::string run_id, EpochNumber base_epoch,
-               uint64_t owner_generation) {
+// An independent epoch of the owner counts as a full checkpoint, so a launch after a data loss
+// restarts from it. `owner_generation` is 0 without a takeover.
+Join make_join(EpochNumber epoch, std::string run_id, uint64_t owner_generation) {
   return {epoch,
           {.run_id = std::move(run_id),
-           .base_epoch = base_epoch,
+           .independent = true,
            .owner_generation = owner_generation,
            .yields_to_active_run = true}};
 }
@@ -53,28 +53,26 @@ Status check_no_live_writer(const Container& container, const wire::ContainerInf
       info.next_epoch(),
       {.run_id = name.prefix + "probe", .independent = true, .yields_to_active_run = true});
   RETURN_IF_ERROR(probe);
-  return probe->abort("a rollback checked that the last run has ended");
+  return probe->abort("this epoch only checked that the last run has ended");
 }
 
 Result<Join> choose_epoch(Session& session, const Container& container, const RunName& name,
                           const SharedWrite& write, bool force) {
   const auto info = session.get_container(write.container);
   RETURN_IF_ERROR(info);
-  if (write.takes_over) {
-    if (!force) RETURN_IF_ERROR(add_remedy(check_no_live_writer(container, *info, name), write));
-    auto takeover = container.take_over({name.get_run_id(), force});
-    RETURN_IF_ERROR(takeover);
-    RETURN_IF_ERROR(takeover->snapshot.release());
-    return make_join(takeover->next_epoch, name.get_run_id(), takeover->snapshot.get_epoch(),
-                     takeover->owner_generation);
+  // The process that opened an epoch may have exited while the job's other ranks still write.
+  if (!info->open_epochs().empty() && !force &&
+      !(write.takes_over && info->active_run().is_owner())) {
+    return add_remedy(
+        make_error(ErrorCode::kConflict, "another writer has epoch {} open", info->open_epochs(0)),
+        write);
   }
-  if (!info->open_epochs().empty()) {
-    return make_error(ErrorCode::kConflict,
-                      "another writer has epoch {} open: wait for it, or run `epochstore epoch "
-                      "abort`",
-                      info->open_epochs(0));
-  }
-  return make_join(info->next_epoch(), name.get_run_id(), info->highest_committed_epoch(), 0);
+  if (!write.takes_over) return make_join(info->next_epoch(), name.get_run_id(), 0);
+  if (!force) RETURN_IF_ERROR(add_remedy(check_no_live_writer(container, *info, name), write));
+  auto takeover = container.take_over({name.get_run_id(), force});
+  RETURN_IF_ERROR(takeover);
+  RETURN_IF_ERROR(takeover->snapshot.release());
+  return make_join(takeover->next_epoch, name.get_run_id(), takeover->owner_generation);
 }
 
 Result<Join> wait_for_first_rank(Session& session, const std::string& container,
@@ -98,7 +96,7 @@ Result<Join> wait_for_first_rank(Session& session, const std::string& container,
       if (epoch.state() != wire::EpochInfo::OPEN) continue;
       const auto info = session.get_container(container);
       RETURN_IF_ERROR(info);
-      return make_join(epoch.epoch(), epoch.run_id(), info->highest_committed_epoch(),
+      return make_join(epoch.epoch(), epoch.run_id(),
                        info->active_run().is_owner() ? info->owner_generation() : 0);
     }
     std::this_thread::sleep_for(delay);
@@ -177,6 +175,8 @@ Result<client::WorkShare> prepare_share(client::WorkShare share, ProgressBar& pr
     return make_error(ErrorCode::kInvalidArgument, "--rank {} must be below --rank-count {}",
                       share.rank, share.rank_count);
   }
+  // Each task allocates several MiB, whose page faults would cost more than the copy.
+  retain_freed_memory(32 << 20);
   share.report_progress = [&progress](uint64_t completed_count, uint64_t task_count) {
     progress.show_progress(static_cast<double>(completed_count), static_cast<double>(task_count));
     return check_interrupt();

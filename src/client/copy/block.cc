@@ -190,6 +190,9 @@ Status Block::write_masked_elements(ArrayWriter& writer) const {
     values.clear();
     return status;
   };
+  const auto is_written = [&](uint64_t index) {
+    return (static_cast<uint8_t>(unwritten_mask[index / 8]) >> index % 8 & 1) == 0;
+  };
   const uint64_t row_length = box_.count.empty() ? 1 : box_.count.back();
   for (uint64_t row_start = 0; row_start < element_count_; row_start += row_length) {
     uint64_t array_index = 0;
@@ -201,12 +204,13 @@ Status Block::write_masked_elements(ArrayWriter& writer) const {
       array_index = array_index * spec_->shape[dimension] + box_.start[dimension] + offset;
       block_index = block_index * (*block_shape_)[dimension] + offset;
     }
-    for (uint64_t column = 0; column < row_length; ++column, ++block_index) {
-      if ((static_cast<uint8_t>(unwritten_mask[block_index / 8]) >> block_index % 8 & 1) != 0) {
-        continue;
+    for (uint64_t start = 0, end = 0; start < row_length; start = std::max(end, start + 1)) {
+      const uint64_t max_end = std::min(row_length, start + kMaxIndexListSize - indexes.size());
+      for (end = start; end < max_end && is_written(block_index + end); ++end) {
+        indexes.push_back(array_index + end);
       }
-      indexes.push_back(array_index + column);
-      values.append(&elements[block_index * spec_->element_bytes], spec_->element_bytes);
+      values.append(&elements[(block_index + start) * spec_->element_bytes],
+                    (end - start) * spec_->element_bytes);
       if (indexes.size() == kMaxIndexListSize) RETURN_IF_ERROR(flush_elements());
     }
   }

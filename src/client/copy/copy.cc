@@ -46,6 +46,12 @@ Status copy_part(Epoch& rank, const CopyTask& task, const ObjectInfo* previous,
       (task.part_index == 0 || previous->array != object.array)) {
     RETURN_IF_ERROR(rank.delete_object(object.name));
   }
+  // After the loss of a catalog group, a name that is not listed may still have had data, and its
+  // unwritten parts would read as lost. For such a name, open_array() always fails.
+  if (previous == nullptr && is_first_use &&
+      rank.open_array(object.name).status().code() == ErrorCode::kDataLost) {
+    RETURN_IF_ERROR(rank.delete_object(object.name));
+  }
   if (object.array) {
     auto writer = rank.require_array(object.name, *object.array);
     RETURN_IF_ERROR(writer);
