@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
-from harness import REPOSITORY, run_command
+from harness import EXECUTABLE, REPOSITORY, run_command
 from numpy.testing import assert_array_equal
 
 
@@ -33,7 +33,16 @@ def test_guides(client, install_prefix, output_directory):
     rank_by_row = np.repeat([0, 1, 2], 20)
     assert_array_equal(container.acquire_snapshot().open_array("salinity")[:, 0], 35 + rank_by_row)
 
-    run_command(sys.executable, "-c", read_examples("analysts.md", "python"), cwd=output_directory)
+    environment["PATH"] = f"{EXECUTABLE.parent}{os.pathsep}{os.environ['PATH']}"
+    options = {"cwd": output_directory, "env": environment}
+    listing = run_command("bash", "-ec", read_examples("analysts.md", "sh"), **options)
+    assert "temperature" in listing
+    # The analyst has no cluster key.
+    environment["EPOCHSTORE_CONFIG"] = config_path = str(output_directory / "ocean.toml")
+    issue_options = ["--access", "read-only", "--label", "alice", "--output", config_path]
+    run_command(EXECUTABLE, "credential", "issue", "ocean", *issue_options)
+    run_command(sys.executable, "-c", read_examples("analysts.md", "python"), **options)
     with client.open_container("results").acquire_snapshot() as snapshot:
-        assert snapshot.epoch == 2
+        assert snapshot.epoch == 3
         assert_array_equal(snapshot.open_array("zonal_mean")[:], rank_by_row)
+        assert_array_equal(snapshot.open_array("anomaly")[:, 0], rank_by_row - 1)

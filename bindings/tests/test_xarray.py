@@ -1,7 +1,9 @@
 """The xarray back end, Dask, and NetCDF import and export."""
 
 import copy
+import math
 import pickle
+import tracemalloc
 from pathlib import Path
 
 import distributed
@@ -9,7 +11,7 @@ import numpy as np
 import pytest
 import xarray
 from harness import list_pins
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 from xarray.testing import assert_identical
 
@@ -151,6 +153,121 @@ def test_levitus_climatology_round_trip(container, output_directory, monkeypatch
     )
 
 
-def test_engine_refuses_a_container(container):
+def test_container_opens_by_name_and_is_pinned_until_close(client, container):
+    for value in 1, 2:
+        write_dataset(container, xarray.Dataset({"field": ("x", [value])}))
+    container.create_named_snapshot("first", 1)
+    named_snapshots = list_pins(container)
+    for source, options, expected in [
+        (container.name, {}, 2),
+        (container.name, {"epoch": 1, "config_path": client.config_path}, 1),
+        (container, {"snapshot_name": "first", "time_to_live": 600}, 1),
+    ]:
+        with xarray.open_dataset(source, engine="epochstore", **options) as dataset:
+            pickle.loads(pickle.dumps(dataset)).close()
+            assert len(list_pins(container)) == len(named_snapshots) + 1
+            assert dataset.load()["field"].item() == dataset.encoding["epoch"] == expected
+            assert dataset.encoding["source"] == container.name
+        assert [entry["name"] for entry in list_pins(container)] == ["first"]
+        assert_identical(pickle.loads(pickle.dumps(dataset)), dataset)
+
+
+def test_failed_open_leaves_no_pin(container):
+    write_dataset(container, xarray.Dataset({"time": ("time", [1], {"units": "days since never"})}))
+    with pytest.raises(ValueError, match="never") as failure:
+        xarray.open_dataset(container.name, engine="epochstore")
+    assert list_pins(container) == [], failure
+    with pytest.raises(epochstore.NotFoundError, match="absent"):
+        xarray.open_dataset("absent", engine="epochstore")
     with pytest.raises(epochstore.InvalidArgumentError, match="expected a Snapshot"):
-        xarray.open_dataset(container, engine="epochstore")
+        xarray.open_dataset(Path(container.name), engine="epochstore")
+    with pytest.raises(epochstore.InvalidArgumentError, match="epoch is 1"):
+        open_dataset(container, epoch=1)
+
+
+@pytest.mark.parametrize("opens_by_name", [False, True])
+def test_dask_distinguishes_epochs_of_one_container(container, opens_by_name):
+    source = container.name if opens_by_name else container
+    datasets = []
+    for value in 1, 5:
+        write_dataset(container, xarray.Dataset({"field": ("x", [value])}, {"x": [0]}))
+        datasets.append(xarray.open_dataset(source, engine="epochstore", chunks={}))
+    assert (datasets[1] - datasets[0])["field"].values.tolist() == [4]
+
+
+def test_pointwise_indexing_matches_xarray(container):
+    expected = xarray.DataArray(np.arange(360).reshape(3, 4, 5, 6), dims=[*"tzyx"], name="field")
+    write_dataset(container, expected.to_dataset())
+    stored = open_dataset(container, cache=False)["field"]
+
+    def make_indexer(length):
+        integers = st.integers(-length, length - 1)
+        vectors = st.lists(integers, min_size=2, max_size=2)
+        matrices = st.lists(vectors, min_size=2, max_size=2)
+        return st.one_of(
+            integers,
+            st.slices(length).filter(lambda item: range(length)[item]),
+            st.builds(xarray.Variable, st.sampled_from("ab"), vectors),
+            st.builds(xarray.Variable, st.permutations("ab"), matrices),
+        )
+
+    @settings(max_examples=300)
+    @given(st.tuples(*map(make_indexer, expected.shape)), st.permutations(expected.dims))
+    def check_indexing(index, order):
+        indexers = dict(zip(expected.dims, index, strict=True))
+        assert_identical(stored[index].T, expected[index].T)
+        # xarray cannot select a scalar from a lazily transposed array of any back end.
+        if expected[index].ndim > 0:
+            actual = stored.transpose(*order)[indexers]
+            assert_identical(actual, expected.transpose(*order)[indexers])
+
+    check_indexing()
+
+
+def test_pointwise_indexing_needs_no_outer_product(container):
+    shape = (50, 3600, 7200)
+    indexes = tuple(np.random.default_rng(length).integers(0, length, 500) for length in shape)
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("field", shape)[indexes] = np.arange(500)
+    stored = open_dataset(container)["field"]
+    tracemalloc.start()
+    try:
+        values = stored[tuple(xarray.Variable("point", index) for index in indexes)].values
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    np.testing.assert_array_equal(values, np.arange(500))
+    assert peak_bytes < 10 << 20
+
+
+def test_dask_chunks_merge_stored_chunks(container):
+    shapes = {"ocean": (50, 3600, 7200), "series": (10**9,), "small": (30, 40), "empty": (0, 5)}
+    with container.open_epoch(1) as epoch:
+        arrays = {name: epoch.require_array(name, shape) for name, shape in shapes.items()}
+    dataset = open_dataset(container, chunks={})
+    assert dataset["small"].data.npartitions == dataset["empty"].data.npartitions == 1
+    for name in "ocean", "series":
+        data = dataset[name].data
+        assert 16 << 20 <= 8 * math.prod(data.chunksize) <= 32 << 20
+        for lengths, stored_length in zip(data.chunks, arrays[name].chunk_shape, strict=True):
+            assert all(length % stored_length == 0 for length in lengths[:-1])
+
+
+def test_object_array_of_numbers_is_exact_or_refused(container):
+    def write_objects(*items):
+        write_dataset(container, xarray.Dataset({"field": ("x", np.array(items, object))}))
+        return open_dataset(container)["field"].values
+
+    assert write_objects(2**62 + 1, 3).tolist() == [2**62 + 1, 3]
+    np.testing.assert_array_equal(write_objects(1, None, 2.5), [1, np.nan, 2.5])
+    for items in (2**62 + 1, 0.5), (np.int64(2**62 + 1), None), (2**70,):
+        with pytest.raises(epochstore.InvalidArgumentError, match="'field'.*no numeric dtype"):
+            write_objects(*items)
+
+
+def test_multiindex_is_refused_with_advice(container):
+    dataset = make_dataset()[["temperature"]].stack(point=["y", "x"])
+    with pytest.raises(epochstore.InvalidArgumentError, match=r"reset_index\('point'\)"):
+        write_dataset(container, dataset)
+    write_dataset(container, dataset.reset_index("point"))
+    assert_identical(open_dataset(container), dataset.reset_index("point"))

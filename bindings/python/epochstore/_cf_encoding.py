@@ -29,6 +29,11 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
     """Raises InvalidArgumentError for a changed value; a Dask array does so when computed."""
     for name in dataset.variables:
         check_name(f"variable {name!r}", name)
+    for name in dataset.sizes.keys() & dataset.xindexes.keys():
+        if isinstance(dataset.xindexes[name], xarray.indexes.PandasMultiIndex):
+            raise InvalidArgumentError(
+                f"variable {name!r} is a MultiIndex; convert it with reset_index({name!r})"
+            )
     variables, attributes = conventions.encode_dataset_coordinates(dataset)
     schema = Schema(attributes=dict(dataset.attrs))
     bounds_parents = {
@@ -63,7 +68,12 @@ def _is_time(variable: xarray.Variable) -> bool:
 
 def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> Variable:
     if variable.dtype.kind in "OSTU" and not _is_time(variable):
-        return _encode_strings(name, variable)
+        if variable.dtype.kind == "O":
+            variable = variable.compute()
+        numbers = _convert_number_objects(name, variable)
+        if numbers is None:
+            return _encode_strings(name, variable)
+        variable = variable.copy(data=numbers)
     if not isinstance(variable.dtype, np.dtype):
         raise InvalidArgumentError(
             f"variable {name!r} has dtype {variable.dtype}; expected a NumPy dtype"
@@ -114,6 +124,25 @@ def _remove_value_encoding(variable: xarray.Variable) -> xarray.Variable:
     return result
 
 
+def _convert_number_objects(name: str, variable: xarray.Variable) -> NDArray[Any] | None:
+    """Returns None unless `variable` is an object array of numbers. None becomes NaN."""
+    if variable.dtype.kind != "O":
+        return None
+    is_valid = variable.notnull().values
+    items = variable.values[is_valid]
+    number_types = (int, float, complex, np.integer, np.inexact, np.bool_)
+    if items.size == 0 or not all(isinstance(item, number_types) for item in items):
+        return None
+    numbers = np.array(np.where(is_valid, variable.values, np.nan).tolist())
+    # Unlike NumPy, Python compares an integer with a floating-point number exactly.
+    expected = [item.item() if isinstance(item, np.generic) else item for item in items]
+    if numbers.dtype.kind not in "biufc" or numbers[is_valid].tolist() != expected:
+        raise InvalidArgumentError(
+            f"variable {name!r} has dtype object, and no numeric dtype represents all of its values"
+        )
+    return numbers
+
+
 def _encode_strings(name: str, variable: xarray.Variable) -> Variable:
     """Converts text to fixed-width UTF-8, which xarray decodes by the `_Encoding` attribute.
 
@@ -135,7 +164,7 @@ def _encode_strings(name: str, variable: xarray.Variable) -> Variable:
         attributes["_Encoding"] = "utf-8"
     elif not all(isinstance(item, bytes) for item in items):
         raise InvalidArgumentError(
-            f"{subject} has dtype {variable.dtype}; expected only str or only bytes values"
+            f"{subject} has dtype {variable.dtype}; expected only str, only bytes or only numbers"
         )
     if any(item.endswith(b"\0") for item in items):
         raise InvalidArgumentError(f"a value of {subject} ends with NUL, which is the padding byte")

@@ -1,8 +1,8 @@
 """Writes a Schema into an epoch, either completely or not at all."""
 
 import math
-from collections.abc import Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, TypeAlias
 
 from . import _core
 from ._conversion import check_limit, check_name, encode_attribute, encode_dtype
@@ -12,19 +12,47 @@ from .writer import ArrayWriter, Epoch
 # The number of slabs' worth of Dask blocks that is fetched from other processes at once.
 _DASK_BATCH_SLAB_COUNT = 8
 
+# A declared array, and the Dask array of its values.
+DaskWrite: TypeAlias = tuple[ArrayWriter, Any]
 
-def write_schema(epoch: Epoch, schema: Schema, slab_bytes: int) -> None:
-    """Invalid metadata is refused before the first update. A later failure aborts the epoch."""
+
+def write_schema(
+    epoch: Epoch,
+    schema: Schema,
+    slab_bytes: int,
+    write_dask_arrays: Callable[[list[DaskWrite]], None] | None = None,
+) -> None:
+    """Invalid metadata is refused before the first update. A later failure aborts the epoch.
+
+    `write_dask_arrays` is called last. By default, this process writes all blocks.
+    """
     _check_schema(schema)
     with epoch._abort_on_failure("writing a dataset"):
+        dask_writes = []
         for name, variable in schema.variables.items():
-            _write_variable(epoch, name, variable, slab_bytes)
+            array, data = _declare_variable(epoch, name, variable), variable.data
+            if hasattr(data, "dask"):
+                dask_writes.append((array, data))
+                continue
+            for slab in list_slabs(data.shape, data.dtype.itemsize, slab_bytes):
+                array[slab] = data[slab]
         for name, source in schema.key_value_objects.items():
             epoch.delete_object(name)
             writer = epoch.require_key_value(name)
             writer.attrs.update(source.attributes)
             writer.update(source.pairs)
         epoch.attrs.update(schema.encode_attributes())
+        if write_dask_arrays:
+            write_dask_arrays(dask_writes)
+        elif dask_writes:
+            _write_dask_arrays(dask_writes, slab_bytes * _DASK_BATCH_SLAB_COUNT)
+
+
+def replace_array(epoch: Epoch, name: str, **spec: Any) -> ArrayWriter:
+    """`spec` holds the arguments of require_array()."""
+    # Deletion also removes attributes such as scale_factor, which would change the new values.
+    epoch.delete_object(name)
+    return epoch.require_array(name, **spec)
 
 
 def _check_schema(schema: Schema) -> None:
@@ -48,39 +76,37 @@ def _check_attributes(object_name: str, attributes: Mapping[str, Any]) -> None:
         encode_attribute(object_name, name, value)
 
 
-def _write_variable(epoch: Epoch, name: str, variable: Variable, slab_bytes: int) -> None:
-    data = variable.data
-    # Deletion also removes attributes such as scale_factor, which would change the new values.
-    epoch.delete_object(name)
-    array = epoch.require_array(
+def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWriter:
+    array = replace_array(
+        epoch,
         name,
-        data.shape,
-        data.dtype,
+        shape=variable.data.shape,
+        dtype=variable.data.dtype,
         fill_value=variable.find_missing_value(),
         dimension_names=variable.dimensions,
     )
     epoch._dataset_dimensions.update(variable.dimensions)
     array.attrs.update(variable.encode_attributes())
-    if hasattr(data, "dask"):
-        _write_dask_array(array, data, slab_bytes * _DASK_BATCH_SLAB_COUNT)
-        return
-    for slab in list_slabs(data.shape, data.dtype.itemsize, slab_bytes):
-        array[slab] = data[slab]
+    return array
 
 
-def _write_dask_array(array: ArrayWriter, data: Any, batch_bytes: int) -> None:
+def _write_dask_arrays(writes: list[DaskWrite], batch_bytes: int) -> None:
+    import dask.array
     import dask.base
     import dask.local
     import dask.threaded
 
-    if dask.base.get_scheduler(collections=[data]) in (dask.threaded.get, dask.local.get_sync):
-        data.store(array, lock=False)
+    arrays, sources = zip(*writes, strict=True)
+    if dask.base.get_scheduler(collections=sources) in (dask.threaded.get, dask.local.get_sync):
+        # One graph computes the tasks that several variables share only once.
+        dask.array.store(sources, arrays, lock=False)
         return
     # The epoch belongs to this process, so other processes return the blocks that they compute.
-    for batch in _list_block_batches(data, batch_bytes):
-        slabs, blocks = zip(*batch, strict=True)
-        for slab, values in zip(slabs, dask.base.compute(*blocks), strict=True):
-            array[slab] = values
+    for array, data in writes:
+        for batch in _list_block_batches(data, batch_bytes):
+            slabs, blocks = zip(*batch, strict=True)
+            for slab, values in zip(slabs, dask.base.compute(*blocks), strict=True):
+                array[slab] = values
 
 
 def _list_block_batches(data: Any, batch_bytes: int) -> Iterator[list[tuple[Slab, Any]]]:

@@ -10,28 +10,67 @@ import os
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
+from typing import Any, overload
 
 import xarray
 
 from ._cf_encoding import encode_dataset
-from ._schema import read_snapshot_schema
+from ._schema import Schema, read_snapshot_schema
 from ._schema_writer import write_schema
+from .client import Container
 from .errors import InvalidArgumentError
 from .reader import Snapshot
-from .writer import Epoch
+from .writer import CommitResult, Epoch
 
 # The most data of a streamed variable that is in memory at once.
 _SLAB_BYTES = 64 << 20
 
 
-def write_dataset(epoch: Epoch, dataset: xarray.Dataset) -> None:
+@overload
+def write_dataset(epoch: Epoch, dataset: xarray.Dataset) -> None: ...
+@overload
+def write_dataset(container: Container, /, dataset: xarray.Dataset) -> CommitResult: ...
+def write_dataset(epoch: Epoch | Container, dataset: xarray.Dataset) -> CommitResult | None:
     """Writes the variables and attributes of `dataset`, encoded by the CF conventions.
 
     Each variable replaces the object of its name. Other objects and container attributes stay.
     Floating-point values are rounded to the precision that a variable's `encoding` declares (a
     `scale_factor` or a narrower floating-point `dtype`); any other change of a value is refused.
+
+    Given a Container instead of an Epoch, the call commits the container's next epoch, and the
+    workers of an active `distributed.Client` write the blocks that they compute.
     """
-    write_schema(epoch, encode_dataset(dataset, _SLAB_BYTES), _SLAB_BYTES)
+    if not isinstance(epoch, Epoch | Container):
+        raise TypeError(f"write_dataset() received {epoch!r}; expected an Epoch or a Container")
+    if not isinstance(dataset, xarray.Dataset):
+        raise TypeError(f"dataset has type {type(dataset).__name__}; expected an xarray.Dataset")
+    schema = encode_dataset(dataset, _SLAB_BYTES)
+    if isinstance(epoch, Container):
+        return _commit_schema(epoch, schema)
+    write_schema(epoch, schema, _SLAB_BYTES)
+    return None
+
+
+def _commit_schema(container: Container, schema: Schema) -> CommitResult:
+    if dask_client := _find_dask_client(schema):
+        from ._distributed_writer import commit_from_workers
+
+        return commit_from_workers(container, schema, _SLAB_BYTES, dask_client)
+    with container.open_epoch(container.get_next_epoch()) as epoch:
+        write_schema(epoch, schema, _SLAB_BYTES)
+        return epoch.commit()
+
+
+def _find_dask_client(schema: Schema) -> Any:
+    """Returns the distributed.Client that would compute the variables, or None."""
+    sources = [item.data for item in schema.variables.values() if hasattr(item.data, "dask")]
+    if not sources:
+        return None
+    import dask.base
+
+    # Of Dask's schedulers, only that of a distributed.Client is a bound method.
+    owner = getattr(dask.base.get_scheduler(collections=sources), "__self__", None)
+    return owner if hasattr(owner, "run_on_scheduler") else None
 
 
 def import_netcdf(epoch: Epoch, path: str | os.PathLike[str]) -> None:

@@ -1,5 +1,10 @@
-"""The back end behind `xarray.open_dataset(snapshot, engine="epochstore")`."""
+"""The back end behind `xarray.open_dataset(source, engine="epochstore")`."""
 
+import asyncio
+import contextlib
+import math
+import os
+import uuid
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -16,8 +21,13 @@ from xarray.core import indexing
 from ._casting import cast_values
 from ._dimensions import make_unique_name
 from ._schema import Schema, Variable, read_snapshot_schema
+from ._vectorized_read import read_vectorized
+from .client import Container, connect
 from .errors import InvalidArgumentError
 from .reader import ArrayReader, Snapshot
+
+# The largest default Dask chunk. A task per stored chunk (at most 4 MiB) costs more than its read.
+_DASK_CHUNK_BYTES = 32 << 20
 
 
 class _LazyArray(BackendArray):
@@ -32,36 +42,61 @@ class _LazyArray(BackendArray):
         self._masked_integers = [item for value in missing_values for item in np.ravel(value)]
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        # xarray cannot decompose an empty slice with a negative step.
-        items = tuple(
-            slice(0) if isinstance(item, slice) and not range(length)[item] else item
-            for item, length in zip(key.tuple, self.shape, strict=True)
-        )
-        key = type(key)(items)
-        support = indexing.IndexingSupport.OUTER
-        values = indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
+        values = self._read_selection(key)
         if self._masked_integers:
             subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
             is_valid = np.isin(values, self._masked_integers, invert=True)
             cast_values(subject, values[is_valid], np.dtype("float64"))
         return values
 
-    def _read_outer(self, key: tuple[Any, ...]) -> Any:
-        """Each array in `key` indexes its own axis; NumPy would broadcast them together."""
-        items = [item if np.ndim(item) or isinstance(item, slice) else [item] for item in key]
-        array_axes = [axis for axis, item in enumerate(key) if np.ndim(item)]
-        if not array_axes:
-            return self._reader[(*key, ...)]
-        # NumPy keeps the axes in order only if the index arrays are adjacent.
-        span = range(array_axes[0], array_axes[-1] + 1)
-        for axis, item in enumerate(key):
-            if axis in span and isinstance(item, slice):
-                items[axis] = np.arange(*item.indices(self.shape[axis]))
-            elif axis not in span and not isinstance(item, slice):
-                items[axis] = slice(item, item + 1 or None)
-        items[span.start : span.stop] = np.ix_(*items[span.start : span.stop])
-        integer_axes = [i for i, item in enumerate(key) if isinstance(item, int | np.integer)]
-        return self._reader[tuple(items)].squeeze(tuple(integer_axes))
+    async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
+        return await asyncio.to_thread(self.__getitem__, key)
+
+    def _read_selection(self, key: indexing.ExplicitIndexer) -> Any:
+        items = key.tuple
+        if not any(np.ndim(item) for item in items):
+            return self._reader[(*items, ...)]
+        if isinstance(key, indexing.VectorizedIndexer):
+            return read_vectorized(self._reader, items)
+        indexes = [
+            np.arange(*item.indices(length)) if isinstance(item, slice) else np.ravel(item)
+            for item, length in zip(items, self.shape, strict=True)
+        ]
+        integer_axes = [i for i, item in enumerate(items) if isinstance(item, int | np.integer)]
+        return read_vectorized(self._reader, np.ix_(*indexes)).squeeze(tuple(integer_axes))
+
+
+class _SnapshotVariable(xarray.Variable):
+    """A variable whose Dask keys differ from those of every other open_dataset() call.
+
+    xarray derives the keys from the arguments of that call. A container's name does not identify
+    an epoch, so Dask would otherwise substitute the blocks of one epoch for those of another.
+    """
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **options: Any) -> Any:
+        array_options = options.get("from_array_kwargs") or {}
+        if name := array_options.get("name"):
+            options["from_array_kwargs"] = array_options | {"name": f"{name}-{uuid.uuid4().hex}"}
+        return self.to_base_variable().chunk(*arguments, **options)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return xarray.Variable, (self.dims, self._data, self.attrs, self.encoding, True)
+
+
+class _PinReleaser:
+    """A dataset's close function. An unpickled copy neither releases nor needs the snapshot."""
+
+    def __init__(self, snapshot: Snapshot | None = None) -> None:
+        self._snapshot = snapshot
+
+    def __call__(self) -> None:
+        if self._snapshot is not None:
+            self._snapshot.release()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _PinReleaser, ()
 
 
 class _SchemaStore(AbstractDataStore):
@@ -94,10 +129,22 @@ class _SchemaStore(AbstractDataStore):
         return {"unlimited_dims": {name for name in names if layouts[name]["is_unlimited"]}}
 
 
+def _choose_dask_chunk_shape(reader: ArrayReader) -> list[int]:
+    """Merges stored chunks up to _DASK_CHUNK_BYTES, along the last dimensions first."""
+    lengths = [max(length, 1) for length in reader.shape]
+    shape = list(map(min, reader.chunk_shape, lengths))
+    for axis in reversed(range(reader.ndim)):
+        max_factor = max(1, _DASK_CHUNK_BYTES // (math.prod(shape) * reader.dtype.itemsize))
+        stored_count = math.ceil(lengths[axis] / shape[axis])
+        factor = math.ceil(stored_count / math.ceil(stored_count / max_factor))
+        shape[axis] = min(shape[axis] * factor, lengths[axis])
+    return shape
+
+
 def _open_variable(variable: Variable, array: _LazyArray, dimensions: list[str]) -> xarray.Variable:
     reader, attributes = variable.data, variable.attributes
     encoding: dict[str, Any] = {
-        "preferred_chunks": dict(zip(dimensions, reader.chunk_shape, strict=True))
+        "preferred_chunks": dict(zip(dimensions, _choose_dask_chunk_shape(reader), strict=True))
     }
     if reader.dtype.kind in "fc":
         # xarray compares by value, and 1e20 in float64 differs from 1e20 in float32.
@@ -111,12 +158,16 @@ def _open_variable(variable: Variable, array: _LazyArray, dimensions: list[str])
 
 
 class EpochStoreBackendEntrypoint(BackendEntrypoint):
-    """Opens the arrays of a snapshot lazily. Closing the dataset does not release the snapshot."""
+    """Opens the arrays of a Snapshot, a Container, or the container of a given name, lazily.
+
+    For a container, the dataset pins an epoch until it is closed. `epoch`, `snapshot_name` and
+    `time_to_live` are passed to acquire_snapshot(), and `config_path` to connect().
+    """
 
     description = "Open a snapshot of an EpochStore container"
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
-        return isinstance(filename_or_obj, Snapshot)
+        return isinstance(filename_or_obj, Snapshot | Container)
 
     def open_dataset(
         self,
@@ -129,35 +180,77 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
         decode_coords: bool = True,
         use_cftime: bool | None = None,
         decode_timedelta: bool | None = None,
+        epoch: int | None = None,
+        snapshot_name: str | None = None,
+        time_to_live: float | None = None,
+        config_path: str | os.PathLike[str] | None = None,
     ) -> xarray.Dataset:
-        if not isinstance(filename_or_obj, Snapshot):
+        source = filename_or_obj
+        if isinstance(source, str):
+            source = connect(config_path).open_container(source)
+        elif isinstance(source, Container | Snapshot):
+            _refuse_options(source, config_path=config_path)
+        else:
             raise InvalidArgumentError(
-                f"the epochstore engine received {filename_or_obj!r}; expected a Snapshot"
+                f"the epochstore engine received {source!r}; "
+                "expected a Snapshot, a Container, or a container name as str"
             )
-        schema = read_snapshot_schema(filename_or_obj, drop_variables, include_key_values=False)
-        should_concatenate = {
-            name: concat_characters is not False and not variable.layout.get("is_single_bytes")
-            for name, variable in schema.variables.items()
-        }
-        if isinstance(concat_characters, Mapping):
-            should_concatenate.update(concat_characters)
-        store = _SchemaStore(schema)
-        dataset = StoreBackendEntrypoint().open_dataset(
-            store,
-            mask_and_scale=mask_and_scale,
-            decode_times=decode_times,
-            concat_characters=should_concatenate,
-            decode_coords=decode_coords,
-            use_cftime=use_cftime,
-            decode_timedelta=decode_timedelta,
-        )
-        for name, array in store.arrays.items():
-            if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
-                array.require_exact_masking(schema.variables[name].cast_missing_values().values())
-        # The store's close() refers to the snapshot, which a loaded dataset must not need.
-        dataset.set_close(_keep_snapshot)
+        with contextlib.ExitStack() as release_on_failure:
+            if isinstance(source, Snapshot):
+                _refuse_options(
+                    source, epoch=epoch, snapshot_name=snapshot_name, time_to_live=time_to_live
+                )
+                snapshot = source
+            else:
+                snapshot = release_on_failure.enter_context(
+                    source.acquire_snapshot(epoch, name=snapshot_name, time_to_live=time_to_live)
+                )
+            dataset = _decode_snapshot(
+                snapshot,
+                drop_variables,
+                concat_characters,
+                mask_and_scale=mask_and_scale,
+                decode_times=decode_times,
+                decode_coords=decode_coords,
+                use_cftime=use_cftime,
+                decode_timedelta=decode_timedelta,
+            )
+            if isinstance(source, Container):
+                # Without a source, xarray would record the container's name as a path.
+                dataset.encoding["source"] = source.name
+                for variable in dataset.variables.values():
+                    if type(variable) is xarray.Variable:
+                        variable.__class__ = _SnapshotVariable
+            dataset.set_close(_PinReleaser(None if snapshot is source else snapshot))
+            release_on_failure.pop_all()
         return dataset
 
 
-def _keep_snapshot() -> None:
-    """Closing a dataset releases nothing, but open_mfdataset() requires a close function."""
+def _refuse_options(source: Container | Snapshot, **options: object) -> None:
+    for name, value in options.items():
+        if value is not None:
+            raise InvalidArgumentError(f"{name} is {value!r}, but does not apply to {source!r}")
+
+
+def _decode_snapshot(
+    snapshot: Snapshot,
+    drop_variables: str | Iterable[str] | None,
+    concat_characters: bool | Mapping[str, bool],
+    **decoders: Any,
+) -> xarray.Dataset:
+    schema = read_snapshot_schema(snapshot, drop_variables, include_key_values=False)
+    should_concatenate = {
+        name: concat_characters is not False and not variable.layout.get("is_single_bytes")
+        for name, variable in schema.variables.items()
+    }
+    if isinstance(concat_characters, Mapping):
+        should_concatenate.update(concat_characters)
+    store = _SchemaStore(schema)
+    dataset = StoreBackendEntrypoint().open_dataset(
+        store, concat_characters=should_concatenate, **decoders
+    )
+    for name, array in store.arrays.items():
+        if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
+            array.require_exact_masking(schema.variables[name].cast_missing_values().values())
+    dataset.encoding["epoch"] = snapshot.epoch
+    return dataset
