@@ -123,31 +123,10 @@ std::vector<std::string> cast_attribute(const PlannedObject& array, const std::s
   return elements;
 }
 
-Json encode_attribute(const Attribute& attribute) {
-  if (!attribute.data_type) return attribute.bytes;
-  const DataType type = *attribute.data_type;
-  const std::string_view bytes = attribute.bytes;
-  if (type == DataType::kBytes && attribute.is_scalar) {
-    return is_utf8(bytes) ? attribute.bytes : encode_base64(bytes);
-  }
-  Json values = Json::array();
-  if (const size_t size = get_element_bytes(type); size > 0) {
-    for (size_t offset = 0; offset + size <= bytes.size(); offset += size) {
-      values.push_back(quote_non_finite(decode_element(type, bytes.substr(offset, size))));
-    }
-  } else {  // A list of strings, each terminated by NUL.
-    for (size_t start = 0, end = 0; start < bytes.size(); start = end + 1) {
-      end = std::min(bytes.find('\0', start), bytes.size());
-      values.push_back(bytes.substr(start, end - start));
-    }
-  }
-  return attribute.is_scalar && !values.empty() ? values.front() : values;
-}
-
 Json encode_attributes(const Attributes& attributes) {
   Json encoded = Json::object();
   for (const auto& [name, value] : attributes) {
-    if (!name.starts_with("_epochstore/")) encoded[name] = encode_attribute(value);
+    if (!is_reserved_attribute(name)) encoded[name] = convert_attribute_to_json(value);
   }
   return encoded;
 }
@@ -273,6 +252,27 @@ std::string format_document(const Json& document) {
 }
 
 }  // namespace
+
+Json convert_attribute_to_json(const Attribute& attribute) {
+  if (!attribute.data_type) return attribute.bytes;
+  const DataType type = *attribute.data_type;
+  const std::string_view bytes = attribute.bytes;
+  if (type == DataType::kBytes && attribute.is_scalar) {
+    return is_utf8(bytes) ? attribute.bytes : encode_base64(bytes);
+  }
+  Json values = Json::array();
+  if (const size_t size = get_element_bytes(type); size > 0) {
+    for (size_t offset = 0; offset + size <= bytes.size(); offset += size) {
+      values.push_back(quote_non_finite(decode_element(type, bytes.substr(offset, size))));
+    }
+  } else {  // A list of strings, each terminated by NUL.
+    for (size_t start = 0, end = 0; start < bytes.size(); start = end + 1) {
+      end = std::min(bytes.find('\0', start), bytes.size());
+      values.push_back(bytes.substr(start, end - start));
+    }
+  }
+  return attribute.is_scalar && !values.empty() ? values.front() : values;
+}
 
 std::string choose_placeholder(const PlannedObject& array) {
   const ArraySpec& spec = array.array.value();

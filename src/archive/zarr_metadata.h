@@ -1,6 +1,8 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "client/copy/copy_plan.h"
@@ -18,6 +20,15 @@ struct ZarrMetadata {
 };
 
 ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan);
+
+// A complex number becomes a pair, a number that is not finite "NaN", "Infinity" or "-Infinity",
+// and a byte string that is not UTF-8 its base64 encoding.
+nlohmann::json convert_attribute_to_json(const Attribute& attribute);
+
+// The Python package stores NetCDF layouts in reserved attributes, which users are not shown.
+inline bool is_reserved_attribute(std::string_view name) {
+  return name.starts_with("_epochstore/");
+}
 
 // Returns what Zarr shows for the array's unwritten elements: the value of the attribute that marks
 // missing values, or else the fill value.

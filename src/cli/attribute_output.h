@@ -12,8 +12,7 @@ namespace epochstore::cli {
 // Omits the reserved attributes in which the Python package stores NetCDF layouts.
 Result<Attributes> read_user_attributes(const Snapshot& snapshot, std::string_view object_name);
 
-// Returns a record with "name", "dtype" and "value". A complex number is a pair, and a number that
-// is not finite is the string "NaN", "Infinity" or "-Infinity".
+// Returns a record with "name", "dtype" and "value".
 Json describe_attribute(const std::string& name, const Attribute& attribute);
 
 // Returns an array of "name=value" strings for a table cell. Long values and lists are truncated.
