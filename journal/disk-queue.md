@@ -31,7 +31,8 @@ disturbed by that.
 
 `DiskQueue` divides a depth between four classes by weight. A fixed depth of one write would cost a fast drive its rate,
 so the depth follows the latency. A fair queue in front of one shared depth was not built, because a read would then wait
-for a write to complete.
+for a write to complete. The first version limited the depth to a 32nd of the memory budget, which serialized the writes
+of a small server on a disk with a long latency, so that writers skipped it.
 
 Spare files are deleted with their tails and size prediction. They expired 3 s after the last write, so checkpoints that
 are minutes apart never used them by default. Without tails they add 230 ms to a commit. This gives up two gains: that of

@@ -33,7 +33,7 @@ struct StoreContext {
   uint64_t next_segment_id = 1;
   SpaceAccount space{disk, options};
   // Segments are read and written through it.
-  DiskQueue disk_queue{runtime, disk, std::min(options.memory_bytes / 32, uint64_t{8} << 20)};
+  DiskQueue disk_queue{runtime, disk, std::min(options.memory_bytes, uint64_t{8} << 20)};
   Time earliest_punch_time = Time::min();  // Postponed when punching holes fails.
   SpaceReserve reserve{*this};
   Time last_append_time = Time::min();
