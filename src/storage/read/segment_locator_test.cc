@@ -87,10 +87,15 @@ TEST(SegmentLocatorTest, ReadsProbeOneOf1800SegmentsPerEpoch) {
   fixture.check_random_reads(1, 1000);
   for (int count = 0; count < 2; ++count) fixture.commit_chunks(1);
   fixture.store.wait_until_idle();
-  const double initial_bytes = fixture.store.get_metric("storage_written_bytes_total");
-  fixture.commit_chunks(1);
-  EXPECT_LE(fixture.check_random_reads(5, 100), 5);
-  EXPECT_LE(fixture.store.get_metric("storage_written_bytes_total") - initial_bytes, 16 << 10);
+  int snapshot_count = 0;
+  for (int count = 0; count < 4; ++count) {
+    const double initial_bytes = fixture.store.get_metric("storage_written_bytes_total");
+    fixture.commit_chunks(1);
+    EXPECT_LE(fixture.check_random_reads(5, 100), 5);
+    const double final_bytes = fixture.store.get_metric("storage_written_bytes_total");
+    if (final_bytes - initial_bytes > 16 << 10) ++snapshot_count;
+  }
+  EXPECT_LE(snapshot_count, 1) << "only a commit that fills the edit log writes a snapshot";
 
   const double initial_count = fixture.get_probe_count();
   const std::shared_ptr<View> view = fixture.store->open_view(kReplica, 2);
