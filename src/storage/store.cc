@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kScrubPartBytes = size_t{1} << 20;
 constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
 constexpr auto kReaderTimeout = std::chrono::seconds(10);
-constexpr auto kSpaceInterval = std::chrono::milliseconds(2000);
+// Until the next measurement and heartbeat, the leader refuses pins although space has been freed.
+constexpr auto kSpaceInterval = std::chrono::seconds(1);
 
 class SegmentStore final : public Store {
  public:
