@@ -79,6 +79,26 @@ TEST_F(GatewayTest, ClientBacksOffWithoutALeaderAndResumesAtOnce) {
   EXPECT_THAT(simulation_.run_task(std::move(join), 1500ms), is_ok());
 }
 
+TEST_F(GatewayTest, ClientsLeaveAPausedLeaderAtOnceAfterASlowElection) {
+  const wire::Message read = parse_text("get_container <container: 1>");
+  std::vector<std::unique_ptr<LeaderChannel>> clients(12);
+  for (auto& client : clients) {
+    client = connect_client({});
+    ASSERT_THAT(simulation_.run_task(start_call(*client, read)), is_ok());
+  }
+  simulation::SimulatedNode& other_follower = *nodes_[(leader_ + 2) % kCoordinatorCount];
+  nodes_[leader_]->pause();
+  simulation_.get_network().block_link(nodes_[follower_]->get_host(), other_follower.get_host());
+  size_t answer_count = 0;
+  for (const auto& client : clients) {
+    client->call(read, {}, [&](const Response& response) { answer_count += response.is_ok(); });
+  }
+  simulation_.run_for(1300ms);
+  simulation_.get_network().unblock_all_links();
+  simulation_.run_for(1500ms);
+  EXPECT_EQ(answer_count, clients.size());
+}
+
 TEST_F(GatewayTest, WriterTimeoutPausesOnlyWhileItsClientsLeaveASilentFollower) {
   wire::Message join = make_join(1);
   join.mutable_join_epoch()->set_writer_timeout_ms(500);

@@ -236,6 +236,11 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     wire::Message request;
     request.mutable_heartbeat();  // Only a leader answers it, and without a log entry.
     request.set_requires_leader(route == Route::kPreferLeader);
+    // A refusal of this probe would leave none open during the backoff, when an election may end.
+    if (route == Route::kAnyCoordinator && probe_count + 1 >= addresses.size()) {
+      request.set_leader_wait_ms(static_cast<uint32_t>((next_probe_time - runtime.get_time()) /
+                                                       std::chrono::milliseconds(1)));
+    }
     probe->call(std::move(request), {}, [this, index = probe_index](const Response& response) {
       const auto self = shared_from_this();
       const Status status = response.status();
