@@ -6,7 +6,7 @@ add_library(hang_disk MODULE hang_disk.c)
 target_compile_options(hang_disk PRIVATE -fno-sanitize=all)
 target_link_options(hang_disk PRIVATE -fno-sanitize=all)
 set_target_properties(hang_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-add_dependencies(epochstore-workload epochstore hang_disk)
+add_dependencies(epochstore-workload epochstore epochstore-agent hang_disk)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME history_checker

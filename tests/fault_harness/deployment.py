@@ -3,11 +3,13 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import time
 import tomllib
 from argparse import Namespace
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -213,10 +215,12 @@ class Deployment:
             "writer-processes": options.writer_processes,
             "max-value-bytes": options.max_value_bytes,
             "writer-timeout-ms": options.writer_timeout_ms,
+            "fields": options.fields,
             "pause-ms": options.pause_ms,
         }
         flags = [f"--{name}={value}" for name, value in arguments.items()]
         command = self.make_command(host, "epochstore-workload", role, *flags)
+        command = ["env", f"EPOCHSTORE_AGENT={options.agent}", *command]
         return self.start_process(Process(role, index, host, self.log_directory, command))
 
     def run_client(self, role: str) -> None:
@@ -224,6 +228,21 @@ class Deployment:
 
     def list_processes(self, *roles: str) -> list[Process]:
         return [process for process in self.processes if process.role in roles]
+
+    def list_agent_pids(self) -> list[int]:
+        """The job's agents detach from its processes, but name its config in their arguments."""
+        prefix = f"epochstore-agent\0{self.config_path}\0".encode()
+        pids = []
+        for path in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                if (path / "cmdline").read_bytes().startswith(prefix):
+                    pids.append(int(path.name))
+        return sorted(pids)
+
+    def signal_agents(self, pids: list[int], signal_number: int) -> None:
+        for pid in set(pids) & set(self.list_agent_pids()):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
 
     def check_processes(self) -> None:
         for process in self.processes:
@@ -278,4 +297,5 @@ class Deployment:
     def close(self) -> None:
         for process in self.processes:
             process.kill()
+        self.signal_agents(self.list_agent_pids(), signal.SIGKILL)
         self.network.close()

@@ -29,7 +29,7 @@ class Fault(NamedTuple):
 
     def permits_commits(self) -> bool:
         """Whether commits must continue while this fault alone lasts."""
-        if self in (*SELECTIVE_CUTS, DISJOINT_CORRUPTION):
+        if self in (*SELECTIVE_CUTS, *AGENT_FAULTS, DISJOINT_CORRUPTION):
             return True
         return self.target in (*NODE_ROLES, "host", "reader") and self.action != "cut_some_links"
 
@@ -49,6 +49,7 @@ PROCESS_FAULTS = [
     Fault("corrupt_disk", "server"),
     *(Fault("full_disk", target) for target in ("server", "cluster")),
 ]
+AGENT_FAULTS = [Fault(action, "agent") for action in ("kill", "pause")]
 RUNNING_DISK_FAULTS = [Fault(action, "server") for action in ("fail_disk", "hang_disk")]
 DISJOINT_CORRUPTION = Fault("flip_disjoint_bits", "cluster")
 # "drain" and "remove" add a replacement on the same host. "remove" first destroys the server.
@@ -76,6 +77,8 @@ class FaultInjector:
         if deployment.network.uses_namespaces:
             self.faults += NETWORK_FAULTS + MEMBERSHIP_FAULTS
             self.faults += SELECTIVE_CUTS * deployment.options.separate_coordinators
+        if deployment.options.agent == "on":
+            self.faults += AGENT_FAULTS * 4
         self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
         self.counts: Counter[str] = Counter()
         self.corrupted_servers: set[str] = set()
@@ -174,6 +177,8 @@ class FaultInjector:
         self.deployment.check_processes()
         if fault in NETWORK_FAULTS:
             return self.cut_links(fault)
+        if fault in AGENT_FAULTS:
+            return self.fail_agents(fault)
         if fault in LEADER_CUTS:
             return self.cut_leader(fault)
         if fault == DOMAIN_CUT:
@@ -212,6 +217,16 @@ class FaultInjector:
                     process.start()
 
         return repair_processes
+
+    def fail_agents(self, fault: Fault) -> Callable[[], None]:
+        """Affects about half of the agents. Their clients start new ones."""
+        pids = self.deployment.list_agent_pids()
+        generator = random.Random(self.random.random())  # The agent count varies between runs.
+        pids = generator.sample(pids, (len(pids) + 1) // 2)
+        if pids:
+            self.record_fault(fault, f"{pids=}")
+        self.deployment.signal_agents(pids, SIGNALS.get(fault.action, signal.SIGKILL))
+        return lambda: self.deployment.signal_agents(pids, signal.SIGCONT)
 
     def fail_running_disk(self, server: Process, fault: Fault) -> Callable[[], None]:
         assert server.data_directory

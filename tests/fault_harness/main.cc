@@ -22,12 +22,15 @@ Status create_container(const Client& client, const Arguments& arguments, Histor
   const std::chrono::milliseconds timeout(arguments.writer_timeout_ms);
   RETURN_IF_ERROR(client.create_container(
       arguments.container_name, {.writer_timeout = timeout, .stall_timeout = 2 * timeout}));
+  Json row_counts{{kArrayName, arguments.options.get_row_count()},
+                  {kTilesName, arguments.options.get_row_count()},
+                  {kBulkName, kBulkRowCount},
+                  {kSeriesName, 0}};
+  for (uint32_t number = 0; number < arguments.options.field_count; ++number) {
+    row_counts[make_field_name(number)] = kFieldRowCount;
+  }
   history.record_event("setup", {{"rank_count", arguments.options.rank_count},
-                                 {"row_counts",
-                                  {{kArrayName, arguments.options.get_row_count()},
-                                   {kTilesName, arguments.options.get_row_count()},
-                                   {kBulkName, kBulkRowCount},
-                                   {kSeriesName, 0}}},
+                                 {"row_counts", std::move(row_counts)},
                                  {"column_count", kColumnCount}});
   return {};
 }
@@ -70,6 +73,7 @@ int run_main(int argument_count, char** argument_values) {
   parser.add_option("--index", options.index, "Of this writer or reader, from 0");
   parser.add_option("--seed", options.seed);
   parser.add_option("--max-value-bytes", options.max_value_bytes);
+  parser.add_option("--fields", options.field_count, "Further arrays; equal in all processes");
   parser.add_option("--pause-ms", options.pause_ms, "Between epochs or rounds of reads");
   parser.add_option("--seconds", options.seconds, "0: until SIGTERM");
   parser.add_option("--writer-timeout-ms", arguments.writer_timeout_ms, "For setup");

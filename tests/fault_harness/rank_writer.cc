@@ -21,6 +21,7 @@ class RankWriter {
     RETURN_IF_ERROR(write_array());
     RETURN_IF_ERROR(write_tile());
     RETURN_IF_ERROR(write_table());
+    RETURN_IF_ERROR(write_field());
     // Rank 0 declares every object in the first committed epoch, so that readers find them all.
     if (rank_ == 0 || is_chosen(1)) RETURN_IF_ERROR(write_bulk_array());
     if (rank_ == 0 || is_chosen(2)) RETURN_IF_ERROR(write_records());
@@ -111,6 +112,21 @@ class RankWriter {
     return write_box(*array, {{first_row, rank_ % kTilesPerRow * kTileColumnCount},
                               {kTileRowCount, kTileColumnCount - (is_chosen(4) ? 1 : 0)},
                               {1, 1}});
+  }
+
+  // Every 16th rank declares all fields, so that processes have equal declarations to omit.
+  Status write_field() {
+    const uint32_t field_count = workload_.options.field_count;
+    if (field_count == 0) return {};
+    const std::string name = make_field_name(workload_.generate_below(field_count));
+    RETURN_IF_ERROR(delete_object_if(is_chosen(4), name));
+    for (uint32_t number = 0; rank_ % 16 == 0 && number < field_count; ++number) {
+      RETURN_IF_ERROR(require_array(make_field_name(number), kFieldRowCount, {}));
+    }
+    auto array = require_array(name, kFieldRowCount, {});
+    RETURN_IF_ERROR(array);
+    if (is_one_in(4)) return write_rows(*array, 0, kFieldRowCount);
+    return write_small_box(*array, /*is_punch=*/is_one_in(8));
   }
 
   // Payloads of several MiB, which later writes hide in part.

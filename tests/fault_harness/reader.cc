@@ -64,6 +64,9 @@ class SnapshotReader {
   void read_sample() {
     read_array_sample(kArrayName);
     read_array_sample(kArrayNames[1 + workload_.generate_below(kArrayNames.size() - 1)]);
+    if (const uint32_t field_count = workload_.options.field_count; field_count != 0) {
+      read_array_sample(make_field_name(workload_.generate_below(field_count)));
+    }
     std::vector<std::string> keys;
     const uint32_t rank_count = workload_.options.rank_count;
     for (size_t index = 0; index < 16; ++index) {
@@ -77,7 +80,11 @@ class SnapshotReader {
   }
 
   void read_everything() {
-    for (const std::string_view name : kArrayNames) {
+    std::vector<std::string> array_names(kArrayNames.begin(), kArrayNames.end());
+    for (uint32_t number = 0; number < workload_.options.field_count; ++number) {
+      array_names.push_back(make_field_name(number));
+    }
+    for (const std::string& name : array_names) {
       if (const auto array = open_array(name)) {
         record_elements(name, *array, Hyperslab{{0, 0}, array->get_spec().shape, {1, 1}});
       }

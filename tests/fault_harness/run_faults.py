@@ -37,6 +37,7 @@ def parse_options() -> argparse.Namespace:
         ("writer-processes", 4, "processes that host the ranks"),
         ("readers", 4, "reader processes"),
         ("max-value-bytes", 20000, "of the value that each rank writes in each epoch"),
+        ("fields", 0, "further small arrays with similar names"),
         ("pause-ms", 50, "between a writer's epochs, and between a reader's rounds"),
         ("writer-timeout-ms", 2000, "the container's writer_timeout"),
         ("max-fault-seconds", 4, "the longest duration of an episode's faults"),
@@ -49,6 +50,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--no-partitions", action="store_true", help="use no network namespaces")
     parser.add_argument(
         "--separate-coordinators", action="store_true", help="run them on hosts without servers"
+    )
+    parser.add_argument(
+        "--agent",
+        choices=["auto", "on", "off"],
+        default="auto",
+        help="the job's EPOCHSTORE_AGENT; with on, agents are also killed and paused",
     )
     options = parser.parse_args()
     options.bin_directory = options.bin_directory.resolve()

@@ -26,6 +26,7 @@ inline constexpr std::string_view kAttributesName = "attributes";
 inline constexpr std::string_view kLogName = "log";
 inline constexpr uint64_t kColumnCount = 512;    // Of every array.
 inline constexpr uint64_t kBulkRowCount = 6144;  // 24 MiB.
+inline constexpr uint64_t kFieldRowCount = 8;
 inline constexpr uint64_t kRecordCount = 5000;
 // Writers use even epochs, which leaves unused numbers below the highest committed epoch.
 inline constexpr EpochNumber kEpochStep = 2;
@@ -37,8 +38,9 @@ struct WorkloadOptions {
   uint32_t writer_process_count = 1;
   uint32_t index = 0;  // Of this writer or reader process.
   uint32_t max_value_bytes = 20'000;
-  uint32_t pause_ms = 20;  // Between epochs, or between rounds of reads.
-  uint32_t seconds = 0;    // 0: until SIGTERM.
+  uint32_t field_count = 0;  // Of small arrays with similar names, as a model has.
+  uint32_t pause_ms = 20;    // Between epochs, or between rounds of reads.
+  uint32_t seconds = 0;      // 0: until SIGTERM.
 
   uint64_t get_row_count() const { return std::max<uint64_t>(128, rank_count / 2); }
 };
@@ -83,6 +85,12 @@ inline std::string compute_value_digest(std::string_view value) {
 
 inline std::string make_key(std::string_view kind, uint64_t number) {
   return fmt::format("{}/{:07}", kind, number);
+}
+
+inline std::string make_field_name(uint64_t number) {
+  constexpr std::array kVariables{"u", "v", "w", "temp", "salt", "dtemp", "dsalt", "tke"};
+  return fmt::format("ocean/member{:03}/{}", number / kVariables.size(),
+                     kVariables[number % kVariables.size()]);
 }
 
 void run_writer(Workload& workload);
