@@ -41,6 +41,7 @@ void CatchUp::cancel_transfer(ReplicaId replica) {
 }
 
 void CatchUp::handle_tick() {
+  ++tick_count_;
   if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
   observe_seals();
   needs_ranking_ = true;
@@ -199,12 +200,13 @@ bool CatchUp::is_salvage_due(ReplicaId replica) const {
 }
 
 Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
-  const Time start_time = context_.runtime.get_time();
+  const int64_t first_tick = tick_count_;
   const Result<Salvager::Copy> copy = co_await salvager_.salvage_replica(replica);
-  const Time now = context_.runtime.get_time();
+  // Counted in ticks, so that a pause of this process is not multiplied.
+  const Duration duration = (tick_count_ - first_tick) * context_.settings.heartbeat_interval;
   jobs_.at(replica).salvage_time =
-      now +
-      std::max<Duration>(context_.settings.lag_timeout, kSalvagePauseFactor * (now - start_time));
+      context_.runtime.get_time() +
+      std::max<Duration>(context_.settings.lag_timeout, kSalvagePauseFactor * duration);
   CO_RETURN_IF_ERROR(copy);
   // The copy has the views that this server knew to be retained, so it needs no newer directive.
   wire::OpenTransferResponse transfer;

@@ -79,6 +79,7 @@ class CatchUp {
   std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.
   bool needs_ranking_ = false;
   std::map<ContainerId, ObservedSeal> lowest_seals_;
+  int64_t tick_count_ = 0;
   uint64_t transferred_bytes_ = 0;
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;

@@ -163,6 +163,32 @@ TEST_F(CatchUpTest, DamagedReplicaKeepsItsDataUntilAFullCopyReplacesIt) {
   expect_large_epoch(2, 1);
 }
 
+TEST_F(CatchUpTest, PauseDuringASalvageDoesNotPostponeTheNextOne) {
+  commit_large_epoch(1, kMembers);
+  for (const uint32_t server : kMembers) corrupt_value(server, make_value(20 + server));
+  EXPECT_EQ(read_value(2, 1, "22"), "<corruption>");
+  ASSERT_TRUE(wait_for_metric(2, "salvaged_bytes_total"));
+  get_node(2).pause();
+  simulation.run_for(kTimeout);
+  get_node(2).resume();
+  ASSERT_TRUE(wait_for_metric(2, "full_transfers_total"));
+  expect_large_epoch(2, 1);
+}
+
+TEST_F(CatchUpTest, ShortLagTimeoutDoesNotFailTransfersFromSlowDisks) {
+  commit_large_epoch(1, kMembers);
+  simulation.run_for(2s);
+  settings.lag_timeout = 20ms;
+  for (uint32_t server = 0; server < kServerCount; ++server) {
+    crash_server(server);
+    start_server(server);
+  }
+  set_disk_latency(kMembers, 250ms);
+  set_members({0, 1, 3});
+  ASSERT_TRUE(wait_for_install(3, 1));
+  expect_large_epoch(3, 1);
+}
+
 TEST_F(CatchUpTest, CommitsDuringAFullCopyDoNotRestartIt) {
   commit_large_epoch(1, kMembers);
   corrupt_value(2, make_value(25));

@@ -32,8 +32,8 @@ void PeerClient::check_timeouts() {
     auto& [server, peer] = *entry;
     const Duration silence = peer.channel->get_silence();
     const bool is_silent = silence >= context_.settings.suspect_timeout;
-    const bool has_failed = silence >= context_.settings.lag_timeout ||
-                            (is_silent && context_.cluster.is_suspected(server));
+    const bool has_failed = is_silent && (silence >= context_.settings.lag_timeout ||
+                                          context_.cluster.is_suspected(server));
     for (auto call = peer.calls.begin(); call != peer.calls.end();) {
       // A relay does not start for a suspected peer. One that started just before the suspicion
       // would otherwise cost its writer a second suspect_timeout.
