@@ -48,6 +48,17 @@ TEST_F(SpaceReserveTest, ObjectDeletionNeedsNoFreeBlock) {
   }
 }
 
+TEST_F(SpaceReserveTest, SpaceThatAnotherProgramFreesIsUsableWithinOneSecond) {
+  for (int round = 0; round < 8; ++round) {
+    store_.get_disk().get_options().capacity_bytes = store_.get_disk().get_used_bytes();
+    simulation_.run_for(2300ms);
+    ASSERT_EQ(store_->get_usage().available_bytes, 0);
+    store_.get_disk().get_options().capacity_bytes = 100 * kMebibyte;
+    simulation_.run_for(1100ms);
+    EXPECT_GT(store_->get_usage().available_bytes, 0) << round;
+  }
+}
+
 TEST_F(SpaceReserveTest, KeyDeletionUsesTheReserve) {
   fill_disk(store_, kMebibyte / 2);
   EXPECT_EQ(
