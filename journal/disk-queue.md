@@ -41,6 +41,8 @@ The parent of the commit "Schedule the disk by class" has the mechanism.
 
 `WorkSlicer` and the slices of bulk sockets stay, since they share the core and not the disk.
 
+The table measures each cause by itself. The final combination, and checkpoints with pauses, have not been measured.
+
 ## The link
 
 Repairs and transfers share the delivery window with write credit. They take what credit leaves, and at least a half
