@@ -158,6 +158,30 @@ def test_failed_agent_affects_no_pin_read_or_epoch(agent_client, container, sign
     assert agent_client.get_metrics()["network_sent_bytes_total"] < MEBIBYTE
 
 
+def test_agent_has_only_the_permissions_of_its_clients(container, output_directory, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "on")
+    clients, credential_ids = {}, {}
+    for access in ("read-write", "read-only"):
+        path = output_directory / f"{access}.toml"
+        options = ["--access", access, "--output", path, "--json"]
+        output = run_command(EXECUTABLE, "credential", "issue", container.name, *options)
+        credential_ids[access] = json.loads(output)["id"]
+        clients[access] = epochstore.connect(path)
+    writer, reader = (client.open_container(container.name) for client in clients.values())
+    with writer.open_epoch(1) as epoch:
+        epoch.require_key_value("table")["key"] = b"value"
+    table = reader.borrow_snapshot(1).open_key_value("table")
+    assert table["key"] == b"value"
+    assert get_agent_pid(clients["read-only"]) != get_agent_pid(clients["read-write"])
+    with pytest.raises(epochstore.PermissionDeniedError):
+        reader.open_epoch(2)
+
+    run_command(EXECUTABLE, "credential", "revoke", credential_ids["read-only"])
+    with pytest.raises(epochstore.PermissionDeniedError):
+        wait_until(lambda: table["key"] != b"value")
+    assert writer.borrow_snapshot(1).open_key_value("table")["key"] == b"value"
+
+
 def test_live_agent_does_not_hide_a_paused_rank(container):
     source = """
         import sys
