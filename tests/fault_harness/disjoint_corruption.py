@@ -12,10 +12,10 @@ ARCHIVE_CONTAINER = "archive"
 PIECE_BYTES = 16384  # The unit of payload checksums.
 
 
-def flip_bit(directory: Path, marker: bytes) -> bool:
+def flip_bit(directory: Path, container_id: int, marker: bytes) -> bool:
     """Flips a bit of each segment's first copy of marker, and returns whether there was one."""
     was_found = False
-    for path in directory.glob("*.segment"):
+    for path in directory.glob(f"*-{container_id}-*.segment"):
         with suppress(FileNotFoundError), path.open("r+b") as file:
             if (offset := file.read().find(marker)) >= 0:
                 os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), offset)
@@ -30,7 +30,9 @@ def create_archive(deployment: Deployment) -> int:
     return int(deployment.query_cluster("container", "show", ARCHIVE_CONTAINER)["id"])
 
 
-def corrupt_every_replica(deployment: Deployment, generator: random.Random) -> Callable[[], None]:
+def corrupt_every_replica(
+    deployment: Deployment, container_id: int, generator: random.Random
+) -> Callable[[], None]:
     """Stores a value, and damages another piece of it on each replica.
 
     Returns the check that the replicas are repaired, and that their container commits again.
@@ -48,13 +50,17 @@ def corrupt_every_replica(deployment: Deployment, generator: random.Random) -> C
     (deployment.directory / "input").write_bytes(value)
     run_command("put", ARCHIVE_CONTAINER, "table", "key", "--input", "input")
     deployment.wait_until_healthy()
-    damaged_count = 0
-    for server in deployment.list_processes("server"):
+    damaged_servers: set[int] = set()
+    # A rebalance can move a copy to a server that the first pass has already searched.
+    for server in deployment.list_processes("server") * 2:
         assert server.data_directory
-        offset = damaged_count % 3 * PIECE_BYTES
-        damaged_count += flip_bit(server.data_directory, value[offset : offset + 64])
-    if damaged_count < 3:
-        raise HarnessError(f"the value is on {damaged_count} servers; expected 3")
+        if server.index in damaged_servers:
+            continue
+        offset = len(damaged_servers) % 3 * PIECE_BYTES
+        if flip_bit(server.data_directory, container_id, value[offset : offset + 64]):
+            damaged_servers.add(server.index)
+    if len(damaged_servers) < 3:
+        raise HarnessError(f"the value is on {len(damaged_servers)} servers; expected 3")
 
     def check_repair() -> None:
         run_command("verify", ARCHIVE_CONTAINER)

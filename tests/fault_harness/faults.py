@@ -57,6 +57,7 @@ MEMBERSHIP_FAULTS = [Fault(action, "server") for action in ("add", "drain", "rem
 LEADER_CUTS = [Fault(action, "coordinator") for action in ("cut_from_servers", "cut_from_clients")]
 DOMAIN_CUT = Fault("cut_from_two_domains", "client_host")
 SELECTIVE_CUTS = [*LEADER_CUTS, DOMAIN_CUT]  # They need coordinators on hosts without servers.
+SLOW_LINK = Fault("slow_link", "host")
 SIGNALS = {"pause": signal.SIGSTOP, "terminate": signal.SIGTERM}
 NETWORK_FAULTS = [
     Fault(action, target)
@@ -77,6 +78,7 @@ class FaultInjector:
         if deployment.network.uses_namespaces:
             self.faults += NETWORK_FAULTS + MEMBERSHIP_FAULTS
             self.faults += SELECTIVE_CUTS * deployment.options.separate_coordinators
+            self.faults += [SLOW_LINK] * 4 * deployment.options.slow_links
         if deployment.options.agent == "on":
             self.faults += AGENT_FAULTS * 4
         self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
@@ -179,6 +181,11 @@ class FaultInjector:
             return self.cut_links(fault)
         if fault in AGENT_FAULTS:
             return self.fail_agents(fault)
+        if fault == SLOW_LINK:
+            host = self.random.randrange(self.deployment.options.hosts)
+            self.record_fault(fault, f"host {host}")
+            self.deployment.network.limit_inbound_rate(host, "8mbit")
+            return lambda: self.deployment.network.limit_inbound_rate(host, None)
         if fault in LEADER_CUTS:
             return self.cut_leader(fault)
         if fault == DOMAIN_CUT:
@@ -189,7 +196,9 @@ class FaultInjector:
         if fault == DISJOINT_CORRUPTION:
             self.record_fault(fault, "one value")
             self.archive_id = self.archive_id or create_archive(self.deployment)
-            self.final_checks.append(corrupt_every_replica(self.deployment, self.random))
+            self.final_checks.append(
+                corrupt_every_replica(self.deployment, self.archive_id, self.random)
+            )
             return lambda: None
         processes = self.choose_processes(fault.target)
         processes = [process for process in processes if process not in self.affected_processes]

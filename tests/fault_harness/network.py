@@ -76,6 +76,12 @@ class Network:
             )
         )
 
+    def limit_inbound_rate(self, host: int, rate: str | None) -> None:
+        """`rate` has the syntax of tc; None removes the limit."""
+        queue = f"tbf rate {rate} burst 128kb latency 50ms" if rate else "pfifo"
+        command = f"tc qdisc replace dev host{host} root {queue}"
+        subprocess.run(self.router.command_prefix + command.split(), check=True)
+
     def close(self) -> None:
         for namespace in self.namespaces:
             namespace.holder.kill()

@@ -47,6 +47,7 @@ def parse_options() -> argparse.Namespace:
     default_directory = Path(__file__).resolve().parents[2] / "build/release/bin"
     parser.add_argument("--bin-directory", type=Path, default=default_directory)
     parser.add_argument("--set", action="append", default=[], help="a cluster setting, NAME=VALUE")
+    parser.add_argument("--slow-links", action="store_true", help="also limit hosts to 1 MB/s")
     parser.add_argument("--no-partitions", action="store_true", help="use no network namespaces")
     parser.add_argument(
         "--separate-coordinators", action="store_true", help="run them on hosts without servers"
