@@ -17,7 +17,7 @@ the host's memory, and a run slows fivefold once its recent writes exceed that. 
 came with a large footprint: readers that held eleven epochs, or aggregation that had fallen behind. Ceph's 36 GB of
 freshly written block files probably did the same to the runs that followed them.
 
-The cache's size depends on the VM. One of the kind that gave the figures of `docs/performance.md` rewrote 12, 16, 20 and
+The cache's size depends on the VM. One of the kind that gave the figures of [version 0.2.0](targets-0.2.0.md) rewrote 12, 16, 20 and
 24 GB at 4.8, 2.5, 1.1 and 1.1 GB/s.
 
 The rate also drifted between 3.2 and 5.1 GB/s within half an hour, so `compare.sh` now measures it before each pattern.

@@ -82,3 +82,5 @@ UndefinedBehaviorSanitizer at `027e0af`.
 ```
 build/release/bin/epochstore-simulator --first-seed 1 --seed-count 65000 --print-counters
 ```
+
+At `b52f391`, seeds 410,001 to 417,000 passed, as did 417,001 to 420,000 of the membership profile.
