@@ -43,7 +43,7 @@ def main() -> int:
     add("--payloads", nargs="+", choices=PAYLOADS, default=PAYLOADS)
     add("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     add("--seeds", nargs="+", type=int, default=[1, 2, 3], help="one run each")
-    add("--jobs", type=int, default=1, help="runs at a time; allow 6 cores and 25 GB for each")
+    add("--jobs", type=int, default=1, help="runs at a time; at most 2 with Ceph, 25 GB each")
     add("--output", type=Path, help="appends each run's JSON as one line")
     arguments, options = parser.parse_known_args()
 

@@ -1,0 +1,56 @@
+# Lossless compression
+
+At the three-copy roofline, only fewer bytes shorten a checkpoint. The candidates were Blosc, which is
+packaged, and a prototype that masks a fill value and bit-packs differences. [docs/compression.md](../docs/compression.md)
+has the hardware and the commands.
+
+## Ratios
+
+Blocks of 16 KiB of Veros restart state; each cell is our codec / Blosc (byte shuffle, LZ4, level 5). The prototype was
+tuned on the Gulf Stream region. The other two were generated after the codec was final, and ran for two model days, not half of one.
+
+| Region (`--west`, `--south`) | Restart, Fortran order | Restart, C order | Ocean only, Fortran | Ocean only, C | Restart as float32 |
+|---|---|---|---|---|---|
+| Gulf Stream (280, 24) | 2.30 / 1.94 | 2.00 / 2.07 | 1.58 / 1.38 | 1.43 / 1.43 | 2.53 / 2.11 |
+| Kuroshio (130, 22) | 2.15 / 1.81 | 1.91 / 1.98 | 1.44 / 1.27 | 1.32 / 1.32 | 2.33 / 1.97 |
+| Southern Ocean (200, -60) | 1.60 / 1.44 | 1.44 / 1.44 | 1.44 / 1.31 | 1.27 / 1.26 | 1.81 / 1.58 |
+
+In Veros's C order, three time levels vary fastest, and Blosc is equal or up to 3% better. The benchmark's payloads come from
+the first row in Fortran order, which is the most favourable one. They reach 2.09 and 1.49, less than their source.
+
+The prototype had 1.85 and 1.42 on somewhat different state. The codec adds differences between rows, a rotation that moves
+the sign to the lowest bit, and a choice among up to 16 predictors per block. Their separate gains were not measured.
+
+## End to end
+
+Commit b467dc0 uses Blosc for numeric arrays; 528a09d returns to our codec. Medians (ranges) of three runs:
+
+| Unlimited links, tmpfs, 4 writer processes | Ours | Blosc | No compression |
+|---|---|---|---|
+| ocean: MB/s | 2,449 (2,405-2,472) | 1,482 (1,414-1,493) | |
+| ocean: writer; server CPU s/GB | 2.6; 2.8 | 3.9; 4.7 | |
+| random: MB/s | 2,348 (2,303-2,432) | 2,291 (2,162-2,367) | 2,312 (2,214-2,326) |
+| random: writer CPU s/GB | 1.9 | 2.7 | 1.9 |
+
+| Limited links: share of the link roofline | Ours, beside seven other clusters | Blosc, beside two to five |
+|---|---|---|
+| random | 90% (80-90%) | 94% (93-95%) |
+| ocean (ratio 1.49; 1.32) | 124% (115-127%) | 123% (122-124%) |
+| restart (ratio 2.09; 1.80) | 155% (123-168%) | 165% (164-165%) |
+
+**The second table does not separate the codecs.** To save machine time, clusters ran side by side, on the wrong guess that
+limited links leave enough CPU. With eight, even random bits, which our codec passes through, lost 4 to 14 points. Blosc
+reached 92 to 94% of its ratio; the same share would give ours 140% and 190%, which remains to be measured.
+
+Ours stays because of the first table, and because it stores 12 to 14% fewer bytes. A server validates our block by summing
+its bit widths, whereas each of the three replicas must decompress a Blosc block.
+
+## Other choices
+
+- **Speed.** On a busy machine, one core encoded 4 to 9 GB/s and decoded 5 to 11; Blosc did 1.1 to 2.7 and 3 to 7. The
+  profile is flat, with 22% in the scalar loops of the mask. A rank with 3 GB spends about 1 s of a 60 s checkpoint, so it was not tuned.
+- **Bit streams per lane** instead of the prototype's one function per width: the same source vectorizes for SSE2, AVX2
+  and AVX-512, and for all four word sizes.
+- **32 probes per block** reject random bits at over 60 GB/s, and the data then stays where it was gathered.
+- **The block table is in the index**, and checksums cover blocks, so a partial read needs no extra disk request.
+- **The model test found one bug:** a read kept entries of an older epoch after their index blocks were freed.
