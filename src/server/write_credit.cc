@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kGrantsPerWindow = 6;
 // Smaller frames cost more CPU per byte.
 constexpr size_t kMinGrantBytes = size_t{16} << 10;
+// A connection that was idle or late may catch up on this many bytes.
+constexpr uint64_t kMaxDeficitBytes = size_t{4} << 20;
 // Above the size of pings and credit requests.
 constexpr uint64_t kMinProgressBytes = 1024;
 
@@ -15,20 +17,19 @@ constexpr uint64_t kMinProgressBytes = 1024;
 Completion<std::optional<size_t>> WriteCredit::acquire_credit(const InboundConnection& connection,
                                                               size_t min_bytes, size_t max_bytes) {
   Completion<std::optional<size_t>> completion;
-  if (queue_.empty()) {
-    if (const std::optional<size_t> byte_count = choose_grant_bytes(min_bytes, max_bytes)) {
-      add_grant(connection, *byte_count);
-      update_backlog();
-      completion.make_callback()(byte_count);
-      return completion;
-    }
+  const uint64_t tag =
+      std::max(tags_[connection.id], max_tag_ - std::min(max_tag_, kMaxDeficitBytes));
+  Waiter waiter{&connection, min_bytes, max_bytes, tag, completion.make_callback()};
+  if (const auto byte_count = queue_.empty() ? choose_grant_bytes(waiter) : std::nullopt) {
+    add_grant(waiter, *byte_count);
+    waiter.on_result(byte_count);
+  } else {
+    context_.increment_metric("write_credit_waits_total");
+    waiters_[{connection.id, next_ticket_}] = std::move(waiter);
+    queue_[{tag, next_ticket_++}] = connection.id;
+    if (window_ != nullptr && !overdue_timer_) start_overdue_timer();
   }
-  context_.increment_metric("write_credit_waits_total");
-  waiters_[{connection.id, next_ticket_}] = {&connection, min_bytes, max_bytes,
-                                             completion.make_callback()};
-  queue_[next_ticket_++] = connection.id;
   update_backlog();
-  if (window_ != nullptr && !overdue_timer_) start_overdue_timer();
   return completion;
 }
 
@@ -52,11 +53,12 @@ void WriteCredit::return_credit(uint64_t connection_id, size_t byte_count) {
 
 void WriteCredit::remove_connection(uint64_t connection_id) {
   subtract_credit(connection_id, granted_bytes_);
+  tags_.erase(connection_id);
   std::vector<Callback<std::optional<size_t>>> callbacks;
   for (auto waiter = waiters_.lower_bound({connection_id, 0});
        waiter != waiters_.end() && waiter->first.first == connection_id;
        waiter = waiters_.erase(waiter)) {
-    queue_.erase(waiter->first.second);
+    queue_.erase({waiter->second.tag, waiter->first.second});
     callbacks.push_back(std::move(waiter->second.on_result));
   }
   for (auto& on_result : callbacks) on_result(std::nullopt);
@@ -65,13 +67,13 @@ void WriteCredit::remove_connection(uint64_t connection_id) {
 
 void WriteCredit::admit_waiters() {
   while (!queue_.empty()) {
-    const auto [ticket, connection_id] = *queue_.begin();
-    const auto entry = waiters_.find({connection_id, ticket});
-    const auto byte_count = choose_grant_bytes(entry->second.min_bytes, entry->second.max_bytes);
+    const auto [order, connection_id] = *queue_.begin();
+    const auto entry = waiters_.find({connection_id, order.second});
+    const auto byte_count = choose_grant_bytes(entry->second);
     if (!byte_count) break;
     Waiter waiter = std::move(waiters_.extract(entry).mapped());
     queue_.erase(queue_.begin());
-    add_grant(*waiter.connection, *byte_count);
+    add_grant(waiter, *byte_count);
     waiter.on_result(byte_count);
   }
   update_backlog();
@@ -116,15 +118,17 @@ void WriteCredit::update_backlog() {
   if (has_backlog) backlog_start_time_ = context_.runtime.get_time();
 }
 
-std::optional<size_t> WriteCredit::choose_grant_bytes(size_t min_bytes, size_t max_bytes) const {
-  size_t byte_count = max_bytes;
+std::optional<size_t> WriteCredit::choose_grant_bytes(const Waiter& waiter) const {
+  size_t byte_count = waiter.max_bytes;
   if (window_ != nullptr) {
     const size_t window_bytes = window_->get_bytes();
     if (transit_bytes_ >= window_bytes) return std::nullopt;
     const size_t share_count =
         std::clamp<size_t>(grants_.size() + queue_.size(), 1, kGrantsPerWindow);
-    byte_count =
-        std::clamp(std::max(window_bytes / share_count, kMinGrantBytes), min_bytes, max_bytes);
+    const size_t deficit_bytes = max_tag_ - std::min(max_tag_, waiter.tag);
+    byte_count = std::clamp(std::max({window_bytes / share_count,
+                                      std::min(deficit_bytes, window_bytes / 3), kMinGrantBytes}),
+                            waiter.min_bytes, waiter.max_bytes);
   }
   // The second case admits a request above the budget, one at a time.
   const bool has_memory =
@@ -133,8 +137,11 @@ std::optional<size_t> WriteCredit::choose_grant_bytes(size_t min_bytes, size_t m
   return has_memory ? std::optional(byte_count) : std::nullopt;
 }
 
-void WriteCredit::add_grant(const InboundConnection& connection, size_t byte_count) {
+void WriteCredit::add_grant(const Waiter& waiter, size_t byte_count) {
   if (byte_count == 0) return;
+  const InboundConnection& connection = *waiter.connection;
+  tags_[connection.id] = std::max(tags_[connection.id], waiter.tag) + byte_count;
+  max_tag_ = std::max(max_tag_, waiter.tag);
   const Time now = context_.runtime.get_time();
   Grant& grant = grants_[{connection.id, next_ticket_++}];
   grant = {.connection = &connection,

@@ -9,8 +9,11 @@
 
 namespace epochstore::server {
 
-// Grants write credit in FIFO order. Unused credit stays within the delivery window of the server's
-// link, and together with the buffered bytes within Limits::write_bytes.
+// Grants write credit. Unused credit stays within the delivery window of the server's link, and
+// together with the buffered bytes within Limits::write_bytes.
+//
+// The connection that has been granted the fewest bytes goes first. With equal turns instead, a
+// host with a longer round trip falls behind, and then finishes the checkpoint alone.
 class WriteCredit {
  public:
   // Without a `window`, only memory limits the credit.
@@ -50,14 +53,15 @@ class WriteCredit {
     const InboundConnection* connection = nullptr;
     size_t min_bytes = 0;
     size_t max_bytes = 0;
+    uint64_t tag = 0;
     Callback<std::optional<size_t>> on_result;
   };
   using Key = std::pair<uint64_t, uint64_t>;  // Connection id and ticket.
   using Grants = std::map<Key, Grant>;
 
   // Returns the size of the grant, or nothing if the request has to wait.
-  std::optional<size_t> choose_grant_bytes(size_t min_bytes, size_t max_bytes) const;
-  void add_grant(const InboundConnection& connection, size_t byte_count);
+  std::optional<size_t> choose_grant_bytes(const Waiter& waiter) const;
+  void add_grant(const Waiter& waiter, size_t byte_count);
   // Returns grants_.end() if the connection has no credit.
   Grants::iterator find_oldest_grant(uint64_t connection_id);
   // Returns the bytes that the connection's credit did not cover.
@@ -72,7 +76,11 @@ class WriteCredit {
   DeliveryWindow* const window_;
   Grants grants_;
   std::map<Key, Waiter> waiters_;
-  std::map<uint64_t, uint64_t> queue_;  // From ticket to connection id.
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t>
+      queue_;  // From tag and ticket to connection id.
+  // By connection id: its granted bytes, raised so that it is never far behind `max_tag_`.
+  std::map<uint64_t, uint64_t> tags_;
+  uint64_t max_tag_ = 0;  // Of the admitted requests.
   uint64_t next_ticket_ = 0;
   size_t granted_bytes_ = 0;
   // The granted bytes that count against the window. Credit without a window adds none.
