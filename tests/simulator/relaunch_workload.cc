@@ -73,8 +73,13 @@ Task<Status> RelaunchWorkload::run_and_check() {
   CO_RETURN_IF_ERROR(co_await fetch_outcomes());
   for (const auto& [epoch, record] : epochs_) check_outcome(epoch, record);
 
-  CO_RETURN_IF_ERROR(co_await release_leaked_pins(environment_, container_));
-  co_return co_await first_rank.process->get_core().delete_container(container_.name);
+  // The last pin request of each killed rank can arrive between the listing and the deletion.
+  for (size_t retry_count = jobs_.size() * jobs_[0].ranks.size();; --retry_count) {
+    CO_RETURN_IF_ERROR(co_await release_leaked_pins(environment_, container_));
+    status = co_await first_rank.process->get_core().delete_container(container_.name);
+    if (retry_count == 0 || !status.message().ends_with("pins; release them first")) break;
+  }
+  co_return status;
 }
 
 Task<> RelaunchWorkload::supervise_job(Job& job) {
