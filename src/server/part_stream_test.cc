@@ -11,7 +11,7 @@ class PartStreamTest : public ServerFixture {
  protected:
   static constexpr size_t kValueBytes = 50'000;
 
-  void write_missed_epoch(uint64_t link_bytes_per_second) {
+  void write_missed_epoch(uint64_t link_bytes_per_second, EpochNumber epoch = 1) {
     settings.server_memory_bytes = Settings().server_memory_bytes;
     for (const uint32_t server : kMembers) crash_server(server);
     get_node(2).attach_link(std::make_shared<simulation::SimulatedLink>(
@@ -19,7 +19,7 @@ class PartStreamTest : public ServerFixture {
     for (const uint32_t server : kMembers) start_server(server);
     while (value_.size() < kValueBytes) append_fixed(value_, simulation.get_random().generate());
     for (uint32_t index = 0; index < 2 * link_bytes_per_second / kValueBytes; ++index) {
-      write_to_servers({0, 1}, make_put(1, std::to_string(index), value_));
+      write_to_servers({0, 1}, make_put(epoch, std::to_string(index), value_));
     }
   }
 
@@ -94,6 +94,32 @@ TEST_F(PartStreamTest, TransferThatBlocksACommitKeepsALargeShareOfASaturatedLink
     return wait_for_install(2, 1);
   };
   EXPECT_GT(measure_link_share(32, transfer_before_commit), 0.25);
+}
+
+TEST_F(PartStreamTest, ReplicaThatIsBehindAfterTwoTransfersGetsALargeShare) {
+  write_missed_epoch(25'000'000, /*epoch=*/3);
+  for (uint32_t index = 0; index < 20; ++index) {
+    write_to_servers({0, 1}, make_put(1 + index % 2, fmt::format("early-{}", index), value_));
+  }
+  // Each transfer misses the epoch that commits while it runs.
+  const auto transfer_during_commits = [&] {
+    commit_epoch(1);
+    for (const EpochNumber epoch : {1, 2}) {
+      const double initial_bytes = get_metric(2, "transferred_bytes_total");
+      EXPECT_TRUE(simulation.run_until(
+          [&] { return get_metric(2, "transferred_bytes_total") > initial_bytes; }, 5s));
+      commit_epoch(epoch + 1);
+      EXPECT_TRUE(simulation.run_until(
+          [&] {
+            return get_metric(2, "full_transfers_total") +
+                       get_metric(2, "incremental_transfers_total") ==
+                   static_cast<double>(epoch);
+          },
+          5s));
+    }
+    return wait_for_install(2, 3);
+  };
+  EXPECT_GT(measure_link_share(32, transfer_during_commits), 0.25);
 }
 
 TEST_F(PartStreamTest, RepairListsThePresentBatchesInPages) {
