@@ -54,3 +54,8 @@ its bit widths, whereas each of the three replicas must decompress a Blosc block
 - **32 probes per block** reject random bits at over 60 GB/s, and the data then stays where it was gathered.
 - **The block table is in the index**, and checksums cover blocks, so a partial read needs no extra disk request.
 - **The model test found one bug:** a read kept entries of an older epoch after their index blocks were freed.
+
+## Targets
+
+The [figures](../docs/compression.md#figures) of commit 528a09d missed all four targets: 89.7% of the link roofline against 90%
+for random bits, 124% against 125% for ocean state, 155% against 160% for a whole restart, and a blocked time of 37% against 15%.

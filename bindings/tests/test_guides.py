@@ -1,4 +1,4 @@
-"""Runs the examples of docs/modellers.md and docs/analysts.md."""
+"""Runs the examples of README.md, docs/modellers.md and docs/analysts.md."""
 
 import os
 import re
@@ -13,6 +13,14 @@ from numpy.testing import assert_array_equal
 def read_examples(guide, language):
     text = (REPOSITORY / "docs" / guide).read_text()
     return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
+
+
+def test_readme(client):
+    text = (REPOSITORY / "README.md").read_text()
+    [source] = re.findall(r"<<'END'\n(.*?)^END$", text, re.MULTILINE | re.DOTALL)
+    output = run_command(sys.executable, "-c", source.replace("ocean", "readme"))
+    assert "1 [4.5 4.5 0.  0. ]" in output
+    assert client.open_container("readme").get_committed_epoch() == 1
 
 
 def test_guides(client, install_prefix, output_directory):
