@@ -52,7 +52,42 @@ paused coordinator adds 1.2 s to a commit of 20,000 processes, against 0.8 s bef
 The scaled-down test first used coordinators that were 40 times slower, and had an election. The model still accepted 64
 connections per iteration although each stood for 40, and now scales that limit. The election is gone, but that load, equal to
 80,000 processes, launches only 98% of them in 30 s. With a longer limit the launch ends after 39.7 s, still without an
-election, so the overload costs only time. The test was weakened to a factor of 20, twice the design load.
+election. The test was weakened to a factor of 20, which was wrong; it has 40 again.
+
+## The launch at four times the design load
+
+The options are `--processes 2000 --servers 12 --groups 4000 --cost-factor 40`. On later code, seed 1 launched in 30.6 s with
+all five coordinators saturated, which is 153 s of processor time. The times below are counts multiplied by the model's costs.
+
+| Work | Count | Per process | Processor time, s |
+|---|---|---|---|
+| connection attempts, nearly all for probes | 18,000 | 9 | 72 |
+| pings | 33,700 | 17 | 22 to 37, depending on shared system calls |
+| heartbeats, at the gateway | 21,200 | 11 | 23 |
+| the launch's four requests, at the gateway | 9,700 | 5 | 11 |
+
+So the loop of probes and handshakes still existed. Handshakes stretched a coordinator's pass over its clients to about 2.4 s,
+the upper limit of the probe timeout, and each pass caused new probes. Only 1,800 of 15,800 probes were ever read.
+
+| Option | Launch, s, seeds 1 to 8 | Commit, s |
+|---|---|---|
+| unchanged | 29.9 to 39.5 | 2.8 to 5.8 |
+| **standby: the first probe connection stays open while the timeout is raised** | 19.9 to 23.6 | 2.5 to 4.4 |
+| heartbeat period counted from the response | 28.3 to 33.7 | 2.7 to 3.7 |
+| the same with the standby | 19.1 to 22.7 | 2.2 to 3.7 |
+| a false alarm quadruples the timeout | 26.3 to 31.1 | 2.6 to 4.5 |
+| the same with the standby | 21.5 to 24.0 | 2.3 to 3.5 |
+| upper limit of 4.8 s | 19.5 to 20.3 | 3.2 to 3.7 |
+| the same with the standby | 18.4 to 21.2 | 5.8 to 7.6 |
+
+The higher limit (`kMaxProbeTimeoutFactor` = 8) is faster here. But it doubles the failover from a paused gateway after an
+overload, to the whole period for which the leader allows for an interrupted relay. The standby changes no timeout, and costs
+one more connection per client until the timeout has recovered. It reduces seed 1 to 10,400 connection attempts, and the launch
+at a factor of 20 from 6.4 to 5.8 s.
+
+Waste remains: most of those attempts are made in the first 10 s, and every heartbeat that waits for 100 ms adds a ping. At a
+factor of 60, only about 1,370 of 2,000 processes launch in 120 s, without an election: unchanged, with the standby, and with
+the higher limit. The cause was not investigated.
 
 ## Limits
 

@@ -25,13 +25,13 @@ ScaleOptions make_overload_options(CoordinatorFault fault, bool is_fault_on_lead
           .timeout_seconds = 20};
 }
 
-// The load of 40,000 processes. Pings then wait for longer than suspect_timeout, and the probes that
-// follow must not keep them waiting.
+// The load of 80,000 processes. Pings then wait for longer than suspect_timeout, and the probes
+// that follow must not keep them waiting.
 TEST(ScaleTest, SaturatedCoordinatorsFinishTheLaunch) {
   const ScaleReport report = run_scale_scenario({.process_count = 2000,
                                                  .server_count = 12,
                                                  .group_count = 4000,
-                                                 .cost_factor = 20,
+                                                 .cost_factor = 40,
                                                  .timeout_seconds = 30});
   ASSERT_EQ(report.status.to_string(), "ok");
   EXPECT_EQ(report.election_count, 0);

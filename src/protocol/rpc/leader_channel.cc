@@ -19,6 +19,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   // In suspect_timeouts.
   static constexpr int kMaxProbeTimeoutFactor = 4;
   static constexpr int kMaxLeaderWaitFactor = 8;
+  static constexpr int kMaxStandbySilenceFactor = 16;
 
   struct Call {
     wire::Message request;
@@ -48,7 +49,8 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
   Time connect_time;
   bool has_answer = false;                // A leader has answered on `channel`.
   std::unique_ptr<Channel> next_channel;  // A successful probe, which becomes `channel`.
-  std::map<size_t, std::unique_ptr<Channel>> probes_by_index;  // Only during a silence.
+  // Outside a silence, at most the standby connection; see suspend_probing().
+  std::map<size_t, std::unique_ptr<Channel>> probes_by_index;
   size_t probe_index = 0;
   // The silence that starts probes. False alarms raise it, since the handshakes of probes delay
   // the answers of a busy coordinator further (journal/control-plane.md).
@@ -196,7 +198,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     const bool can_move = route == Route::kAnyCoordinator && addresses.size() > 1;
     const int max_silence_factor = can_move ? 16 : 4 << std::min(silent_connection_count, 2U);
     if (!channel || silence < probe_timeout.get_timeout()) {
-      stop_probing();
+      suspend_probing();
     } else if (silence >= max_silence_factor * probe_timeout.get_timeout()) {
       ++silent_connection_count;
       abandon_silent_target();
@@ -210,6 +212,18 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
     probes_by_index.clear();
     probe_count = 0;
     next_probe_time = Time::min();
+  }
+
+  // While false alarms keep probe_timeout raised, the first probe's connection stays open as a
+  // standby. Otherwise each silence costs an overloaded coordinator a handshake, and the handshakes
+  // cause the next silence. A standby that stays silent may be half-open, and is closed.
+  void suspend_probing() {
+    auto standby = probes_by_index.extract(get_successor(target));
+    stop_probing();
+    if (standby && probe_timeout.get_timeout() > settings.suspect_timeout &&
+        standby.mapped()->get_silence() < kMaxStandbySilenceFactor * settings.suspect_timeout) {
+      probes_by_index.insert(std::move(standby));
+    }
   }
 
   void abandon_silent_target(std::optional<size_t> next_target = {}) {
@@ -242,6 +256,7 @@ struct LeaderChannel::State : std::enable_shared_from_this<State> {
                                                        std::chrono::milliseconds(1)));
     }
     probe->call(std::move(request), {}, [this, index = probe_index](const Response& response) {
+      if (probe_count == 0) return;  // The silence has ended.
       const auto self = shared_from_this();
       const Status status = response.status();
       if (!status.is_ok() && probe_count + 1 < addresses.size()) next_probe_time = Time::min();

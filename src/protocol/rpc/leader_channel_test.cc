@@ -34,10 +34,11 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
   }
 
   void accept(SimulatedNode& node, std::unique_ptr<Connection> connection) {
+    last_accepting_node_ = &node;
     std::optional<Channel>& channel = channels_.emplace_back();
     const auto answer = [this, &node, &channel](const Envelope& request) {
       const uint64_t request_id = request.message.request_id();
-      if (node.get_name() != leader_address_) {
+      if (!is_relaying_ && node.get_name() != leader_address_) {
         channel->respond_with_error(request_id, {ErrorCode::kNotLeader, leader_address_});
       } else if (!is_holding_calls_) {
         channel->respond(request_id, request.message);
@@ -81,6 +82,8 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
   ClusterDefinition cluster_;
   std::string leader_address_ = "coordinator-0";
   bool is_holding_calls_ = false;
+  bool is_relaying_ = false;  // Followers answer like the leader.
+  SimulatedNode* last_accepting_node_ = nullptr;
   int disconnect_count_ = 0;
   std::vector<std::string> results_;
   std::vector<std::unique_ptr<Listener>> listeners_;
@@ -133,6 +136,80 @@ TEST_P(LeaderChannelTest, FailsAtOnceIfItsOwnKeyIsWrong) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaderChannelTest, ::testing::Range(0, 8));
+
+// A client whose calls any coordinator answers, after five false alarms about its coordinator.
+class StandbyConnectionTest : public LeaderChannelTest {
+ protected:
+  void SetUp() override {
+    LeaderChannelTest::SetUp();
+    is_relaying_ = true;
+    client_.emplace(*simulation_.get_nodes().back(), cluster_);
+    call_leader("connect");
+    ASSERT_TRUE(wait_for_results(1, 50ms));
+    target_node_ = last_accepting_node_;
+    // Each pause exceeds the current probe timeout: 0.6 s, 1.2 s, and then 2.4 s.
+    for (const Duration pause_duration : {900ms, 1500ms, 2700ms, 2700ms, 2700ms}) {
+      is_holding_calls_ = true;
+      target_node_->pause();
+      call_leader("delayed");
+      simulation_.run_for(pause_duration);
+      is_holding_calls_ = false;
+      target_node_->resume();
+      simulation_.run_for(300ms);
+    }
+    ASSERT_EQ(results_.size(), 6);
+    results_.clear();
+  }
+
+  SimulatedNode* target_node_ = nullptr;
+};
+
+TEST_P(StandbyConnectionTest, RepeatedFalseAlarmsCostOneHandshake) {
+  EXPECT_EQ(simulation_.sum_metrics()["leader_probes_total"], 5);
+  EXPECT_EQ(channels_.size(), 2);
+  EXPECT_EQ(disconnect_count_, 0);
+}
+
+TEST_P(StandbyConnectionTest, IgnoresProbeResponsesAfterTheSilence) {
+  wire::Message response;
+  response.mutable_heartbeat_response();
+  channels_.back()->respond(/*request_id=*/1, response);
+  simulation_.run_for(1s);
+  EXPECT_EQ(disconnect_count_, 0);
+}
+
+TEST_P(StandbyConnectionTest, FailsOverWithoutAHandshake) {
+  target_node_->pause();
+  call_leader("moved");
+  ASSERT_TRUE(wait_for_results(1, 2700ms));
+  EXPECT_THAT(results_, ElementsAre("moved"));
+  EXPECT_EQ(channels_.size(), 2);
+}
+
+TEST_P(StandbyConnectionTest, FailsOverIfTheStandbyIsSilentToo) {
+  target_node_->pause();
+  last_accepting_node_->pause();
+  call_leader("moved", 1min);
+  ASSERT_TRUE(wait_for_results(1, 7500ms));
+  EXPECT_THAT(results_, ElementsAre("moved"));
+}
+
+TEST_P(StandbyConnectionTest, ClosesOnceTheProbeTimeoutHasRecovered) {
+  wire::Message response;
+  response.mutable_heartbeat_response();
+  for (uint64_t request_id = 1; request_id <= 5; ++request_id) {
+    channels_.back()->respond(request_id, response);
+  }
+  EXPECT_FALSE(channels_.back()->is_closed());
+  for (int second = 0; second < 45; ++second) {
+    call_leader("periodic");
+    simulation_.run_for(1s);
+  }
+  EXPECT_TRUE(channels_.back()->is_closed());
+  EXPECT_FALSE(channels_.front()->is_closed());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StandbyConnectionTest, ::testing::Range(0, 4));
 
 }  // namespace
 }  // namespace epochstore
