@@ -20,14 +20,16 @@ void check_element_decoders(std::string_view encoded, size_t decoded_bytes) {
   }
 }
 
-void check_payload_decoder(std::string_view block_table, std::string_view payload, BufferPool& pool) {
+void check_payload_decoder(std::string_view block_table, std::string_view payload,
+                           BufferPool& pool) {
   EPOCHSTORE_CHECK(decode_payload(block_table, payload, pool).has_value() ==
                    is_valid_payload(block_table, payload));
 }
 
 // A valid encoding with one changed byte reaches deeper into the decoder than arbitrary bytes do.
 void check_round_trip(ByteReader& reader, BufferPool& pool) {
-  const ElementLayout layout{reader.read_fixed<uint8_t>(), static_cast<uint8_t>(reader.read_fixed<uint8_t>() % 16),
+  const ElementLayout layout{reader.read_fixed<uint8_t>(),
+                             static_cast<uint8_t>(reader.read_fixed<uint8_t>() % 16),
                              reader.read_fixed<uint16_t>()};
   const size_t damage_offset = reader.read_fixed<uint8_t>();
   const auto damage = reader.read_fixed<char>();

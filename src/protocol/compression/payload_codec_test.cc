@@ -39,7 +39,8 @@ std::string generate_data(Random& random, size_t size) {
   const size_t row_length = random.generate_between(1, 200);
   switch (random.generate_below(4)) {
     case 0:
-      return generate_field<double>(size / 8, row_length, random.pick_value<double>({0.0, -0.0, 1e20, -NAN}));
+      return generate_field<double>(size / 8, row_length,
+                                    random.pick_value<double>({0.0, -0.0, 1e20, -NAN}));
     case 1:
       return generate_field<float>(size / 4, row_length);
     default:
@@ -60,8 +61,10 @@ class PayloadCodecTest : public testing::Test {
     if (!compressed) return 1;
     const auto& [block_table, payload] = *compressed;
     EXPECT_TRUE(is_valid_payload(block_table, payload.view()));
-    EXPECT_TRUE(decode_payload(block_table, payload.view(), pool_).value_or(Buffer()).view() == data);
-    return static_cast<double>(data.size()) / static_cast<double>(block_table.size() + payload.size());
+    EXPECT_TRUE(decode_payload(block_table, payload.view(), pool_).value_or(Buffer()).view() ==
+                data);
+    return static_cast<double>(data.size()) /
+           static_cast<double>(block_table.size() + payload.size());
   }
 
   Random random_{1};
@@ -73,18 +76,21 @@ TEST_F(PayloadCodecTest, AllInstructionSetsEncodeAlikeAndRestoreEveryBit) {
   size_t encoded_count = 0;
   for (int round = 0; round < 3000; ++round) {
     const size_t max_size = kCompressionBlockBytes >> random_.generate_below(9);
-    const std::string block = generate_data(random_, random_.generate_bool() ? max_size : random_.generate_below(max_size));
+    const std::string block = generate_data(
+        random_, random_.generate_bool() ? max_size : random_.generate_below(max_size));
     const ElementLayout layout = generate_layout(random_);
     std::string expected(block.size(), '\0');
     expected.resize(encode_elements(block, layout, expected.data(), InstructionSet::kBaseline));
     encoded_count += !expected.empty();
-    for (const auto set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+    for (const auto set :
+         {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
       if (set > get_best_instruction_set()) break;
       std::string encoded(block.size(), '\0');
       encoded.resize(encode_elements(block, layout, encoded.data(), set));
       ASSERT_TRUE(encoded == expected) << round;
       std::string decoded(block.size(), '\0');
-      ASSERT_TRUE(encoded.empty() || (decode_elements(encoded, decoded, set) && decoded == block)) << round;
+      ASSERT_TRUE(encoded.empty() || (decode_elements(encoded, decoded, set) && decoded == block))
+          << round;
     }
   }
   EXPECT_GT(encoded_count, 800);
@@ -93,13 +99,16 @@ TEST_F(PayloadCodecTest, AllInstructionSetsEncodeAlikeAndRestoreEveryBit) {
 TEST_F(PayloadCodecTest, AnyBlockDecodesByItself) {
   for (int round = 0; round < 200; ++round) {
     std::string data;
-    for (int part = 0; part < 3; ++part) data += generate_data(random_, 8 * random_.generate_below(5000));
+    for (int part = 0; part < 3; ++part)
+      data += generate_data(random_, 8 * random_.generate_below(5000));
     const auto compressed = compress_payload(data, generate_layout(random_), pool_);
     if (!compressed) continue;
     const BlockTable table(compressed->block_table, compressed->payload.size());
     const size_t index = random_.generate_below(table.get_block_count());
     std::string block(table.get_decoded_block_bytes(index), '\0');
-    ASSERT_TRUE(decode_blocks(table, index, index + 1, compressed->payload.view().substr(table.get_block_offset(index)), block.data()));
+    ASSERT_TRUE(decode_blocks(table, index, index + 1,
+                              compressed->payload.view().substr(table.get_block_offset(index)),
+                              block.data()));
     ASSERT_TRUE(block == data.substr(index * kCompressionBlockBytes, kCompressionBlockBytes));
   }
 }
@@ -119,7 +128,8 @@ TEST_F(PayloadCodecTest, ShrinksFieldsConstantsAndTextButNotRandomBits) {
   EXPECT_GT(measure_ratio(std::string(size_t{1} << 20, '\x3f'), layout), 1000);
   EXPECT_GT(measure_ratio(field, {}), 1.2);
   std::string text;
-  while (text.size() < 50'000) text += fmt::format(R"({{"step": {}, "units": "m/s"}})", text.size());
+  while (text.size() < 50'000)
+    text += fmt::format(R"({{"step": {}, "units": "m/s"}})", text.size());
   EXPECT_GT(measure_ratio(text, {}), 3);
   for (const uint8_t word_bytes : {0, 1, 2, 4, 8}) {
     EXPECT_FALSE(compress_payload(generate_random_bytes(random_, 100'000), {word_bytes}, pool_));
@@ -146,14 +156,18 @@ TEST_F(PayloadCodecTest, ABatchIsAcceptedExactlyIfItsRecordDecodes) {
   size_t refusal_count = 0;
   for (int round = 0; round < 600; ++round) {
     auto [block_table, payload] =
-        compress_payload(data, {random_.pick_value<uint8_t>({0, 8})}, pool_).value_or(CompressedPayload());
+        compress_payload(data, {random_.pick_value<uint8_t>({0, 8})}, pool_)
+            .value_or(CompressedPayload());
     ASSERT_FALSE(payload.empty());
     const auto damage = static_cast<char>(random_.generate());
     if (round % 3 == 0) random_.pick_element(block_table) = damage;
     if (round % 3 == 1) payload.data()[random_.generate_below(400)] = damage;
     if (round % 3 == 2) payload = payload.slice(0, payload.size() - random_.generate_below(3));
     BatchBuilder builder;
-    builder.add_record({.object = {1, 1}, .region = region, .payload = payload.view(), .block_table = block_table});
+    builder.add_record({.object = {1, 1},
+                        .region = region,
+                        .payload = payload.view(),
+                        .block_table = block_table});
     const bool is_accepted = decode_batch(builder.finish({.epoch = 1}).bytes).is_ok();
     const auto decoded = decode_payload(block_table, payload.view(), pool_);
     ASSERT_EQ(is_accepted, decoded && decoded->size() == data.size()) << round;
@@ -164,13 +178,16 @@ TEST_F(PayloadCodecTest, ABatchIsAcceptedExactlyIfItsRecordDecodes) {
 }
 
 TEST_F(PayloadCodecTest, RegionDataPlacesRecordsAndRefusesThoseThatDoNotFit) {
-  const auto [block_table, payload] = compress_payload(std::string(400, 'c'), {1}, pool_).value_or(CompressedPayload());
+  const auto [block_table, payload] =
+      compress_payload(std::string(400, 'c'), {1}, pool_).value_or(CompressedPayload());
   wire::CompressedRecord record;
   record.set_region(encode_region({{2, 200}, {300, 200}}));
   record.set_block_table(block_table);
   record.set_payload_bytes(payload.size());
-  const auto decode_text = [&, bytes = std::string(payload.view())](const RunList& runs, const std::string& rest) {
-    const Result<Buffer> data = decode_region_data({Buffer::copy_from(bytes + rest), {record}}, encode_region(runs), ".", pool_);
+  const auto decode_text = [&, bytes = std::string(payload.view())](const RunList& runs,
+                                                                    const std::string& rest) {
+    const Result<Buffer> data = decode_region_data({Buffer::copy_from(bytes + rest), {record}},
+                                                   encode_region(runs), ".", pool_);
     return data.is_ok() ? std::string(data->view()) : "malformed";
   };
   const std::string row(200, 'c');
