@@ -84,7 +84,8 @@ class AgentClient final : public AgentLink {
         body.add_groups(batch->group.value);
         byte_count += buffers.emplace_back(batch->bytes).size();
         batches_.emplace_hint(batches_.end(), next_id_++, std::move(*batch));
-      } while (++batch != batches.end() && batch->rank->epoch == epoch &&
+        ++batch;
+      } while (batch != batches.end() && batch->rank->epoch == epoch &&
                byte_count + batch->bytes.size() <= kMaxMessageBytes);
       channel_->send_message(std::move(message), std::move(buffers));
     }
