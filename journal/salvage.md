@@ -48,8 +48,30 @@ found two wrong answers:
 
 2,500 seeds passed afterwards.
 
+## Index damage in different epochs
+
+At first a gap covered all epochs between two retained ones. Three members that had lost the segments of epochs 1, 2 and 3
+respectively, with only epoch 3 retained, reported a loss although each epoch had two intact copies. A review found it; the
+property test did not, because it demanded no loss only when one whole replica was intact.
+
+| Option | Verdict |
+|---|---|
+| request every epoch as a view | Not built. Aggregation preserves only the retained views, and overwritten data would be transferred. |
+| unite all readable records | Wrong. One member's value reappears if another has dropped its tombstone, and a damaged merged record silently loses bytes of earlier epochs. |
+| gaps with epoch ranges, and tentative records | Chosen. A member also sends the visible records below its gap, with their stored epochs, and the merger overlays them. A stream still has at most one version of each byte per retained epoch. |
+
+Three rules prevent the wrong answers of the second option: a gap extends up to the tombstone horizon; it extends down to
+the previous retained epoch if the damaged segment was rewritten; and the longest complete prefix of epochs comes only from
+members that have all of it. With one rule disabled at a time, 3,000 seeds of random damage detected only the first
+(seed 2,312), so scripted tests cover all three.
+
+The first version of the test that demands no loss failed at seed 210 through its own error: it damaged a compacted segment
+into which the designated intact copy of an epoch had moved. Corrected, it found false losses in 5 of 3,000 seeds (the first
+was 264), because a gap also extended down if an *intact* rewritten segment overlapped it. Such a segment's records in the
+gap are now sent with the previous epoch, so only their bytes from earlier epochs stay visible.
+
 ## Known imprecision
 
-A member with a damaged index distrusts its other records of the same keys and epochs, since an unknown record could hide
-them. Overlapping index damage on all members, between the same two retained epochs, is therefore reported as lost even if the union is complete.
-Proving completeness would need the commit digests, which are dropped after installation.
+The first two rules are conservative. A member records neither which keys lost a tombstone nor which epochs a merged record
+contains, so damage among aggregated epochs on all members can be reported as a loss although the union is complete.
+Recording both would change the storage format.

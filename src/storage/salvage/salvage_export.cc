@@ -85,19 +85,44 @@ class SalvageExport final : public Export {
   struct Gap {
     SortKeyRange keys;
     EpochRange epochs;
+    bool may_have_merged_records = false;
   };
 
-  void add_gap(const SortKeyRange& keys, EpochRange epochs) {
+  // The epochs after the previous requested epoch, through `epochs_[index]`.
+  EpochRange get_interval(size_t index) const {
+    return {index == 0 ? 1 : epochs_[index - 1] + 1, epochs_[index]};
+  }
+
+  // Returns the epochs of `interval` that other copies must supply because of a gap in `epochs`.
+  EpochRange find_incomplete_epochs(EpochRange epochs, EpochRange interval,
+                                    bool may_have_merged_records) const {
+    // A dropped tombstone may hide a record that another copy supplies for the gap.
+    epochs = {std::max(epochs.first, interval.first),
+              std::min(std::max(epochs.last, source_.replica.tombstone_horizon), interval.last)};
+    // A merged record also contains the bytes of earlier epochs.
+    if (may_have_merged_records) epochs.first = interval.first;
+    return epochs;
+  }
+
+  void add_gap(const SortKeyRange& keys, EpochRange epochs, bool may_have_merged_records = false) {
     const auto is_same = [&](const Gap& gap) {
-      return gap.epochs.first == epochs.first && gap.epochs.last == epochs.last && gap.keys == keys;
+      return gap.epochs.first == epochs.first && gap.epochs.last == epochs.last &&
+             gap.keys == keys && gap.may_have_merged_records == may_have_merged_records;
     };
     if (std::ranges::any_of(gaps_, is_same)) return;
-    gaps_.push_back({keys, epochs});
+    gaps_.push_back({keys, epochs, may_have_merged_records});
     for (auto epoch = std::ranges::lower_bound(epochs_, epochs.first); epoch != epochs_.end();
          ++epoch) {
+      const EpochRange incomplete_epochs = find_incomplete_epochs(
+          epochs, get_interval(epoch - epochs_.begin()), may_have_merged_records);
+      incomplete_ranges_.push_back({keys, incomplete_epochs});
+      std::string region;
+      append_fixed(region, incomplete_epochs.first);
+      append_fixed(region, incomplete_epochs.last);
       part_.add_record(keys.first, {.kind = RecordKind::kLostKeys,
                                     .order = make_salvage_order(*epoch, SalvageTag::kGap,
                                                                 std::min(*epoch, epochs.last)),
+                                    .region = region,
                                     .payload = keys.last});
       if (*epoch >= epochs.last) break;
     }
@@ -115,12 +140,19 @@ class SalvageExport final : public Export {
     return last_epoch;
   }
 
+  // Whether this copy may lack a change of the current key in `epoch`.
+  bool is_incomplete_epoch(EpochNumber epoch) const {
+    return std::ranges::any_of(incomplete_ranges_, [&](const Gap& gap) {
+      return gap.epochs.contains(epoch) && gap.keys.contains(versions_.sort_key);
+    });
+  }
+
   Task<Status> run_step() {
     if (checked_segment_count_ < segments_.size()) {
       co_await check_index(*segments_[checked_segment_count_]);
     } else if (!changed_epoch_indexes_.empty()) {
       const size_t index = changed_epoch_indexes_.extract(changed_epoch_indexes_.begin()).value();
-      const EpochRange epochs{index == 0 ? 1 : epochs_[index - 1] + 1, epochs_[index]};
+      const EpochRange epochs = get_interval(index);
       add_erasers(epochs);
       co_await add_value_change(epochs);
       co_await add_chunk_change(epochs);
@@ -133,9 +165,10 @@ class SalvageExport final : public Export {
   // Checks the next index block of `segment`, and turns an unreadable one into a gap.
   Task<> check_index(const Segment& segment) {
     const EpochRange epochs{segment.info.min_epoch(), segment.get_max_epoch()};
+    const bool may_have_merged_records = segment.info.batch_epoch() == 0;
     const auto loaded = co_await source_.watch_for_damage(source_.reader.load_directory(segment));
     if (!loaded.is_ok()) {
-      add_gap(all_keys_, epochs);
+      add_gap(all_keys_, epochs, may_have_merged_records);
       segments_.erase(segments_.begin() + static_cast<ptrdiff_t>(checked_segment_count_));
       co_return;
     }
@@ -159,7 +192,7 @@ class SalvageExport final : public Export {
     if (segment.info.has_object_erasers()) {
       keys.last = make_upper_bound(keys.last.substr(0, kObjectPrefixBytes));
     }
-    add_gap(keys, epochs);
+    add_gap(keys, epochs, may_have_merged_records);
   }
 
   Task<Status> read_next_key() {
@@ -180,16 +213,23 @@ class SalvageExport final : public Export {
     co_return Status();
   }
 
-  // `record.order.epoch` is the written epoch.
+  // `record.order.epoch` is the written epoch, or 0 for a chunk update that is not tentative.
   void add_record(Record record, EpochRange epochs, SalvageTag tag = SalvageTag::kChange) {
-    record.order = make_salvage_order(epochs.last, tag, record.order.epoch);
+    const EpochNumber written_epoch = record.order.epoch;
+    record.order = make_salvage_order(epochs.last, tag, written_epoch);
+    if (record.kind == RecordKind::kEraseKey ||
+        (written_epoch != 0 && !erases_object(record.kind) && tag != SalvageTag::kUnknownErasure &&
+         written_epoch <= find_last_unknown_epoch(epochs))) {
+      record.order.rank |= kTentativeFlag;
+    }
     part_.add_record(versions_.sort_key, record);
   }
 
   // They are passed on, since they also apply to keys that only other copies know.
   void add_erasers(EpochRange epochs) {
     for (const Entry& entry : versions_.entries) {
-      if (is_object_eraser(entry) && epochs.contains(entry.order.epoch) &&
+      if ((is_object_eraser(entry) || entry.kind == RecordKind::kEraseKey) &&
+          epochs.contains(entry.order.epoch) &&
           (entry.kind != RecordKind::kLostKeys ||
            is_loss_visible(entry, object_versions_, epochs.last))) {
         add_record({.kind = entry.kind, .order = entry.order, .region = entry.region}, epochs);
@@ -213,7 +253,7 @@ class SalvageExport final : public Export {
     }
     if (has_eraser && unknown_epoch != 0) {
       add_record({.kind = RecordKind::kLostValue, .order = {epochs.last}}, epochs,
-                 SalvageTag::kUnreadable);
+                 SalvageTag::kUnknownErasure);
     }
   }
 
@@ -221,7 +261,10 @@ class SalvageExport final : public Export {
     const Entry* const entry = find_visible_update(versions_, object_versions_, epochs.last);
     if (entry == nullptr) co_return add_key_erasure(epochs);
     const OrderKey& order = entry->order;
-    if (order.epoch < epochs.first || order.epoch <= find_last_unknown_epoch(epochs)) co_return;
+    if (order.epoch < epochs.first ||
+        (order.epoch <= find_last_unknown_epoch(epochs) && is_incomplete_epoch(order.epoch))) {
+      co_return;
+    }
     const Result<BufferList> payloads = co_await source_.watch_for_damage(
         read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup));
     if (payloads.is_ok()) {
@@ -238,22 +281,36 @@ class SalvageExport final : public Export {
     const uint32_t size = range.end - range.begin;
     const std::string region = encode_region({{range.begin, size}});
     const auto add_data = [&](size_t /*index*/, std::string_view data, const Buffer& /*source*/) {
-      add_record({.kind = RecordKind::kWrite, .region = region, .payload = data}, epochs,
-                 SalvageTag::kValuePart);
+      add_record({.kind = RecordKind::kWrite,
+                  .order = range.entry->order,
+                  .region = region,
+                  .payload = data},
+                 epochs, SalvageTag::kValuePart);
     };
     if ((co_await source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, add_data))
             .is_ok())
       co_return;
     if (size <= kPieceBytes) {
-      co_return add_record({.kind = RecordKind::kLostRegion, .region = region}, epochs,
-                           SalvageTag::kValuePart);
+      co_return add_record(
+          {.kind = RecordKind::kLostRegion, .order = range.entry->order, .region = region}, epochs,
+          SalvageTag::kValuePart);
     }
     const auto middle = static_cast<uint32_t>(range.begin + round_up(size / 2, kPieceBytes));
     co_await add_value_parts({range.entry, range.begin, middle}, epochs);
     co_await add_value_parts({range.entry, middle, range.end}, epochs);
   }
 
-  // Adds one kWrite with the data of `parts`, unless some of it is unreadable.
+  // Returns the stored epoch of `part` if it is tentative, or 0. A record of an incomplete epoch
+  // is assigned to the previous epoch: the copy that has the complete epoch then hides all of its
+  // bytes except those that were merged from earlier epochs.
+  EpochNumber get_tentative_epoch(const VisiblePart& part, EpochRange epochs) const {
+    const EpochNumber epoch = part.entry->order.epoch;
+    if (epoch > find_last_unknown_epoch(epochs)) return 0;
+    return is_incomplete_epoch(epoch) ? epoch - 1 : epoch;
+  }
+
+  // Adds one kWrite with the data of `parts`, unless some of it is unreadable. All `parts` have the
+  // same get_tentative_epoch().
   Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
     const RunList runs = unite_written_runs(parts);
     if (runs.empty()) co_return true;
@@ -261,7 +318,10 @@ class SalvageExport final : public Export {
     const Status status = co_await source_.watch_for_damage(
         read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
     if (!status.is_ok()) co_return false;
-    add_record({.kind = RecordKind::kWrite, .region = encode_region(runs), .payload = data.view()},
+    add_record({.kind = RecordKind::kWrite,
+                .order = {get_tentative_epoch(parts.front(), epochs)},
+                .region = encode_region(runs),
+                .payload = data.view()},
                epochs);
     co_return true;
   }
@@ -272,7 +332,10 @@ class SalvageExport final : public Export {
     const VisiblePart united{part.entry, part.entry_runs, unite_written_runs(pieces)};
     if (co_await add_write({&united, 1}, epochs)) co_return;
     if (pieces.size() == 1) {
-      co_return add_record({.kind = RecordKind::kLostRegion, .region = encode_region(united.runs)},
+      const EpochNumber epoch = get_tentative_epoch(part, epochs);
+      co_return add_record({.kind = RecordKind::kLostRegion,
+                            .order = {epoch != 0 ? epoch : part.entry->order.epoch},
+                            .region = encode_region(united.runs)},
                            epochs, SalvageTag::kUnreadable);
     }
     co_await add_pieces(part, pieces.first(pieces.size() / 2), epochs);
@@ -290,16 +353,26 @@ class SalvageExport final : public Export {
   }
 
   Task<> add_chunk_change(EpochRange epochs) {
-    // An unknown record may hide any record of its own epoch or an earlier one.
-    const EpochNumber first_epoch = std::max(epochs.first, find_last_unknown_epoch(epochs) + 1);
-    std::vector<VisiblePart> parts = find_visible_parts(versions_, object_versions_, epochs.last,
-                                                        get_enclosing_runs(versions_.entries));
-    std::erase_if(parts, [&](const auto& part) { return part.entry->order.epoch < first_epoch; });
-    for (const VisiblePart& part : parts) {
-      if (part.entry->kind == RecordKind::kWrite) continue;
-      add_record({.kind = part.entry->kind, .region = encode_region(part.runs)}, epochs);
+    std::map<EpochNumber, std::vector<VisiblePart>> parts_by_tentative_epoch;
+    for (VisiblePart& part : find_visible_parts(versions_, object_versions_, epochs.last,
+                                                get_enclosing_runs(versions_.entries))) {
+      const EpochNumber stored_epoch = part.entry->order.epoch;
+      if (stored_epoch < epochs.first) continue;
+      const bool may_have_earlier_bytes =
+          stored_epoch > epochs.first && part.entry->segment->info.batch_epoch() == 0;
+      if (!may_have_earlier_bytes && stored_epoch <= find_last_unknown_epoch(epochs) &&
+          is_incomplete_epoch(stored_epoch)) {
+        continue;
+      }
+      const EpochNumber epoch = get_tentative_epoch(part, epochs);
+      if (part.entry->kind == RecordKind::kWrite) {
+        parts_by_tentative_epoch[epoch].push_back(std::move(part));
+      } else {
+        add_record({.kind = part.entry->kind, .order = {epoch}, .region = encode_region(part.runs)},
+                   epochs);
+      }
     }
-    co_await add_writes(parts, epochs);
+    for (const auto& [epoch, parts] : parts_by_tentative_epoch) co_await add_writes(parts, epochs);
   }
 
   Runtime& runtime_;
@@ -311,6 +384,7 @@ class SalvageExport final : public Export {
   int checked_block_count_ = 0;  // Of the next segment.
   BlockSet skipped_blocks_;
   std::vector<Gap> gaps_;
+  std::vector<Gap> incomplete_ranges_;  // `gaps_`, extended by find_incomplete_epochs().
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
   ObjectErasers object_versions_;

@@ -54,11 +54,22 @@ std::string get_object(std::string_view sort_key) {
 
 bool is_valid_salvage_record(const TransferRecord& entry) {
   if (!has_tag(entry.record, SalvageTag::kGap)) return is_valid_record(entry.record);
-  return entry.record.payload.size() >= kObjectPrefixBytes &&
+  return entry.record.region.size() == 2 * sizeof(EpochNumber) &&
+         entry.record.payload.size() >= kObjectPrefixBytes &&
          entry.sort_key <= entry.record.payload;
 }
 
 bool is_unreadable(const Record& record) { return has_tag(record, SalvageTag::kUnreadable); }
+bool is_unknown_erasure(const Record& record) {
+  return has_tag(record, SalvageTag::kUnknownErasure);
+}
+
+// Returns the index entry that `record` would have in the output, at its written epoch.
+Entry make_entry(const Record& record, uint64_t sequence) {
+  return {.kind = record.kind,
+          .order = {get_written_epoch(record), 0, sequence},
+          .region = record.region};
+}
 
 }  // namespace
 
@@ -82,7 +93,7 @@ Task<Status> SalvageMerger::load_records(Source& source) {
       co_return make_error(ErrorCode::kCorruption, "salvage of group {} has an invalid record",
                            group_);
     }
-    if (source.change.empty()) source.parts.clear();
+    if (source.change.empty() && source.tentative_change.empty()) source.parts.clear();
     source.parts.push_back(*part);
     source.records.assign(records->rbegin(), records->rend());
   }
@@ -97,15 +108,23 @@ Task<Status> SalvageMerger::read_gaps() {
       GapSet& gaps = source.gaps[gap.order.epoch];
       gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
       gaps.last_epoch = std::max(gaps.last_epoch, get_written_epoch(gap));
+      ByteReader reader(gap.region);
+      const EpochRange epochs{reader.read_fixed<EpochNumber>(), reader.read_fixed<EpochNumber>()};
+      std::vector<IncompleteRange>& ranges = source.incomplete_ranges[gap.order.epoch];
+      if (!ranges.empty() && ranges.back().keys == gaps.ranges.back() &&
+          ranges.back().epochs.last + 1 == epochs.first) {
+        ranges.back().epochs.last = epochs.last;
+      } else {
+        ranges.push_back({gaps.ranges.back(), epochs});
+      }
       source.records.pop_back();
       CO_RETURN_IF_ERROR(co_await load_records(source));
     }
     for (auto& [epoch, gaps] : source.gaps) gaps.ranges = unite_ranges(std::move(gaps.ranges));
   }
   for (const auto& [epoch, first_gaps] : sources_.front().gaps) {
-    GapSet common = first_gaps;
+    GapSet common{find_lost_ranges(epoch), first_gaps.last_epoch};
     for (Source& source : sources_) {
-      common.ranges = intersect_ranges(common.ranges, source.gaps[epoch].ranges);
       common.last_epoch = std::min(common.last_epoch, source.gaps[epoch].last_epoch);
     }
     for (const SortKeyRange& range : common.ranges) {
@@ -115,6 +134,30 @@ Task<Status> SalvageMerger::read_gaps() {
     if (!common.ranges.empty()) common_gaps_[epoch] = std::move(common);
   }
   co_return Status();
+}
+
+// Returns the keys for which one epoch is incomplete in all sources. If there is such an epoch, the
+// first epoch of some incomplete range is one.
+Ranges SalvageMerger::find_lost_ranges(EpochNumber requested_epoch) {
+  std::set<EpochNumber> first_epochs;
+  for (Source& source : sources_) {
+    for (const IncompleteRange& range : source.incomplete_ranges[requested_epoch])
+      first_epochs.insert(range.epochs.first);
+  }
+  Ranges lost_ranges;
+  for (const EpochNumber epoch : first_epochs) {
+    Ranges common;
+    for (Source& source : sources_) {
+      Ranges ranges;
+      for (const IncompleteRange& range : source.incomplete_ranges[requested_epoch]) {
+        if (range.epochs.contains(epoch)) ranges.push_back(range.keys);
+      }
+      ranges = unite_ranges(std::move(ranges));
+      common = &source == &sources_.front() ? ranges : intersect_ranges(common, ranges);
+    }
+    lost_ranges.insert(lost_ranges.end(), common.begin(), common.end());
+  }
+  return unite_ranges(std::move(lost_ranges));
 }
 
 Task<Result<bool>> SalvageMerger::read_change() {
@@ -134,15 +177,22 @@ Task<Result<bool>> SalvageMerger::read_change() {
   finish_known_name(sort_key, epoch);
   if (sort_key_.empty() || get_object(sort_key) != get_object(sort_key_)) {
     add_lost_keys(get_object(sort_key));
+    erasers_.reset();
+    eraser_versions_.entries.clear();
+    eraser_regions_.clear();
   }
   sort_key_ = sort_key;
   epoch_ = epoch;
   for (Source& source : sources_) {
     source.change.clear();
+    source.tentative_change.clear();
     if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
     while (!source.is_finished &&
            get_position(source) == std::pair(std::string_view(sort_key_), epoch_)) {
-      source.change.push_back(source.records.back().record);
+      Record record = source.records.back().record;
+      const bool is_tentative = (record.order.rank & kTentativeFlag) != 0;
+      record.order.rank &= ~kTentativeFlag;
+      (is_tentative ? source.tentative_change : source.change).push_back(record);
       source.records.pop_back();
       CO_RETURN_IF_ERROR(co_await load_records(source));
     }
@@ -158,6 +208,7 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
     has_read_changes_ = !*has_change;
     if (has_read_changes_) break;
     merge_erasers();
+    resolve_tentative_values();
     merge_value();
     merge_chunk();
   }
@@ -229,14 +280,107 @@ std::vector<const SalvageMerger::Source*> SalvageMerger::list_sources_without_ga
   return sources;
 }
 
+bool SalvageMerger::is_in_common_gap() const {
+  const auto gaps = common_gaps_.find(epoch_);
+  return gaps != common_gaps_.end() && contains_key(gaps->second.ranges, sort_key_);
+}
+
+// Whether no single source knows the current change, but each of its epochs is complete in one.
+bool SalvageMerger::needs_tentative_records() const {
+  return !is_in_common_gap() && list_sources_without_gap().empty();
+}
+
+// Returns the tentative records that are visible unless an earlier element, a record that is not
+// tentative, or an erasing record hides them.
+//
+// Below its first incomplete epoch, a source may have dropped a tombstone together with the records
+// that it hid. So the longest complete prefix of the epochs is taken only from sources that have
+// it.
+std::vector<Record> SalvageMerger::list_deciding_records() const {
+  if (!needs_tentative_records()) return {};
+  std::vector<EpochNumber> prefix_ends;  // Exclusive; parallel to `sources_`.
+  for (const Source& source : sources_) {
+    EpochNumber& end = prefix_ends.emplace_back(epoch_);
+    for (const IncompleteRange& range : source.incomplete_ranges.at(epoch_)) {
+      if (range.keys.contains(sort_key_)) end = std::min(end, range.epochs.first);
+    }
+  }
+  const EpochNumber max_end = std::ranges::max(prefix_ends);
+  std::vector<Record> records;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    for (const Record& record : sources_[index].tentative_change) {
+      if (has_tag(record, SalvageTag::kValuePart)) continue;
+      if (prefix_ends[index] == max_end || get_written_epoch(record) >= max_end)
+        records.push_back(record);
+    }
+  }
+  std::ranges::sort(records, std::greater(), get_written_epoch);
+  return records;
+}
+
+// The visible update of the current key is known to be of `written_epoch`.
+void SalvageMerger::confirm_tentative_value(EpochNumber written_epoch) {
+  for (Source& source : sources_) {
+    for (const Record& record : source.tentative_change) {
+      if (get_written_epoch(record) == written_epoch &&
+          (updates_key(record.kind) || has_tag(record, SalvageTag::kValuePart))) {
+        source.change.push_back(record);
+      }
+    }
+  }
+}
+
+// Confirms the tentative records of the visible update. If no source knows the effect of the
+// kEraseKey records, it copies them to the output.
+void SalvageMerger::resolve_tentative_values() {
+  KeyVersions versions;
+  for (const Source& source : sources_) {
+    for (const Record& record : source.change) {
+      if (updates_key(record.kind) && !is_unknown_erasure(record))
+        return confirm_tentative_value(get_written_epoch(record));
+    }
+    for (const Record& record : source.tentative_change) {
+      if (record.kind == RecordKind::kEraseKey)
+        versions.entries.push_back(make_entry(record, kEraserSequence));
+    }
+  }
+  if (is_in_common_gap()) return;
+  versions.sort_key = sort_key_;
+  std::set<std::pair<EpochNumber, std::string_view>> added_erasers;
+  for (const Entry& eraser : versions.entries) {
+    if (!added_erasers.emplace(eraser.order.epoch, eraser.region).second) continue;
+    add_record(eraser.make_record({}), eraser.order.epoch, kEraserSequence);
+    const Entry name{.kind = RecordKind::kPut, .order = {name_epoch_}};
+    if (is_affected_by(name, eraser, versions.get_key())) name_epoch_ = 0;
+  }
+  for (Source& source : sources_) std::erase_if(source.change, is_unknown_erasure);
+  for (const Record& record : list_deciding_records()) {
+    if (updates_key(record.kind)) versions.entries.push_back(make_entry(record, kUpdateSequence));
+  }
+  if (versions.entries.empty()) return;
+  std::ranges::sort(versions.entries, std::greater(), &Entry::order);
+  if (const Entry* const update = find_visible_update(versions, get_erasers(), epoch_))
+    confirm_tentative_value(update->order.epoch);
+}
+
+const ObjectErasers& SalvageMerger::get_erasers() {
+  if (erasers_) return *erasers_;
+  std::ranges::sort(eraser_versions_.entries, std::greater(), &Entry::order);
+  return erasers_.emplace(eraser_versions_);
+}
+
 void SalvageMerger::merge_erasers() {
   std::set<std::tuple<EpochNumber, RecordKind, std::string_view>> erasers;
   for (const Source& source : sources_) {
     for (const Record& record : source.change) {
       const EpochNumber epoch = get_written_epoch(record);
       if (erases_object(record.kind) && erasers.emplace(epoch, record.kind, record.region).second) {
-        add_record(record, epoch,
-                   record.kind == RecordKind::kLostKeys ? kLostKeysSequence : kEraserSequence);
+        Entry entry = make_entry(
+            record, record.kind == RecordKind::kLostKeys ? kLostKeysSequence : kEraserSequence);
+        add_record(record, epoch, entry.order.sequence);
+        entry.region = eraser_regions_.emplace_back(record.region);
+        eraser_versions_.entries.push_back(entry);
+        erasers_.reset();
       }
     }
   }
@@ -266,7 +410,9 @@ void SalvageMerger::merge_value() {
   for (const Source& source : sources_) {
     for (const Record& record : source.change) {
       if (!updates_key(record.kind)) continue;
-      if (is_unreadable(record)) {
+      if (is_unknown_erasure(record)) {
+        if (!unreadable_update) unreadable_update = record;
+      } else if (is_unreadable(record)) {
         unreadable_update = record;
       } else if (!update || update->kind == RecordKind::kLostValue) {
         update = record;
@@ -281,13 +427,14 @@ void SalvageMerger::merge_value() {
   // Any other source without a gap knows that the key is unchanged.
   const std::vector<const Source*> sources = list_sources_without_gap();
   if (!update && unreadable_update && std::ranges::all_of(sources, [](const Source* source) {
-        return std::ranges::any_of(source->change, is_unreadable);
+        return std::ranges::any_of(source->change, is_unreadable) ||
+               std::ranges::any_of(source->change, is_unknown_erasure);
       })) {
     update = unreadable_update;
     record_lost_key({});
   }
   if (!update ||
-      (sources.empty() && get_written_epoch(*update) < common_gaps_.at(epoch_).last_epoch))
+      (is_in_common_gap() && get_written_epoch(*update) < common_gaps_.at(epoch_).last_epoch))
     return;
   add_record(*update, get_written_epoch(*update), kUpdateSequence);
   const ObjectId object = get_sort_key_object(sort_key_);
@@ -298,27 +445,60 @@ void SalvageMerger::merge_value() {
 void SalvageMerger::merge_chunk() {
   RunList unclaimed_runs{{0, kMaxChunkBytes}};
   uint64_t sequence = kUpdateSequence;
-  const auto add_unclaimed_parts = [&](RecordKind kind, SalvageTag tag) {
-    for (const Source& source : sources_) {
-      for (const Record& record : source.change) {
-        if (record.kind != kind || !has_tag(record, tag)) continue;
-        const RunList record_runs = *decode_region(record.region);
-        const RunList runs = intersect_runs(record_runs, unclaimed_runs);
-        if (runs.empty()) continue;
-        unclaimed_runs = subtract_runs(unclaimed_runs, runs);
-        const std::string data =
-            record.payload.empty() ? "" : select_runs(record_runs, record.payload, runs);
-        add_record({.kind = kind, .region = encode_region(runs), .payload = data}, epoch_,
-                   sequence++);
-      }
-    }
+  const auto add_unclaimed_part = [&](const Record& record, const RunList& visible_runs) {
+    const RunList record_runs = *decode_region(record.region);
+    const RunList runs = intersect_runs(intersect_runs(record_runs, visible_runs), unclaimed_runs);
+    if (runs.empty()) return;
+    unclaimed_runs = subtract_runs(unclaimed_runs, runs);
+    const std::string data =
+        record.payload.empty() ? "" : select_runs(record_runs, record.payload, runs);
+    add_record({.kind = record.kind, .region = encode_region(runs), .payload = data}, epoch_,
+               sequence++);
   };
   // Data goes before the losses that were accepted earlier, and those before new ones.
   for (const RecordKind kind : {RecordKind::kWrite, RecordKind::kPunch, RecordKind::kLostRegion}) {
-    add_unclaimed_parts(kind, SalvageTag::kChange);
+    for (const Source& source : sources_) {
+      for (const Record& record : source.change) {
+        if (record.kind == kind && has_tag(record, SalvageTag::kChange))
+          add_unclaimed_part(record, {{0, kMaxChunkBytes}});
+      }
+    }
+  }
+  RunList undecided_runs = unclaimed_runs;
+  std::vector<std::pair<Record, RunList>> unreadable_parts;  // With their visible runs.
+  for (const Source& source : sources_) {
+    for (const Record& record : source.change) {
+      if (record.kind != RecordKind::kLostRegion || !is_unreadable(record)) continue;
+      unreadable_parts.emplace_back(record, *decode_region(record.region));
+      undecided_runs = subtract_runs(undecided_runs, unreadable_parts.back().second);
+    }
+  }
+  for (const Record& record : list_deciding_records()) {
+    const KeyVersions versions{.sort_key = sort_key_,
+                               .entries = {make_entry(record, kUpdateSequence)}};
+    for (const VisiblePart& part :
+         find_visible_parts(versions, get_erasers(), epoch_, undecided_runs)) {
+      undecided_runs = subtract_runs(undecided_runs, part.runs);
+      if (is_unreadable(record)) {
+        unreadable_parts.emplace_back(record, part.runs);
+      } else {
+        add_unclaimed_part(record, part.runs);
+      }
+    }
+  }
+  // A tentative write has the data of an unreadable part of the same epoch.
+  for (const auto& [unreadable_record, runs] : unreadable_parts) {
+    for (const Source& source : sources_) {
+      for (const Record& record : source.tentative_change) {
+        if (record.kind == RecordKind::kWrite && has_tag(record, SalvageTag::kChange) &&
+            get_written_epoch(record) == get_written_epoch(unreadable_record)) {
+          add_unclaimed_part(record, runs);
+        }
+      }
+    }
   }
   const RunList unsupplied_runs = unclaimed_runs;
-  add_unclaimed_parts(RecordKind::kLostRegion, SalvageTag::kUnreadable);
+  for (const auto& [record, runs] : unreadable_parts) add_unclaimed_part(record, runs);
   if (unclaimed_runs != unsupplied_runs)
     record_lost_key(subtract_runs(unsupplied_runs, unclaimed_runs));
 }

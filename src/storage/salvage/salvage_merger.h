@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <tuple>
 
 #include "common/task.h"
+#include "storage/read/object_erasers.h"
 #include "storage/salvage/salvage_stream.h"
 
 namespace epochstore::storage {
@@ -51,17 +53,24 @@ class SalvageMerger {
     EpochNumber last_epoch = 0;        // No unknown change was written later.
   };
   using Gaps = std::map<EpochNumber, GapSet>;  // By requested epoch.
+  struct IncompleteRange {
+    SortKeyRange keys;
+    EpochRange epochs;
+  };
   struct Source {
     PartReader read_part;
     bool is_finished = false;
     BufferList parts;                     // What `records` and `change` point into.
     std::vector<TransferRecord> records;  // The unread ones, the next one last.
     Gaps gaps;
-    std::vector<Record> change;  // Its records of `sort_key_` and `epoch_`.
+    std::vector<Record> change;            // Its records of `sort_key_` and `epoch_`.
+    std::vector<Record> tentative_change;  // The tentative ones, without kTentativeFlag.
+    std::map<EpochNumber, std::vector<IncompleteRange>> incomplete_ranges;  // By requested epoch.
   };
 
   Task<Status> load_records(Source& source);
   Task<Status> read_gaps();
+  std::vector<SortKeyRange> find_lost_ranges(EpochNumber requested_epoch);
   // Moves to the lowest sort key and epoch of any source. Returns false at the end.
   Task<Result<bool>> read_change();
   void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
@@ -69,7 +78,13 @@ class SalvageMerger {
   void finish_known_name(std::string_view next_sort_key, EpochNumber next_epoch);
   void record_lost_key(const RunList& runs);
   std::vector<const Source*> list_sources_without_gap() const;
+  bool is_in_common_gap() const;
+  bool needs_tentative_records() const;
+  std::vector<Record> list_deciding_records() const;
+  void confirm_tentative_value(EpochNumber written_epoch);
+  void resolve_tentative_values();
   void merge_erasers();
+  const ObjectErasers& get_erasers();
   std::optional<std::string> assemble_value() const;
   void merge_value();
   void merge_chunk();
@@ -82,7 +97,10 @@ class SalvageMerger {
   Gaps common_gaps_;
   std::string sort_key_;
   EpochNumber epoch_ = 0;
-  EpochNumber name_epoch_ = 0;  // See finish_known_name().
+  EpochNumber name_epoch_ = 0;              // See finish_known_name().
+  KeyVersions eraser_versions_;             // The merged erasing records of the current object.
+  std::deque<std::string> eraser_regions_;  // What `eraser_versions_` points into.
+  std::optional<ObjectErasers> erasers_;    // The cache of get_erasers().
   TransferPartBuilder part_;
   SalvageLoss loss_;
 };

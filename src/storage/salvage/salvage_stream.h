@@ -12,6 +12,9 @@
 //
 // The stream consists of transfer parts. Its gaps come first, then its changes by ascending sort
 // key and requested epoch. A record's order key is that of make_salvage_order().
+//
+// A record is tentative if its copy has a gap in a later epoch up to the requested one, where an
+// unknown record may hide it. The merger decides that with the records of the other copies.
 namespace epochstore::storage {
 
 enum class SalvageTag : uint8_t {
@@ -20,13 +23,19 @@ enum class SalvageTag : uint8_t {
   // A kLostRegion or kLostValue for a change that this copy cannot read.
   kUnreadable = 1,
   // This copy does not know all changes from the record's sort key through the one in its payload.
+  // Its region has the first and the last incomplete epoch, as fixed 64-bit numbers.
   kGap = 2,
   // The kWrite and kLostRegion records that describe the bytes of an unreadable value.
   kValuePart = 3,
+  // A kLostValue for kEraseKey records whose effect depends on the records in a gap.
+  kUnknownErasure = 4,
 };
 
-// `written_epoch` is that of a key update or an erasing record, and the highest one of a gap. Chunk
-// updates have none, since compactions merge them.
+// Is added to the tag of a tentative record.
+inline constexpr uint32_t kTentativeFlag = 8;
+
+// `written_epoch` is the stored epoch of a record, and the highest one of a gap. A readable chunk
+// update has one only if it is tentative.
 inline OrderKey make_salvage_order(EpochNumber requested_epoch, SalvageTag tag,
                                    EpochNumber written_epoch) {
   return {requested_epoch, static_cast<uint32_t>(tag), written_epoch};

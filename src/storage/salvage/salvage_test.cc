@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 
 #include "protocol/data/placement.h"
 #include "storage/salvage/salvage_merger.h"
+#include "storage/segment/segment.h"
 #include "storage/test_workload.h"
 
 namespace epochstore::storage::testing {
@@ -55,13 +57,30 @@ class Group {
     }
   }
 
-  void damage_store(TestStore& store) {
+  // Truncates the segments with the batches of `batch_epoch` to 0 bytes.
+  void truncate_segments(size_t store_index, EpochNumber batch_epoch) {
+    TestStore& store = stores[store_index];
+    store.wait_until_idle();
+    store.crash_node();
+    simulation::DiskImage image = store.get_disk().capture_image();
+    for (auto& [name, contents] : image) {
+      const auto info = parse_segment_name(name);
+      if (info && info->batch_epoch() == batch_epoch) contents.clear();
+    }
+    store.get_disk().restore_image(image);
+    store.restart_node();
+  }
+
+  // Skips the segments whose `batch_epoch` is in `intact_epochs`.
+  void damage_store(TestStore& store, const std::set<EpochNumber>& intact_epochs = {}) {
     store.wait_until_idle();
     store.crash_node();
     simulation::DiskImage image = store.get_disk().capture_image();
     const double probability = random.pick_value({0.2, 0.9});
     for (auto& [name, contents] : image) {
       if (!name.ends_with(".segment") || !random.generate_bool(probability)) continue;
+      const auto info = parse_segment_name(name);
+      if (info && intact_epochs.contains(info->batch_epoch())) continue;
       const size_t size = contents.find_last_not_of('\0') + 1;
       for (int count = random.pick_value({1, 4}); size != 0 && count != 0; --count)
         contents[random.generate_below(size)] ^= 1;
@@ -228,6 +247,150 @@ TEST(SalvageTest, UsesThePendingBatchesOfACommittedEpoch) {
   EXPECT_EQ(group.read_array(2, {3, 1}), "data_lost");
 }
 
+TEST(SalvageTest, CombinesIndexDamageInDifferentUnretainedEpochs) {
+  Group group(1);
+  group.commit_records({make_write(0, "aaaa"), {RecordKind::kPut, kPutObject, "a", {}, "1"}});
+  group.commit_records({make_write(1, "bbb"), {RecordKind::kPut, kPutObject, "b", {}, "2"}});
+  group.commit_records({make_write(2, "c"), {RecordKind::kEraseKey, kPutObject, "a"}});
+  group.retained_epochs = {3};
+  for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, index + 1);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(3, {0, 5}), "abcbf");
+  EXPECT_EQ(group.list_keys(kPutObject), "b");
+}
+
+TEST(SalvageTest, ReportsIndexDamageInTheSameUnretainedEpoch) {
+  Group group(1);
+  for (const char* data : {"aaa", "bb", "c"}) group.commit_records({make_write(0, data)});
+  group.retained_epochs = {3};
+  for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 2);
+  EXPECT_FALSE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(3, {0, 1}), "c");
+  EXPECT_EQ(group.read_array(3, {1, 1}), "data_lost");
+}
+
+TEST(SalvageTest, DamagedMergedRecordMakesEarlierEpochsIncomplete) {
+  Group group(1);
+  for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
+  group.retained_epochs = {40};
+  group.stores[0]->set_retained_epochs(kContainer, 40, {40});
+  group.simulation.run_for(30s);
+  ASSERT_GT(group.stores[0].get_metric("storage_merged_chunks_total"), 0);
+  group.truncate_segments(0, 0);
+  for (const size_t index : {1, 2}) group.truncate_segments(index, 1);
+  EXPECT_FALSE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(40, {0, 1}), "data_lost");
+}
+
+TEST(SalvageTest, IntactMergedRecordOfAnIncompleteEpochSuppliesEarlierEpochs) {
+  Group group(1);
+  for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
+  // The large value fills a segment of its own, which the compaction does not rewrite.
+  group.commit_records(
+      {{RecordKind::kPut, kPutObject, "a", {}, generate_bytes(group.random, 9 << 20)},
+       make_write(40, "b")});
+  group.retained_epochs = {41};
+  group.stores[0]->set_retained_epochs(kContainer, 41, {41});
+  group.simulation.run_for(30s);
+  ASSERT_GT(group.stores[0].get_metric("storage_merged_chunks_total"), 0);
+  group.truncate_segments(0, 41);
+  for (const size_t index : {1, 2}) group.truncate_segments(index, 1);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(41, {0, 41}), std::string(40, 'a') + "b");
+}
+
+TEST(SalvageTest, DroppedTombstoneDoesNotRestoreTheDeletedKey) {
+  for (const EpochNumber damaged_epoch : {1, 4}) {
+    SCOPED_TRACE(damaged_epoch);
+    Group group(1);
+    group.commit_records({make_write(0, generate_bytes(group.random, kChunkBytes))});
+    group.commit_records({{RecordKind::kPut, kPutObject, "a", {}, "value"}});
+    group.commit_records({{RecordKind::kDeleteKey, kPutObject, "a"}});
+    group.stores[0]->set_retained_epochs(kContainer, 3, {3});
+    group.simulation.run_for(30s);
+    ASSERT_GT(group.stores[0].get_metric("storage_tombstone_drops_total"), 0);
+    group.commit_records({{RecordKind::kPut, kPutObject, "b", {}, "value"}});
+    group.retained_epochs = {4};
+    group.truncate_segments(0, damaged_epoch);
+    for (const size_t index : {1, 2}) group.truncate_segments(index, 3);
+    EXPECT_EQ(group.salvage_stores().extents.empty(), damaged_epoch == 4);
+    EXPECT_EQ(group.list_keys(kPutObject), damaged_epoch == 4 ? "b" : "data_lost");
+  }
+}
+
+uint64_t get_seed_count() {
+  const char* const count_text = std::getenv("STORAGE_TEST_SEED_COUNT");
+  return count_text != nullptr ? std::stoull(count_text) : 60;
+}
+
+// Damages all stores, but leaves the segments of each `batch_epoch` intact on a random one. Those
+// below `first_epoch`, including the compacted segments, are all intact on the same store.
+// `intact_epochs` has further values of `batch_epoch` to skip, by store.
+void damage_disjoint_epochs(Group& group, EpochNumber first_epoch,
+                            std::array<std::set<EpochNumber>, 3> intact_epochs = {}) {
+  size_t store_index = group.random.generate_below(3);
+  for (EpochNumber epoch = 0; epoch <= group.epoch; ++epoch) {
+    if (epoch >= first_epoch) store_index = group.random.generate_below(3);
+    intact_epochs[store_index].insert(epoch);
+  }
+  for (size_t index = 0; index < 3; ++index)
+    group.damage_store(group.stores[index], intact_epochs[index]);
+}
+
+// Compares the retained views with the model. Only if `has_loss` may a read fail with kDataLost.
+void check_retained_views(Group& group, bool has_loss) {
+  for (const EpochNumber epoch : group.retained_epochs) {
+    const auto view = group.stores[0]->open_view(kReplica, epoch);
+    if (has_loss) {
+      group.workload.count_lost_reads(*view, group.model, epoch);
+    } else {
+      EXPECT_EQ(group.workload.check_view(*view, group.model, epoch).to_string(), "ok");
+    }
+  }
+}
+
+TEST(SalvageTest, LosesNothingIfEachEpochHasAnIntactCopy) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Group group(seed);
+    if (group.random.generate_bool()) group.commit_random_epochs();
+    const auto count_compactions = [&](size_t index) {
+      group.stores[index].wait_until_idle();
+      return group.stores[index].get_metric("storage_compactions_total");
+    };
+    const std::array compaction_counts{count_compactions(0), count_compactions(1),
+                                       count_compactions(2)};
+    const EpochNumber first_unaggregated_epoch = group.epoch + 1;
+    for (uint64_t count = group.random.generate_between(2, 8); count != 0; --count) {
+      if (group.epoch != 0 && group.random.generate_bool(0.8)) group.retained_epochs.pop_back();
+      std::vector<OwnedRecord> records(group.random.generate_between(1, 20));
+      for (OwnedRecord& record : records) record = group.workload.generate_record();
+      group.commit_records(std::move(records));
+    }
+    // A compaction can have moved these epochs to segments with a `batch_epoch` of 0.
+    std::array<std::set<EpochNumber>, 3> intact_epochs;
+    for (size_t index = 0; index < 3; ++index) {
+      if (count_compactions(index) != compaction_counts[index]) intact_epochs[index].insert(0);
+    }
+    damage_disjoint_epochs(group, first_unaggregated_epoch, intact_epochs);
+    ASSERT_TRUE(group.salvage_stores().extents.empty());
+    check_retained_views(group, false);
+  }
+}
+
+// Aggregation moves bytes to later epochs and drops tombstones, so that the intact segments of an
+// epoch need not contain all of its changes.
+TEST(SalvageTest, DisjointDamageOfAggregatedEpochsGivesNoWrongAnswer) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Group group(seed);
+    for (int round = 0; round < 2; ++round) group.commit_random_epochs();
+    if (group.random.generate_bool()) group.retained_epochs = {group.epoch};
+    damage_disjoint_epochs(group, 0);
+    check_retained_views(group, !group.salvage_stores().extents.empty());
+  }
+}
+
 // Returns whether the salvage lost data.
 bool check_random_damage(Group& group) {
   simulation::Random& random = group.random;
@@ -244,8 +407,7 @@ bool check_random_damage(Group& group) {
 }
 
 TEST(SalvageTest, RandomDamageGivesRightAnswersOrReportedLosses) {
-  const char* const count_text = std::getenv("STORAGE_TEST_SEED_COUNT");
-  const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 60;
+  const uint64_t seed_count = get_seed_count();
   size_t lossless_count = 0;
   size_t lost_read_count = 0;
   for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
