@@ -3,11 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include <array>
 #include <atomic>
 #include <cerrno>
-#include <cstring>
-#include <memory>
 
 #include "archive/file_io.h"
 #include "archive/layout.h"
@@ -45,33 +42,10 @@ Status append_bytes(const ScopedDescriptor& file, std::string_view bytes, const 
   return {};
 }
 
-// Writes the whole pages of a large file past the page cache, where the file system allows that,
-// and returns the remaining bytes. Filling the cache would cost more CPU time than reading the
-// store.
-Result<std::string_view> write_direct_prefix(const ScopedDescriptor& file, std::string_view bytes,
-                                             const fs::path& path) {
-  constexpr size_t kMinDirectBytes = 1 << 20;
-  struct alignas(4096) MemoryPage {
-    std::array<char, 4096> bytes;
-  };
-  if (bytes.size() < kMinDirectBytes || ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return bytes;
-  const size_t page_count = bytes.size() / sizeof(MemoryPage);
-  const auto pages = std::make_unique_for_overwrite<MemoryPage[]>(page_count);
-  std::memcpy(pages.get(), bytes.data(), page_count * sizeof(MemoryPage));
-  const ssize_t size = ::write(file.get(), pages.get(), page_count * sizeof(MemoryPage));
-  // EINVAL means that the file system needs a larger alignment.
-  if ((size < 0 && errno != EINVAL && errno != EINTR) || ::fcntl(file.get(), F_SETFL, 0) != 0) {
-    return make_system_error(errno, "write " + path.native());
-  }
-  return bytes.substr(static_cast<size_t>(std::max<ssize_t>(size, 0)));
-}
-
 Status write_file(const fs::path& path, std::string_view bytes) {
   auto file = open_output(path);
   RETURN_IF_ERROR(file);
-  const auto remaining_bytes = write_direct_prefix(*file, bytes, path);
-  RETURN_IF_ERROR(remaining_bytes);
-  RETURN_IF_ERROR(append_bytes(*file, *remaining_bytes, path));
+  RETURN_IF_ERROR(append_bytes(*file, bytes, path));
   return close_written_file(*std::move(file), path);
 }
 
