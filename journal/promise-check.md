@@ -146,7 +146,7 @@ the runs. Its findings were fixed before release:
 | A failed preallocation counted as spare space. | `b52f391` |
 
 A fourth checker then repeated all three kinds of run at `b52f391`, with fresh seeds and the harness
-unchanged. Each passed at its first attempt; [guarantees.md](../docs/guarantees.md#last-run) has the
+unchanged. Each passed at its first attempt; the next section has the
 counts. Simulator seeds 410,001 to 417,000, and 417,001 to 420,000 of the membership profile, passed too.
 The metrics of every run on real processes showed compactions and recycled segments. The workload's
 data is far below 4 GiB (`epochstore verify` reported 94 MB on the separate machines), so these runs say
@@ -162,3 +162,89 @@ Single faults on the separate machines, one measurement each:
 | a paused server machine, a paused leader | 0.61 s, 0.74 s |
 | a power loss of one server machine | 0.79 s |
 | a paused client machine, or the cluster and its writers split in half | the whole 8 s, since every epoch needs every rank; under 0.8 s after it ended |
+
+### Counts of 0.2.0
+
+Commit `b52f391`. Each run of `run_faults.py` had 28 or 31 episodes and met every progress requirement.
+Compactions and recycled segments are lower bounds, because a restart resets a server's counters.
+
+| | Small clusters | The design scale | Separate machines |
+|---|---|---|---|
+| runs | 8 at once (seeds 8100 to 8107) | 1 (seed 8000) | 1 (seed 8201) |
+| hardware | one VM, 32 cores, 125 GiB | the same VM | 16 2-core and 5 1-core VMs |
+| servers at the start, coordinators | 3 to 12, 3 or 5 | 400, 5 | 24, 5 |
+| ranks, readers | 64, 4 | 20,000, 300 | 400, 8 |
+| faults | 469 | 61 | 17 |
+| committed epochs (with two copies) | 4,530 (3,372) | 104 (26) | 1,447 (221) |
+| aborted epochs, deliberate ones included | 644 | 16 | 193 |
+| write operations | 1,252,103 | 8,817,944 | 2,427,737 |
+| reads compared with the model | 122,565 | 246,300 | 70,200 |
+| observations of the highest committed epoch | 55,891 | 85,704 | 37,691 |
+| stale writes, all refused | 21,969 | 6,340 | 14,002 |
+| compactions, at least | 924 | 18,853 | 2,488 |
+| recycled segments, at least | 8,188 | 131 | 21,871 |
+| **violations** | **0** | **0** | **0** |
+
+The small runs took their options from the seed modulo 4. Their longest wait for recovery after an
+episode was 68 s, with three servers.
+
+| Remainder | Options |
+|---|---|
+| 0 | none |
+| 1 | `--coordinators 5 --hosts 6 --separate-coordinators` |
+| 2 | `--hosts 3 --servers-per-host 1 --pause-ms 5` |
+| 3 | `--hosts 4 --servers-per-host 3 --max-value-bytes 200000 --set rebuild_delay_ms=300000 --set segment_bytes=268435456` |
+
+The large run took 21 minutes:
+
+```
+python3 tests/fault_harness/run_faults.py --seed 8000 --hosts 20 --servers-per-host 20 \
+    --coordinators 5 --ranks 20000 --writer-processes 50 --readers 300 --max-value-bytes 200 \
+    --pause-ms 2000 --writer-timeout-ms 20000 --max-fault-seconds 25 --timeout-seconds 240 \
+    --set rebuild_delay_ms=20000 --set segment_bytes=268435456 \
+    --set log_snapshot_entry_count=4096 --set scrub_interval_ms=600000
+```
+
+On the separate machines, all 12 server machines lost power seven times, each within 0.2 s of a
+commit's return, four of them together with all coordinators and clients. Two losses came with one
+server machine's disk erased and one with a disk rolled back; a coordinator's disk was erased once and
+rolled back once. Commits resumed within 7 s, except after the last loss, which ended the job. There
+were also two power losses of single machines, three pauses and five partitions, two of them partial and
+one one-way. Both audits and `epochstore verify` passed. Those power losses keep `O_DIRECT` writes, so
+only the simulator covers torn blocks.
+
+## Fifth round
+
+Compression, the manifest log, the segment locator, the view cache, streamed repair, the disk queue, the agent, the catalog
+cache and slow-server skipping all arrived in one day. A checker who wrote none of them extended the harness, and
+read that code while it ran.
+
+| Never exercised under faults | Added |
+|---|---|
+| the agent | `--agent on`, with killed and paused agents; a test of two credentials and of revocation |
+| omitted declarations, many similar names | `--fields` |
+| the slow-server verdict | `--slow-links`; in a run of mostly such faults (seed 9111) the leader logged the verdicts |
+| a name that changes its data type and chunk grid; a client whose catalog cache has missed epochs | `check_model.py` |
+
+The first runs, at `70f58d5` and `96964dd`, were seeds 9100 to 9111 of the harness (850 faults, 4,286 commits, 326,311
+reads), seeds 1 to 3 of `check_model.py` (88 faults, 2,801 commits, 81,650 reads), and simulator seeds 910,001 to 912,200
+and, of the membership profile, 913,001 to 913,800. Neither they nor the reading found a wrong answer, lost data or a
+missing permission check. Four runs failed:
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A pause during a salvage was multiplied by four.** The delay after a failed salvage came from the clock, and blocked plain transfers too. | Simulator seed 911746: a clock jump left a drain unfinished. | The duration is counted in ticks. `PauseDuringASalvageDoesNotPostponeTheNextOne` |
+| **No repair ended with a short `lag_timeout`.** A call to a peer failed before its first ping could be answered, and idle transfers expired after 120 ms. | Simulator seed 910804, with 20 ms: no commit for 200 s after disjoint corruption. | Both timeouts are at least `suspect_timeout`. `ShortLagTimeoutDoesNotFailTransfersFromSlowDisks` |
+| **Freed space was refused for over 2 s.** | Simulator seed 910463: `no_space` for a pin. | It is measured every second. `SpaceThatAnotherProgramFreesIsUsableWithinOneSecond` |
+| **The harness missed a replica that it was to corrupt.** A rebalance moved it during a search of 5 s. | Seed 9107. The third copy was intact, on a server that had been searched earlier. | It searches only that container's segments, twice. A second developer checked that the test is as strict. |
+
+Each new test fails without its fix, and each simulator seed passes at `70f58d5` with its own fix alone. That check was
+needed: two of them already passed after an unrelated change to the simulator's workload.
+[guarantees.md](../docs/guarantees.md#results) has the runs after the fixes, when the 3,000 simulator seeds passed too.
+
+Open points:
+
+- Seed 9202 waited 166 s of its 180 s for health, against at most 68 s in 0.2.0. The 400-server run raised the load average
+  to 350 for most of that time, and seed 9102 with the same cluster waited 49 s. Whether catch-up has become slower was not measured.
+- The large run had 5 episodes instead of 28, and no run used separate machines.
+- After three agent failures in quick succession a client connects directly for a minute, so parts of the agent runs had no agent.
