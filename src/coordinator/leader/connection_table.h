@@ -90,8 +90,9 @@ class ConnectionTable {
   Runtime& runtime_;
   const Settings& settings_;
   Handlers handlers_;
-  // Every rank of an open epoch pings all the time, which must leave most of the core free.
-  PingPacer ping_pacer_{2 * PingPacer::kPingSpacing};
+  // Every rank of an open epoch pings all the time. 10,000 pings a second saturated coordinators
+  // with two cores (journal/flow-control.md).
+  PingPacer ping_pacer_{10 * PingPacer::kPingSpacing};
   std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;
   Time relay_recovery_time_ = Time::min();  // Follows the close of a link with clients.
