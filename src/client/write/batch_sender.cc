@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kServerWindowBytes = 4 * kWriteFrameBytes;
 constexpr size_t kRequestGrowthFactor = 4;
+// Well above the queue that servers keep on their links, and well below suspect_timeout.
+constexpr Duration kMaxFrameLatency = std::chrono::milliseconds(200);
+constexpr size_t kMinDeliverableBytes = size_t{16} << 10;
 constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
@@ -157,7 +160,8 @@ void BatchSender::send_queued(ServerId server) {
   ServerQueue& queue = queues_[server.value];
   if (queue.batches.empty() || links_.get_link(server).is_down()) return;
   while (!queue.is_awaiting_credit && queue.sent_bytes < kServerWindowBytes) {
-    const size_t byte_count = measure_queue(server, queue.max_request_bytes);
+    const size_t byte_count =
+        measure_queue(server, std::min(queue.max_request_bytes, queue.deliverable_bytes));
     if (byte_count == 0) return;
     if (queue.uncredited_bytes + byte_count <= queue.max_uncredited_bytes) {
       send_frame(server, byte_count, /*is_credited=*/false);
@@ -261,15 +265,24 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
   sent_byte_count_ += static_cast<double>(byte_count);
   wire::Message request;
   add_relays(server, batches, *request.mutable_write());
-  links_.get_link(server).call(std::move(request), std::move(payload),
-                               wire::Message::kWriteResponse,
-                               [this, server, byte_count, uncredited_bytes,
-                                batches = std::move(batches)](const Response& response) {
-                                 queues_[server.value].sent_bytes -= byte_count;
-                                 queues_[server.value].uncredited_bytes -= uncredited_bytes;
-                                 handle_write_response(server, batches, response);
-                               });
+  links_.get_link(server).call(
+      std::move(request), std::move(payload), wire::Message::kWriteResponse,
+      [this, server, byte_count, uncredited_bytes, send_time = runtime_.get_time(),
+       batches = std::move(batches)](const Response& response) {
+        queues_[server.value].sent_bytes -= byte_count;
+        queues_[server.value].uncredited_bytes -= uncredited_bytes;
+        record_frame_latency(server, byte_count, runtime_.get_time() - send_time);
+        handle_write_response(server, batches, response);
+      });
   return byte_count;
+}
+
+// The grants of all servers together can exceed what this host's own link carries. Its queue would
+// then make every server look silent, so late acknowledgements shrink the next requests.
+void BatchSender::record_frame_latency(ServerId server, size_t byte_count, Duration latency) {
+  size_t& limit = queues_[server.value].deliverable_bytes;
+  const size_t timely_bytes = byte_count * kMaxFrameLatency / std::max(latency, Duration(1));
+  limit = std::max(timely_bytes, latency > kMaxFrameLatency ? kMinDeliverableBytes : limit);
 }
 
 void BatchSender::handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,

@@ -33,7 +33,8 @@ class BatchSender {
     size_t max_uncredited_bytes = 0;  // As the server last permitted.
     // Follows the size of the grants, so that measuring the queue costs no more than sending it.
     size_t max_request_bytes = kWriteCreditBytes;
-    size_t unused_credit_bytes = 0;  // Returned with the next request.
+    size_t deliverable_bytes = kWriteCreditBytes;  // See record_frame_latency().
+    size_t unused_credit_bytes = 0;                // Returned with the next request.
     bool is_awaiting_credit = false;
     bool has_quorum_relay = false;  // Some of `batches` may be relayed despite the settings.
     bool is_blocking = false;       // Silent, and the writer has had nothing else to wait for.
@@ -52,6 +53,7 @@ class BatchSender {
   void use_credit(ServerId server, size_t byte_count);
   // Returns the size of the frame: at least one batch, or 0 if none is queued.
   size_t send_frame(ServerId server, size_t max_bytes, bool is_credited);
+  void record_frame_latency(ServerId server, size_t byte_count, Duration latency);
   void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
                              const Response& response);
   void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
