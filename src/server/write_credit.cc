@@ -108,10 +108,11 @@ Duration WriteCredit::get_backlog_time() const {
 
 // A few senders never wait for credit, since each asks again only after its last frame. Their
 // backlog shows as bytes in transit, which a link with spare capacity would deliver at once.
+// Overdue grants count, so that a slow sender causes the same backlog on all servers.
 void WriteCredit::update_backlog() {
   const bool has_backlog =
       !queue_.empty() || (window_ != nullptr &&
-                          transit_bytes_ >= std::min(window_->get_bytes(), kWriteCreditBytes) / 4);
+                          granted_bytes_ >= std::min(window_->get_bytes(), kWriteCreditBytes) / 4);
   if (has_backlog == backlog_start_time_.has_value()) return;
   backlog_time_ = get_backlog_time();
   backlog_start_time_.reset();

@@ -103,6 +103,14 @@ TEST_F(FlowControlTest, WritersAgreeOnOneOfTwoSlowMembers) {
   EXPECT_EQ(sum_metric("slow_servers_total"), 2);
 }
 
+TEST_F(FlowControlTest, SlowWriterHostMakesNoServerSlow) {
+  start_cluster({.server_count = 24, .writer_count = 3, .first_host_mbit = 40});
+  const CheckpointResult result = run_checkpoint();
+  EXPECT_LT(result.seconds, 15 / 0.9);  // Its link needs 15 s.
+  EXPECT_EQ(result.min_copy_count, 3);
+  EXPECT_EQ(sum_metric("slow_servers_total"), 0);
+}
+
 TEST_F(FlowControlTest, RestartFillsTheLinksWithOneServerDown) {
   const LinkShape shape{.writer_count = 100};
   start_cluster(shape);

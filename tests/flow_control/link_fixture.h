@@ -22,6 +22,7 @@ struct LinkShape {
   uint32_t writer_host_count = 3;
   uint64_t server_mbit = 100;
   uint64_t writer_host_mbit = 100'000;
+  uint64_t first_host_mbit = writer_host_mbit;
   uint64_t queue_bytes = kDeepQueueBytes;
   uint32_t slow_server_count = 0;  // Their links have a quarter of the rate.
   uint64_t epoch_bytes = 75'000'000;
@@ -118,6 +119,7 @@ class LinkFixture : public testing::Test {
   void start_clients() {
     std::vector<std::shared_ptr<simulation::SimulatedLink>> links(shape_.writer_host_count);
     for (auto& link : links) link = make_link(shape_.writer_host_mbit);
+    links.front() = make_link(shape_.first_host_mbit);
     for (uint32_t index = 0; index <= shape_.writer_count; ++index) {
       add_node(client_nodes_, "client",
                index == shape_.writer_count ? make_link(1000) : links[index % links.size()]);

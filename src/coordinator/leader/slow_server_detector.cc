@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kSlowRateFraction = 2.0 / 3;
 constexpr double kSaturatedTimeFraction = 0.9;
+// From this fraction on, the rate during the backlog bounds what a server can be expected to take.
+constexpr double kMinBacklogTimeFraction = 0.25;
 // The mean batch size covers about this many samples of each server.
 constexpr double kBatchSizeSampleCount = 64;
 // The median is computed this many times while every server adds one sample.
@@ -26,14 +28,18 @@ void SlowServerDetector::record_load(uint32_t id, const wire::InboundLoad& load)
   const auto byte_count = static_cast<double>(load.byte_count() - start.byte_count());
   const double rate = byte_count / std::chrono::duration<double>(elapsed).count();
   const std::chrono::microseconds backlog_time(load.backlog_time_us() - start.backlog_time_us());
-  const bool is_saturated = backlog_time >= kSaturatedTimeFraction * elapsed;
+  const double backlog_fraction = 1.0 * backlog_time / elapsed;
+  const bool is_saturated = backlog_fraction >= kSaturatedTimeFraction;
   if (load.batch_count() != start.batch_count()) {
     const double weight = 1 - 1 / (kBatchSizeSampleCount * static_cast<double>(servers_.size()));
     recent_bytes_ = weight * recent_bytes_ + byte_count;
     recent_batch_count_ = weight * recent_batch_count_ +
                           static_cast<double>(load.batch_count() - start.batch_count());
   }
-  server.bytes_per_second = is_saturated ? rate : std::max(rate, server.bytes_per_second);
+  server.bytes_per_second = std::max(rate, server.bytes_per_second);
+  if (backlog_fraction >= kMinBacklogTimeFraction) {
+    server.bytes_per_second = std::min(rate / backlog_fraction, server.bytes_per_second);
+  }
   server.was_saturated |= is_saturated;
   if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
   update_verdict(id, is_saturated && rate < kSlowRateFraction * median_bytes_per_second_);
@@ -51,7 +57,7 @@ bool SlowServerDetector::is_slow(uint32_t server) const {
 Duration SlowServerDetector::estimate_transfer_time(uint32_t server, uint64_t batch_count) const {
   if (recent_batch_count_ == 0 || (!is_median_saturated_ && !is_slow(server))) return {};
   const double rate =
-      is_slow(server) ? servers_[server].bytes_per_second : median_bytes_per_second_;
+      is_slow(server) ? servers_[server].bytes_per_second : peak_median_bytes_per_second_;
   const double byte_count = static_cast<double>(batch_count) * recent_bytes_ / recent_batch_count_;
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
       std::min(byte_count / std::max(rate, 1.0), kMaxEstimateSeconds)));
@@ -83,6 +89,7 @@ void SlowServerDetector::update_median() {
   const auto median = rates.begin() + (std::ssize(rates) - 1) / 2;
   std::ranges::nth_element(rates, median);
   median_bytes_per_second_ = *median;
+  peak_median_bytes_per_second_ = std::max(peak_median_bytes_per_second_, *median);
   is_median_saturated_ = 2 * saturated_count > rates.size();
 }
 

@@ -34,7 +34,7 @@ class SlowServerDetector {
 
   struct Server {
     std::optional<wire::InboundLoad> sample_start;
-    // Its last rate while saturated, or a higher one since.
+    // Its rate during its last backlog, or a higher one since.
     double bytes_per_second = 0;
     bool was_saturated = false;
     int contrary_sample_count = 0;
@@ -47,6 +47,7 @@ class SlowServerDetector {
   std::vector<Server> servers_;
   std::vector<uint32_t> slow_servers_;
   double median_bytes_per_second_ = 0;
+  double peak_median_bytes_per_second_ = 0;  // Slow writers lower the median, but slow no repair.
   bool is_median_saturated_ = false;
   size_t new_sample_count_ = 0;  // Since the median was computed.
   // Sums over all servers, in which old samples fade.

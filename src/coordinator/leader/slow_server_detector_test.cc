@@ -16,7 +16,7 @@ class SlowServerDetectorTest : public testing::Test {
  protected:
   struct Rate {
     uint64_t batches_per_second = 0;
-    bool is_saturated = false;
+    uint64_t backlog_percent = 0;
   };
 
   // `first` applies to server 0.
@@ -25,7 +25,7 @@ class SlowServerDetectorTest : public testing::Test {
       for (uint32_t server = 0; wire::InboundLoad & load : loads_) {
         const Rate rate = server == 0 ? first : others;
         load.set_time_us(load.time_us() + 100'000);
-        load.set_backlog_time_us(load.backlog_time_us() + (rate.is_saturated ? 100'000 : 0));
+        load.set_backlog_time_us(load.backlog_time_us() + 1000 * rate.backlog_percent);
         load.set_batch_count(load.batch_count() + rate.batches_per_second / 10);
         load.set_byte_count(load.batch_count() * 50'000);
         detector_.record_load(server++, load);
@@ -38,38 +38,43 @@ class SlowServerDetectorTest : public testing::Test {
 };
 
 TEST_F(SlowServerDetectorTest, VerdictFollowsTheRateAfterTheTimeout) {
-  report_loads(3s, {250, true}, {1000, true});
+  report_loads(3s, {250, 100}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
   // Full write buffers now hold the others to the same rate.
-  report_loads(2s, {250, true}, {250, false});
+  report_loads(2s, {250, 100}, {250, 0});
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(0));
   EXPECT_NEAR(detector_.estimate_transfer_time(0, 500) / 1.0s, 2, 0.01);
   EXPECT_NEAR(detector_.estimate_transfer_time(1, 500) / 1.0s, 0.5, 0.01);
-  report_loads(5s, {900, true}, {1000, true});
+  report_loads(5s, {900, 100}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
 }
 
 TEST_F(SlowServerDetectorTest, UnevenLoadAndSharedSlowdownAreHealthy) {
-  for (const auto& [first, others] :
-       std::vector<std::pair<Rate, Rate>>{{{100, false}, {1000, true}},
-                                          {{1000, true}, {100, false}},
-                                          {{200, true}, {200, true}}}) {
+  for (const auto& [first, others] : std::vector<std::pair<Rate, Rate>>{
+           {{100, 0}, {1000, 100}}, {{1000, 100}, {100, 0}}, {{200, 100}, {200, 100}}}) {
     report_loads(10s, first, others);
     EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
   }
 }
 
+TEST_F(SlowServerDetectorTest, SlowWriterThatFinishesAloneMakesNoServerSlow) {
+  report_loads(10s, {1000, 100}, {1000, 100});
+  report_loads(10s, {20, 100}, {20, 80});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+  EXPECT_NEAR(detector_.estimate_transfer_time(0, 500) / 1.0s, 0.5, 0.01);
+}
+
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
-  report_loads(10s, {10, false}, {10, false});
+  report_loads(10s, {10, 0}, {10, 0});
   EXPECT_EQ(detector_.estimate_transfer_time(0, 500), 0s);
 }
 
 TEST_F(SlowServerDetectorTest, RestartEndsTheVerdict) {
-  report_loads(5s, {0, true}, {1000, true});
+  report_loads(5s, {0, 100}, {1000, 100});
   ASSERT_TRUE(detector_.is_slow(0));
   detector_.end_session(0);
   loads_[0].Clear();
-  report_loads(1s, {1000, true}, {1000, true});
+  report_loads(1s, {1000, 100}, {1000, 100});
   EXPECT_FALSE(detector_.is_slow(0));
 }
 
