@@ -68,6 +68,34 @@ Answers to pings had queued behind the replies, so readers took live servers for
 **Pings.** A server now allows 1,000 a second, not 20,000. With 1,500 simulated writers that wait for credit on links of
 100 Mbit/s, the share rose from 94 to 97%.
 
+**A slow client link.** One of three simulated hosts has 40 Mbit/s for 24 servers, and needs 15 s. The sum of its grants made all
+servers look silent, so it resent 651 batches through relays and took 20.8 s. Shrinking its requests when an acknowledgement
+takes over 200 ms brings that below 16.7 s. This came after the runs on separate machines.
+
+## 400 servers
+
+20,000 processes on 100 hosts, epochs of 100 GB; plain TCP took 31.8 s. One set of machines ran all rows.
+
+| Pings per coordinator and second | Launch, s | Checkpoints, s | Commits, s | Copies | Repaired | Elections |
+|---|---|---|---|---|---|---|
+| 10,000 | 30.9 | 39.8, 38.4, 38.2 | 6.2, 4.4, 5.6 | 3 | 25,677 | 1 |
+| 10,000; `ocean` | 15.9 | 27.4, 25.0 | 3.9, 3.4 | 3 | 0 | 0 |
+| 10,000; `restart` | 24.1 | 23.1, 20.3 | 4.3, 2.7 | 2 | 1,353 | 0 |
+| 2,000 | 9.2 | 54.7, 34.6, 35.1 | 4.4, 1.3, 1.8 | 2 | 19,003 | 0 |
+| 2,000 | 10.8 | 39.0, 34.7, 36.0 | 2.0, 2.1, 3.5 | 3 | 0 | 1 |
+
+The bottleneck moved to the coordinators' packet rate. With 10,000 pings, the leader's two cores were 1.5% idle: the
+hypervisor took 30% of them, and the tunnel used more than the coordinator, whose own profile was flat. Round trips between
+coordinators took 60 to 120 ms instead of 3. Fewer pings have a price: in the simulation of 20,000 processes, a commit with a
+paused coordinator now takes 2.2 s instead of about 1.4. Every process still has its own session and a heartbeat each second.
+Carrying those through the host's agent would divide the packets by up to 200, and is the next step.
+
+In the epoch of 54.7 s, a sampled server received 25 MB/s for 32 s, and then at most 1 MB/s. A slow client host is the
+likely cause, but none was identified. The leader found 62 servers [slow](slow-servers.md), nearly all during that tail.
+
+In the table of faults on 12 servers, five cells take one of their samples from an earlier run near commit 5effeea, because the injector
+failed before the last repeat had ended.
+
 ## What failed
 
 - **A target of 20 ms.** Without the agent, checkpoints took 11.7 to 13.2 s against 11.0 to 12.0. One machine was short of
@@ -79,7 +107,7 @@ Answers to pings had queued behind the replies, so readers took live servers for
 ## Not built
 
 - **A window for a client host's own link.** With three hosts that limit 24 simulated servers, their links are 94% busy,
-  because overdue grants leave the servers' windows. A reader on such a host sees a p99 of 150 ms. A window there would
+  because overdue grants leave the servers' windows. A reader on such a host sees a p99 of 150 ms. A window of 25 ms there would
   measure the servers' queues too, and hosts that compete could drive each other to the minimum.
 - **Grants inside acknowledgements.** A credit request already shares the packet of the frame before it.
 - **Splitting a batch** across grants. It would bound the queue for records of many megabytes.

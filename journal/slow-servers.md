@@ -32,3 +32,10 @@ fits in 1 s or 5% of the epoch. A server that is not slow and only has to flush 
 
 The epoch of 12.3 s spent 1.1 s in its commit, which matches `third_copy_timeout`. On 100 machines without an injected
 fault, one verdict in five epochs caused the repair of 183 batches, and the commit had three copies.
+
+## A wrong verdict
+
+On 400 machines, one checkpoint ended with a long tail of slow writes, and 62 servers were found slow. They had a backlog
+90% of the time. The others had less, so the median kept the rate of the links. Now any backlog of a quarter of the time lowers
+a server's known rate, and overdue grants count as backlog, so a slow writer lowers all rates alike. Nine further epochs on
+those machines had no verdict, but it is not known whether they had such a tail.
