@@ -199,3 +199,9 @@ scripts/python.sh scripts/benchmark/count_data_path.py --writers 2000 --writer-p
 | servers: `epoll_wait` per MB | 11 | 12 | 93 |
 | servers: `epoll_ctl` and `setsockopt` per MB | 5 | 5 | 6 |
 | servers: heap allocations per MB | 428 | 647 | 21,976 |
+
+## Many servers on one machine
+
+At commit eb9b83a, `tiles` meets the target of 250 ms on 400 servers in two runs of
+three, and 600 ms on 1,000 in all; `scatter` **misses** it.
+On 400 servers, single faults met the target of 1 s added, except `pause-server` with `scatter` (1.30 s).

@@ -20,7 +20,7 @@ namespace {
 
 constexpr int kIdleTimeoutMs = 500;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(10);
-// Each thread has its own connections. See journal/agent.md.
+// Each thread has its own connections.
 constexpr int kCpusPerThread = 4;
 constexpr int kMaxDefaultThreadCount = 12;
 

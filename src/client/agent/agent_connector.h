@@ -6,7 +6,7 @@
 
 namespace epochstore::client {
 
-// Decides when a client uses an agent, and connects to one or starts it. See journal/agent.md.
+// Decides when a client uses an agent, and connects to one or starts it.
 class AgentConnector {
  public:
   AgentConnector(Runtime& runtime, const Config& config, const AgentOptions& options,

@@ -9,7 +9,7 @@ namespace epochstore::coordinator {
 
 // Spares the servers the catalog traffic that all processes of a job would repeat: it tells clients
 // whether their cached entries are current, and selects the few ranks that send a set of
-// declarations. A new leader knows neither, which only causes more traffic. See journal/catalog.md.
+// declarations. A new leader knows neither, which only causes more traffic.
 class CatalogMonitor {
  public:
   explicit CatalogMonitor(const StateMachine& state) : state_(state) {}
