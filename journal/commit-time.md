@@ -3,7 +3,7 @@
 ## Problem
 
 With 20,000 ranks on 400 servers that share 32 cores and one disk, a commit took 359 ms for `tiles` and 568 ms for
-`scatter`, against a target of 250 ms. The command is that of [scaling](../docs/scaling.md). On the VM used here, the
+`scatter`, against a target of 250 ms. The command is that of [scaling](../docs/reference/scaling.md). On the VM used here, the
 same code took 276 to 295 ms (four runs) and 404 ms (one run).
 
 ## Breakdown

@@ -1,7 +1,7 @@
 # Lossless compression
 
 At the three-copy roofline, only fewer bytes shorten a checkpoint. The candidates were Blosc, which is
-packaged, and a prototype that masks a fill value and bit-packs differences. [docs/compression.md](../docs/compression.md)
+packaged, and a prototype that masks a fill value and bit-packs differences. [docs/reference/compression.md](../docs/reference/compression.md)
 has the hardware and the commands.
 
 ## Ratios
@@ -57,5 +57,5 @@ its bit widths, whereas each of the three replicas must decompress a Blosc block
 
 ## Targets
 
-The [figures](../docs/compression.md#figures) of commit 528a09d missed all four targets: 89.7% of the link roofline against 90%
+The [figures](../docs/reference/compression.md#figures) of commit 528a09d missed all four targets: 89.7% of the link roofline against 90%
 for random bits, 124% against 125% for ocean state, 155% against 160% for a whole restart, and a blocked time of 37% against 15%.

@@ -20,7 +20,7 @@ backup. Import now takes over, as rollback does.
 
 ## Speed
 
-[docs/archives.md](../docs/archives.md#figures) has the rates. The target was 80% of the slower side. Export misses it, at 60%
+[docs/guides/archives.md](../docs/guides/archives.md#figures) has the rates. The target was 80% of the slower side. Export misses it, at 60%
 of the read rate, although the disk wrote large files at 2.6 to 3.4 GB/s; the cause is not established. Import and rollback
 are at 79%.
 

@@ -43,7 +43,7 @@ kernel and the device.
 of several MiB the next preallocation then asked for less than had been written, and the resize truncated those blocks, on
 all replicas alike. The new unit tests had batches of at most 1.5 MB, the simulator passed, and the benchmark runs skipped
 the restart phase, which reads everything back. A separate check found it. Preallocation is now `Disk::allocate_file`,
-which cannot shrink a file. The figures on this page and in `docs/data-path.md` predate that fix. After it, one run of five
+which cannot shrink a file. The figures on this page and in `docs/internals/data-path.md` predate that fix. After it, one run of five
 epochs each, with the restart phase, had no violation: `tiles` 781 MB/s at 3.1 s/GB, `blocks` 753 at 2.1, `interleaved`
 689 at 2.3, and `blocks` from 50 ranks in 8 MiB chunks 684 at 2.3.
 

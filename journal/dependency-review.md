@@ -82,7 +82,7 @@ Two mismatches were left, because each can at worst damage one replica, which ch
 
 ## Structure
 
-Checked against the layers in `docs/architecture.md`, with a clone detector and a search for
+Checked against the layers in `docs/internals/architecture.md`, with a clone detector and a search for
 declarations that only tests use.
 
 | Question | Result |

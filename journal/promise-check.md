@@ -240,7 +240,7 @@ missing permission check. Four runs failed:
 
 Each new test fails without its fix, and each simulator seed passes at `70f58d5` with its own fix alone. That check was
 needed: two of them already passed after an unrelated change to the simulator's workload.
-[guarantees.md](../docs/guarantees.md#results) has the runs after the fixes, when the 3,000 simulator seeds passed too.
+[guarantees.md](../docs/reference/guarantees.md#results) has the runs after the fixes, when the 3,000 simulator seeds passed too.
 
 Open points:
 

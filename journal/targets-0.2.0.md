@@ -1,7 +1,7 @@
 # Version 0.2.0 against its performance targets
 
 The measurements come from several development commits of 0.2.0 and several VMs.
-[benchmark.md](../docs/benchmark.md) defines the patterns and measures.
+[benchmark.md](../docs/reference/benchmark.md) defines the patterns and measures.
 
 **Hardware:** an otherwise idle VM with 32 AMD EPYC cores and one thinly provisioned virtual disk
 (ext4), which runs all servers and clients. Rewriting 8 GiB, the disk sustains 4.1 GB/s, so the

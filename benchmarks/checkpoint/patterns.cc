@@ -1,4 +1,4 @@
-// The access patterns. docs/benchmark.md describes them.
+// The access patterns. docs/reference/benchmark.md describes them.
 #include <algorithm>
 #include <array>
 #include <bit>

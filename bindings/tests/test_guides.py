@@ -1,4 +1,4 @@
-"""Runs the examples of README.md, docs/modellers.md and docs/analysts.md."""
+"""Runs the examples of README.md, docs/guides/modellers.md and docs/guides/analysts.md."""
 
 import os
 import re
@@ -11,7 +11,7 @@ from numpy.testing import assert_array_equal
 
 
 def read_examples(guide, language):
-    text = (REPOSITORY / "docs" / guide).read_text()
+    text = (REPOSITORY / "docs/guides" / guide).read_text()
     return "\n".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
 
 

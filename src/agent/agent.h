@@ -3,7 +3,7 @@
 #include <span>
 
 // The process that holds one set of server connections for the clients of a host; see
-// docs/agent.md. The client library starts it.
+// docs/reference/agent.md. The client library starts it.
 namespace epochstore::agent {
 
 // Returns the exit code of the calling process, whose child then serves until it is idle.

@@ -7,7 +7,7 @@
 
 #include "client/copy/copy_plan.h"
 
-// Presents a snapshot's arrays to Zarr and xarray by the rules of docs/datasets.md.
+// Presents a snapshot's arrays to Zarr and xarray by the rules of docs/reference/datasets.md.
 namespace epochstore::archive {
 
 struct ZarrMetadata {

@@ -8,7 +8,7 @@
 namespace epochstore::cli {
 namespace {
 
-// The exit codes are listed in docs/cli.md.
+// The exit codes are listed in docs/reference/cli.md.
 int get_exit_code(ErrorCode code) {
   switch (code) {
     case ErrorCode::kOk:

@@ -1,4 +1,4 @@
-// The bookkeeping of the recovery rule. docs/coordinator-recovery.md explains the rule.
+// The bookkeeping of the recovery rule. docs/internals/coordinator-recovery.md explains the rule.
 #pragma once
 
 #include <algorithm>

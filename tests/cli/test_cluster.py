@@ -146,7 +146,7 @@ class ClusterTest(CliTestCase):
         self.assertEqual(list(self.directory.iterdir()), [])
 
     def test_operator_guide(self):
-        guide = (REPOSITORY / "docs/operators.md").read_text()
+        guide = (REPOSITORY / "docs/guides/operators.md").read_text()
         script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))
         self.stop_cluster_on_cleanup("demo")
         result = subprocess.run(

@@ -1,4 +1,4 @@
-"""Injects faults in episodes, within the fault model of docs/guarantees.md."""
+"""Injects faults in episodes, within the fault model of docs/reference/guarantees.md."""
 
 import random
 import re

@@ -1,4 +1,4 @@
-"""Enforces the layers of docs/architecture.md#source-layout on the includes in src/."""
+"""Enforces the layers of docs/internals/architecture.md#source-layout on the includes in src/."""
 
 import re
 import unittest

@@ -7,7 +7,7 @@
 
 namespace epochstore::client {
 
-// From the environment; see docs/agent.md.
+// From the environment; see docs/reference/agent.md.
 struct AgentOptions {
   enum class Mode : uint8_t { kAuto, kOn, kOff };
 

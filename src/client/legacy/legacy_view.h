@@ -25,7 +25,7 @@ struct LegacyAttribute {
 
 // Reads an epoch up to a container's last_legacy_epoch. There the attributes of one object and the
 // keys of another can have the same object id, and this class separates them; the rules are in
-// docs/storage-format.md. Its tasks run on the loop.
+// docs/internals/storage-format.md. Its tasks run on the loop.
 class LegacyView {
  public:
   LegacyView(Context& context, ContainerId container, EpochNumber epoch)

@@ -1,4 +1,5 @@
-// Derives the coordinators' state from the servers' inventories; see docs/commit-protocol.md.
+// Derives the coordinators' state from the servers' inventories; see
+// docs/internals/coordinator-log.md.
 #pragma once
 
 #include <map>

@@ -136,7 +136,7 @@ TEST_F(PayloadCodecTest, ShrinksFieldsConstantsAndTextButNotRandomBits) {
   }
 }
 
-// The bytes follow docs/storage-format.md, not the encoder.
+// The bytes follow docs/internals/storage-format.md, not the encoder.
 TEST_F(PayloadCodecTest, DecodesTheDocumentedFormat) {
   std::string encoded{4, 2};  // 4-byte words with a mask.
   append_fixed(encoded, uint32_t{7});
