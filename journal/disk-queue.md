@@ -41,7 +41,21 @@ The parent of the commit "Schedule the disk by class" has the mechanism.
 
 `WorkSlicer` and the slices of bulk sockets stay, since they share the core and not the disk.
 
-The table measures each cause by itself. The final combination, and checkpoints with pauses, have not been measured.
+The table measures each cause by itself. Checkpoints with pauses have not been measured.
+
+## The result
+
+b2f0ae5 and bf4820e alternated on one idle VM, with the commands of [performance](../docs/reference/performance.md#version-030).
+The commits also differ in flow control, compression and the agent, so the cause of each difference is not isolated.
+
+| All three runs | b2f0ae5 | bf4820e | Target |
+|---|---|---|---|
+| `tiles`, MB/s | 628, 617, 772 | 627, 681, 662 | within 10%: met |
+| `blocks`, MB/s | 1,138, 933, 1,002 | 808, 816, 757 | **missed**, 19% slower |
+| `keys`, MB/s | 499, 387, 397 | 293, 333, 350 | **missed**, 16% slower |
+| `tiles`, worst checkpoint against the median | 1.8, 2.4, 3.2 | 1.9, 1.2, 1.35 | 1.3: **missed** |
+| `tiles`, read p99, ms | 167, 145, 207 | 66, 76, 75 | 50: **missed** |
+| `tiles`, restart, s | 0.68, 0.71, 0.71 | 0.99, 0.88, 0.71 | |
 
 ## The link
 
