@@ -8,6 +8,8 @@ readonly all_stages=(release bindings asan tsan fuzz lint)
 readonly fuzz_seconds=${EPOCHSTORE_FUZZ_SECONDS:-15}
 # Many tests start a cluster of several processes.
 readonly test_job_count=$((($(nproc) + 3) / 4))
+# These long simulations start no thread, so ThreadSanitizer can find nothing in them.
+readonly single_threaded_tests='^(client_faults|consensus|flow_control|log_loss|scale|storage)_test$'
 
 run_tests() {
   local preset=$1
@@ -55,7 +57,8 @@ run_stage() {
       scripts/build.sh --tests &&
         scripts/python.sh -m pytest --quiet --numprocesses "$test_job_count" --dist worksteal
       ;;
-    asan | tsan) run_tests "$1" --label-exclude release_only ;;
+    asan) run_tests asan --label-exclude release_only ;;
+    tsan) run_tests tsan --label-exclude release_only --exclude-regex "$single_threaded_tests" ;;
     fuzz) run_fuzzers ;;
     lint) report_lint ;;
   esac
