@@ -240,11 +240,13 @@ missing permission check. Four runs failed:
 
 Each new test fails without its fix, and each simulator seed passes at `70f58d5` with its own fix alone. That check was
 needed: two of them already passed after an unrelated change to the simulator's workload.
-[guarantees.md](../docs/reference/guarantees.md#results) has the runs after the fixes, when the 3,000 simulator seeds passed too.
+[guarantees.md](../docs/reference/guarantees.md#results) has the runs after the fixes, when the 3,000 simulator seeds passed too,
+at `10555ca` and at `b329db1`.
 
 Open points:
 
-- Seed 9202 waited 166 s of its 180 s for health, against at most 68 s in 0.2.0. The 400-server run raised the load average
-  to 350 for most of that time, and seed 9102 with the same cluster waited 49 s. Whether catch-up has become slower was not measured.
+- **Catch-up is slow in three failure domains under back-to-back epochs.** Seed 9202 waited 166 s of its 180 s for a server
+  with about 0.5 GB, against at most 68 s in 0.2.0 without `--fields`. The concurrent 400-server run was blamed, wrongly: a
+  repetition without it waited 160 s in the same episode. The cause was not found.
 - The large run had 5 episodes instead of 28, and no run used separate machines.
 - After three agent failures in quick succession a client connects directly for a minute, so parts of the agent runs had no agent.
