@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "epochstore/client.h"
@@ -29,6 +30,7 @@ struct epochstore_key_value_writer {
 struct epochstore_array_reader {
   epochstore::ArrayReader reader;
   std::vector<const char*> dimension_names;
+  epochstore_snapshot* snapshot;
 };
 
 struct epochstore_key_value_reader {
@@ -45,7 +47,8 @@ struct epochstore_epoch {
 
 struct epochstore_snapshot {
   epochstore::Snapshot snapshot;
-  std::mutex mutex;  // Guards the maps; their elements are immutable.
+  std::mutex mutex;  // Guards the maps; readers are immutable.
+  std::map<std::thread::id, std::vector<epochstore::ArrayRead>> queued_reads;
   std::map<std::string, epochstore_array_reader> arrays;
   std::map<std::string, epochstore_key_value_reader> key_values;
 };

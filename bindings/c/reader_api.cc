@@ -23,6 +23,17 @@ Status list_names(GetPage get_page, std::string Entry::* name, std::string_view 
   }
 }
 
+Result<ArrayRead> to_array_read(const epochstore_array_reader* reader,
+                                const epochstore_selection* selection, void* data,
+                                size_t byte_count, const int64_t* strides) {
+  RETURN_IF_NULL(reader);
+  RETURN_IF_ERROR(to_bytes("data", data, byte_count));
+  Result<Selection> converted = to_selection(selection, reader->reader.get_spec());
+  RETURN_IF_ERROR(converted);
+  MutableMemoryView destination{data, byte_count, to_strides(strides, *converted)};
+  return ArrayRead{reader->reader, *std::move(converted), std::move(destination)};
+}
+
 }  // namespace
 
 epochstore_status epochstore_acquire_snapshot(const epochstore_container* container,
@@ -122,11 +133,11 @@ epochstore_status epochstore_open_array(epochstore_snapshot* snapshot, const cha
     const Result<ArrayReader> opened = snapshot->snapshot.open_array(name);
     RETURN_IF_ERROR(opened);
     const std::lock_guard lock(snapshot->mutex);
-    *reader =
-        &snapshot->arrays
-             .try_emplace(name,
-                          epochstore_array_reader{*opened, get_dimension_names(opened->get_spec())})
-             .first->second;
+    *reader = &snapshot->arrays
+                   .try_emplace(name,
+                                epochstore_array_reader{
+                                    *opened, get_dimension_names(opened->get_spec()), snapshot})
+                   .first->second;
     return {};
   });
 }
@@ -145,11 +156,31 @@ epochstore_status epochstore_read_array(const epochstore_array_reader* reader,
                                         const epochstore_selection* selection, void* data,
                                         size_t byte_count, const int64_t* strides) {
   return run_call([&]() -> Status {
-    RETURN_IF_NULL(reader);
-    RETURN_IF_ERROR(to_bytes("data", data, byte_count));
-    const Result<Selection> converted = to_selection(selection, reader->reader.get_spec());
-    RETURN_IF_ERROR(converted);
-    return reader->reader.read(*converted, {data, byte_count, to_strides(strides, *converted)});
+    const Result<ArrayRead> read = to_array_read(reader, selection, data, byte_count, strides);
+    RETURN_IF_ERROR(read);
+    return read->array.read(read->selection, read->destination);
+  });
+}
+
+epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
+                                        const epochstore_selection* selection, void* data,
+                                        size_t byte_count, const int64_t* strides) {
+  return run_call([&]() -> Status {
+    Result<ArrayRead> read = to_array_read(reader, selection, data, byte_count, strides);
+    RETURN_IF_ERROR(read);
+    const std::lock_guard lock(reader->snapshot->mutex);
+    reader->snapshot->queued_reads[std::this_thread::get_id()].push_back(*std::move(read));
+    return {};
+  });
+}
+
+epochstore_status epochstore_run_queued_reads(epochstore_snapshot* snapshot) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(snapshot);
+    std::unique_lock lock(snapshot->mutex);
+    const auto reads = snapshot->queued_reads.extract(std::this_thread::get_id());
+    lock.unlock();
+    return reads ? snapshot->snapshot.read_many(reads.mapped()) : Status();
   });
 }
 

@@ -501,6 +501,21 @@ module epochstore_interface
       integer(c_int64_t), intent(in) :: strides(*)
     end function
 
+    integer(c_int32_t) function c_queue_read(reader, selection, data, byte_count, strides) &
+        bind(c, name='epochstore_queue_read')
+      import
+      type(c_ptr), value :: reader, data
+      type(c_selection), intent(in) :: selection
+      integer(c_size_t), value :: byte_count
+      integer(c_int64_t), intent(in) :: strides(*)
+    end function
+
+    integer(c_int32_t) function c_run_queued_reads(snapshot) &
+        bind(c, name='epochstore_run_queued_reads')
+      import
+      type(c_ptr), value :: snapshot
+    end function
+
     integer(c_int32_t) function c_open_key_value(snapshot, name, reader) &
         bind(c, name='epochstore_open_key_value')
       import

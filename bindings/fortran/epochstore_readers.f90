@@ -1,6 +1,6 @@
 !> Reads at a committed epoch. The module epochstore re-exports the types.
 module epochstore_readers
-  use, intrinsic :: iso_fortran_env, only: int8
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, real32
   use epochstore_support
   implicit none
   private
@@ -10,6 +10,11 @@ module epochstore_readers
     type(c_ptr) :: handle = c_null_ptr
   contains
     procedure :: read => read_array
+    !> As read, but `values` is a target, which snapshot%run_queued_reads fills.
+    generic :: queue_read => queue_int8, queue_int16, queue_int32, queue_int64, &
+      queue_real32, queue_real64, queue_complex64, queue_complex128, queue_bool
+    procedure, private :: queue_int8, queue_int16, queue_int32, queue_int64, &
+      queue_real32, queue_real64, queue_complex64, queue_complex128, queue_bool
     procedure :: get_shape, get_data_type
   end type
 
@@ -25,7 +30,7 @@ module epochstore_readers
     type(c_ptr) :: handle = c_null_ptr
   contains
     procedure :: get_epoch, open_array, open_key_value, get_attribute, get_text_attribute
-    procedure :: renew, release
+    procedure :: run_queued_reads, renew, release
   end type
 
 contains
@@ -38,6 +43,58 @@ contains
     integer, intent(out), optional :: status
     call transfer_array(c_get_reader_spec, c_read_array, self%handle, values, start, count, step, &
       status)
+  end subroutine
+
+  subroutine queue_int8(self, values, start, count, step, status)
+    integer(int8), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_int16(self, values, start, count, step, status)
+    integer(int16), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_int32(self, values, start, count, step, status)
+    integer(int32), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_int64(self, values, start, count, step, status)
+    integer(int64), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_real32(self, values, start, count, step, status)
+    real(real32), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_real64(self, values, start, count, step, status)
+    real(real64), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_complex64(self, values, start, count, step, status)
+    complex(real32), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_complex128(self, values, start, count, step, status)
+    complex(real64), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  subroutine queue_bool(self, values, start, count, step, status)
+    logical(c_bool), intent(in), pointer :: values(..)
+    include 'queue_read.inc'
+  end subroutine
+
+  !> Concurrently makes the reads that this thread has queued with queue_read.
+  subroutine run_queued_reads(self, status)
+    class(epochstore_snapshot), intent(in) :: self
+    integer, intent(out), optional :: status
+    call finish_call(c_run_queued_reads(self%handle), status)
   end subroutine
 
   !> Keeps the pin for at least `time_to_live` seconds from now (default: that of acquire_snapshot).

@@ -353,6 +353,13 @@ epochstore_status epochstore_get_reader_spec(const epochstore_array_reader* read
 epochstore_status epochstore_read_array(const epochstore_array_reader* reader,
                                         const epochstore_selection* selection, void* data,
                                         size_t byte_count, const int64_t* strides);
+// Queues such a read in the reader's snapshot. Only `data` must stay valid until
+// epochstore_run_queued_reads(), which concurrently makes the reads that the calling thread has
+// queued.
+epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
+                                        const epochstore_selection* selection, void* data,
+                                        size_t byte_count, const int64_t* strides);
+epochstore_status epochstore_run_queued_reads(epochstore_snapshot* snapshot);
 
 epochstore_status epochstore_open_key_value(epochstore_snapshot* snapshot, const char* name,
                                             const epochstore_key_value_reader** reader);

@@ -26,7 +26,14 @@ class ArrayReader {
   explicit ArrayReader(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
  private:
+  friend class Snapshot;
   std::shared_ptr<State> state_;
+};
+
+struct ArrayRead {
+  ArrayReader array;
+  Selection selection;
+  MutableMemoryView destination;
 };
 
 class KeyValueReader {
@@ -54,6 +61,9 @@ class Snapshot {
   EpochNumber get_epoch() const;
 
   Result<ArrayReader> open_array(std::string_view name) const;
+  // Makes `reads`, whose arrays belong to this snapshot, concurrently. After an error, any of the
+  // destinations may be partly written.
+  Status read_many(std::span<const ArrayRead> reads) const;
   Result<KeyValueReader> open_key_value(std::string_view name) const;
   Result<Page<ObjectInfo>> list_objects(const ListOptions& options = {}) const;
   // An empty `object_name` means the container itself.

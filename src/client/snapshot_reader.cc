@@ -17,6 +17,7 @@ namespace {
 
 // So few keys give a preferred server about one each, and gain more from sharing requests.
 constexpr size_t kMaxSpreadKeyCount = 32;
+constexpr size_t kMaxConcurrentReadCount = 32;
 
 Task<Status> release_pin(Context& context, ContainerId container, uint64_t pin,
                          std::optional<Duration> unreachable_timeout) {
@@ -34,6 +35,19 @@ Task<> release_abandoned_pin(Context& context, ContainerId container, uint64_t p
   const Status status = co_await release_pin(context, container, pin, std::nullopt);
   if (status.is_ok()) co_return;
   context.runtime.log(LogLevel::kInfo, "pin {:016x} was not released: {}", pin, status.to_string());
+}
+
+// Takes reads from the back of `reads` until none is left.
+Task<Status> run_next_reads(std::vector<Task<Status>>& reads) {
+  while (!reads.empty()) {
+    Task<Status> read = std::move(reads.back());
+    reads.pop_back();
+    const Status status = co_await read;
+    if (status.is_ok()) continue;
+    reads.clear();
+    co_return status;
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -214,6 +228,15 @@ Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& 
   if (slab != nullptr && slab->count == spec.shape) target.policy = ReplicaPolicy::kSpread;
   co_return co_await context_.reads.read_items(context_.dispatcher, std::move(target), source,
                                                sink);
+}
+
+Task<Status> SnapshotReader::run_reads(std::vector<Task<Status>> reads) const {
+  std::ranges::reverse(reads);
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(reads.size(), kMaxConcurrentReadCount)) {
+    workers.push_back(run_next_reads(reads));
+  }
+  co_return co_await context_.dispatcher.call(wait_for_success(std::move(workers)));
 }
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(

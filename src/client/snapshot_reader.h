@@ -51,6 +51,8 @@ class SnapshotReader {
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;
+  // Runs tasks of read() concurrently, and starts no further one after an error.
+  Task<Status> run_reads(std::vector<Task<Status>> reads) const;
   Task<Result<Values>> get_many(const ReadableObject& object,
                                 std::span<const std::string> keys) const;
   Task<Result<Page<KeyValuePair>>> list_keys(const ReadableObject& object,

@@ -5,6 +5,9 @@
 // Settings that affect the whole process.
 namespace epochstore {
 
+// Returns the soft RLIMIT_NOFILE.
+uint64_t get_descriptor_limit();
+
 // Raises the soft RLIMIT_NOFILE to the hard limit and returns the limit in force.
 uint64_t raise_descriptor_limit();
 

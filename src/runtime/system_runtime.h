@@ -17,6 +17,7 @@ struct SystemRuntimeOptions {
   std::string log_name;  // Prefix of the lines on standard error.
   LogLevel log_level = LogLevel::kWarning;
   bool should_try_io_uring = true;  // False uses the threads that replace a blocked io_uring.
+  bool is_library = false;          // See TcpNetwork.
 };
 
 // The Runtime over real sockets and clocks.

@@ -188,6 +188,22 @@ class Snapshot:
     def open_array(self, name: str) -> ArrayReader:
         return ArrayReader(self, name, self._handle.open_array(name))
 
+    def read_many(self, keys: Mapping[str, Any]) -> dict[str, Any]:
+        """Returns `{name: self.open_array(name)[key]}` for all `keys`, with concurrent reads."""
+        requests: list[tuple[_core.ArrayReader, _core.Selection, object]] = []
+        results = {}
+        for name, key in keys.items():
+            array = self.open_array(name)
+            index = parse_index(key, array.shape)
+            values = np.empty(index.shape, array.dtype)
+            requests += [(array._handle, *part) for part in list_parts(index, values)]
+            results[name] = values, index.is_scalar
+        self._handle.read_many(requests)
+        return {
+            name: values[()] if is_scalar else values
+            for name, (values, is_scalar) in results.items()
+        }
+
     def open_key_value(self, name: str) -> KeyValueReader:
         return KeyValueReader(self, name, self._handle.open_key_value(name))
 

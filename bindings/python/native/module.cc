@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "basic_index.h"
 #include "blocking_call.h"
@@ -64,18 +65,23 @@ class BufferLease {
   Py_buffer buffer_{};
 };
 
-// Makes the blocking call `function(selection)`.
 // `index` is a BasicIndex, or a uint64 array of element indexes.
+Selection to_selection(nb::handle index) {
+  if (nb::isinstance<BasicIndex>(index)) return nb::inst_ptr<BasicIndex>(index)->selection;
+  const BufferLease lease(index, PyBUF_C_CONTIGUOUS);
+  const auto* indexes = static_cast<const uint64_t*>(lease.get().buf);
+  return IndexList{{indexes, indexes + lease.get().len / sizeof(uint64_t)}};
+}
+
+// Makes the blocking call `function(selection)`, without copying a BasicIndex.
 template <typename Function>
 void call_with_selection(nb::handle index, Function function) {
   if (nb::isinstance<BasicIndex>(index)) {
     const Selection& selection = nb::inst_ptr<BasicIndex>(index)->selection;
     return call_blocking([&] { return function(selection); });
   }
-  const BufferLease lease(index, PyBUF_C_CONTIGUOUS);
-  const auto* indexes = static_cast<const uint64_t*>(lease.get().buf);
-  call_blocking(
-      [&] { return function(IndexList{{indexes, indexes + lease.get().len / sizeof(uint64_t)}}); });
+  const Selection selection = to_selection(index);
+  call_blocking([&] { return function(selection); });
 }
 
 // For an array of element indexes, `buffer` has one dimension.
@@ -281,9 +287,22 @@ void bind_readers(nb::module_& module) {
       });
 }
 
+// Each request is an array, an index and a destination.
+void read_many(const Snapshot& snapshot, const std::vector<nb::tuple>& requests) {
+  std::deque<BufferLease> leases;
+  std::vector<ArrayRead> reads;
+  for (const nb::tuple& request : requests) {
+    const BufferLease& lease = leases.emplace_back(request[2], PyBUF_STRIDES | PyBUF_WRITABLE);
+    reads.push_back({nb::cast<const ArrayReader&>(request[0]), to_selection(request[1]),
+                     map_buffer(request[1], lease.get())});
+  }
+  call_blocking([&] { return snapshot.read_many(reads); });
+}
+
 void bind_snapshot(nb::module_& module) {
   nb::class_<Snapshot>(module, "Snapshot")
       .def("get_epoch", &Snapshot::get_epoch)
+      .def("read_many", read_many)
       .def("open_array",
            [](const Snapshot& self, std::string_view name) {
              return call_blocking([&] { return self.open_array(name); });

@@ -158,8 +158,8 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   RETURN_IF_ERROR(config);
   const Result<client::AgentOptions> agent_options = client::read_agent_options();
   RETURN_IF_ERROR(agent_options);
-  auto runtime =
-      SystemRuntime::create({.credentials = config->credentials, .log_name = "epochstore"});
+  auto runtime = SystemRuntime::create(
+      {.credentials = config->credentials, .log_name = "epochstore", .is_library = true});
   RETURN_IF_ERROR(runtime);
 
   auto state = std::make_shared<State>();

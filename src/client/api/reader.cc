@@ -87,6 +87,18 @@ Result<ArrayReader> Snapshot::open_array(std::string_view name) const {
   return open_reader<ArrayReader>(state_, state_->object->open_array(name));
 }
 
+Status Snapshot::read_many(std::span<const ArrayRead> reads) const {
+  std::vector<Task<Status>> tasks;
+  for (const auto& [array, selection, destination] : reads) {
+    if (array.state_->snapshot != state_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the array of read {} belongs to another snapshot", tasks.size());
+    }
+    tasks.push_back(state_->object->read(array.state_->object, selection, destination));
+  }
+  return state_->client->run(state_->object->run_reads(std::move(tasks)));
+}
+
 Result<KeyValueReader> Snapshot::open_key_value(std::string_view name) const {
   return open_reader<KeyValueReader>(state_, state_->object->open_key_value(name));
 }

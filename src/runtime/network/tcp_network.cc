@@ -77,17 +77,19 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
 };
 
 TcpNetwork::TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
-                       BufferPool& buffer_pool)
+                       BufferPool& buffer_pool, bool is_library)
     : context_{loop, credentials, metrics, buffer_pool} {
-  // A client of 1,000 servers needs more than the usual soft limit of 1,024.
+  context_.can_evict_initiators = is_library;
+  max_socket_count_ = std::numeric_limits<double>::infinity();
+  if (is_library) return;
   const uint64_t limit = raise_descriptor_limit();
   max_socket_count_ = static_cast<double>(limit - std::min(limit / 2, kMaxReservedDescriptorCount));
 }
 
 bool TcpNetwork::evict_idle_connection() {
-  if (context_.accepted_sockets.empty()) return false;
+  if (context_.evictable_sockets.empty()) return false;
   context_.metrics.increment("network_evicted_connections_total");
-  context_.accepted_sockets.front()->fail(
+  context_.evictable_sockets.front()->fail(
       {ErrorCode::kUnavailable, "evicted at the descriptor limit"});
   return true;
 }
@@ -120,6 +122,9 @@ void TcpNetwork::start_connecting(TcpSocket& socket, const std::string& address,
   };
   make_room_for_socket();
   ScopedDescriptor descriptor = create_socket(target);
+  if (!descriptor.is_open() && errno == EMFILE && evict_idle_connection()) {
+    descriptor = create_socket(target);
+  }
   if (!descriptor.is_open() ||
       (::connect(descriptor.get(), target.get_sockaddr(), target.size) != 0 &&
        errno != EINPROGRESS)) {

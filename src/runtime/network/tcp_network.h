@@ -10,8 +10,10 @@ namespace epochstore {
 // that has been idle for longest; its client reconnects when it next needs it.
 class TcpNetwork final : public Network {
  public:
+  // A library leaves the limit unchanged, since its application may use select(). At the limit it
+  // closes its own least recently active connection.
   TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
-             BufferPool& buffer_pool);
+             BufferPool& buffer_pool, bool is_library);
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(

@@ -93,7 +93,7 @@ void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
   ++context_.socket_count;
   set_socket_options(descriptor_.get());
   if (role_ == Handshake::Role::kAcceptor) {
-    activity_position_ = context_.accepted_sockets.insert(context_.accepted_sockets.end(), this);
+    activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
   }
   // The initiator sends its first message once the socket is writable.
   is_waiting_to_write_ = role_ == Handshake::Role::kInitiator;
@@ -108,7 +108,7 @@ void TcpSocket::close() {
   low_water_timer_.reset();
   output_.clear();
   output_index_ = queued_bytes_ = 0;
-  if (activity_position_) context_.accepted_sockets.erase(*std::exchange(activity_position_, {}));
+  if (activity_position_) context_.evictable_sockets.erase(*std::exchange(activity_position_, {}));
   close_descriptor();
 }
 
@@ -159,8 +159,8 @@ void TcpSocket::handle_events(uint32_t epoll_events) {
 
 void TcpSocket::receive_available_bytes() {
   if (activity_position_) {
-    context_.accepted_sockets.splice(context_.accepted_sockets.end(), context_.accepted_sockets,
-                                     *activity_position_);
+    context_.evictable_sockets.splice(context_.evictable_sockets.end(), context_.evictable_sockets,
+                                      *activity_position_);
   }
   const Buffer& buffer = context_.receive_buffer;
   for (size_t total_bytes = 0; total_bytes < kMaxBytesPerIteration && !is_closed_;) {
@@ -238,6 +238,9 @@ void TcpSocket::advance_handshake(std::string_view& input) {
   if (is_closed_ || !handshake_->is_complete()) return;
   principal_ = handshake_->get_principal();
   handshake_.reset();
+  if (context_.can_evict_initiators && !activity_position_) {
+    activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
+  }
   timer_.reset();
   flush_output();
   if (on_handshake_ && !is_closed_) std::exchange(on_handshake_, nullptr)(true);

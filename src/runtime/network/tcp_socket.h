@@ -27,7 +27,8 @@ struct SocketContext {
   double& system_calls = metrics.get_series("network_system_calls_total");
   double& socket_count = metrics.get_series("network_connections");
   Buffer receive_buffer = Buffer::allocate(size_t{32} << 10);
-  std::list<TcpSocket*> accepted_sockets;  // Least recently active first.
+  bool can_evict_initiators = false;
+  std::list<TcpSocket*> evictable_sockets;  // Least recently active first.
 };
 
 // One TCP stream: the handshake, then frames. It is shared so that it survives a callback that

@@ -1,0 +1,57 @@
+"""Reads of many arrays, and of more servers than the process has descriptors."""
+
+import os
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, compile_program, run_command
+
+import epochstore
+
+
+def test_read_many_equals_numpy_indexing(container):
+    values = np.random.default_rng(1).random((100, 20, 30))
+    indexes = [..., np.s_[3:9, ::-2], np.s_[[7, 1], 4], np.s_[2, 5]]
+    with container.open_epoch(1) as epoch:
+        for number, field in enumerate(values):
+            epoch.require_array(str(number), field.shape, chunk_shape=(7, 7))[:] = field
+    keys = {str(number): indexes[number % 4] for number in range(len(values))}
+    with container.acquire_snapshot() as snapshot:
+        results = snapshot.read_many(keys)
+        assert all(np.array_equal(results[name], values[int(name)][keys[name]]) for name in keys)
+        assert snapshot.read_many({}) == {}
+        with pytest.raises(epochstore.NotFoundError, match="absent"):
+            snapshot.read_many(keys | {"absent": ...})
+
+
+def test_fortran_queued_reads(container, install_prefix, output_directory):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("a", (6,))[:] = np.arange(1, 7)
+        epoch.require_array("b", (6,))[:] = -np.arange(1, 7)
+    source = Path(__file__).with_name("fortran_queued_reads_check.f90")
+    program = compile_program(
+        "gfortran", source, "epochstore-fortran", install_prefix, output_directory, "-O2"
+    )
+    run_command(program, container.name)
+
+
+def test_client_works_within_an_unchanged_descriptor_limit(output_directory):
+    source = """if True:
+        import resource, sys, epochstore
+        resource.setrlimit(resource.RLIMIT_NOFILE, (22, 64))
+        container = epochstore.connect(sys.argv[1]).create_container(sys.argv[2])
+        with container.open_epoch(1) as epoch:
+            epoch.require_array("a", (2000,), chunk_shape=(1,))[:] = 1
+        assert container.acquire_snapshot().open_array("a")[:].all()
+        assert resource.getrlimit(resource.RLIMIT_NOFILE) == (22, 64)
+    """
+    directory = output_directory / "cluster"
+    try:
+        run_command(EXECUTABLE, "cluster", "up", "--directory", directory, "--servers", 12)
+        for mode in ("auto", "off"):
+            arguments = ["-c", source, directory / "cluster.toml", mode]
+            run_command(sys.executable, *arguments, env=os.environ | {"EPOCHSTORE_AGENT": mode})
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
