@@ -18,8 +18,9 @@ Options for `tiles`, only reasoned about:
 
 Leaving that option out was a mistake: it is what a Ceph user would do, and the README's 0.9 s against 14 s said little.
 The benchmark now has it, with the offsets of the fields in each object's header, and optionally Blosc in the writer. With
-zstd, Blosc matches our compression ratio, and on limited links Ceph comes within 3 to 14% of our checkpoint time
-([figures](../docs/reference/compression.md#figures)). With LZ4, ocean state took 4.8 and 5.2 s in the two runs that finished.
+zstd, Blosc matches our compression ratio, and on limited links Ceph came within 3 to 14% of our checkpoint time
+on a shared VM ([figures](compression.md#targets)). With LZ4, ocean state took 4.8 and 5.2 s in the two runs that finished.
+With one cluster at a time and a later commit, Ceph with zstd takes [24 to 25% longer](../docs/reference/compression.md#figures).
 
 Seven of nine runs left no report when three Ceph clusters started on one machine, whereas two clusters always worked. The
 logs were lost; `fs.aio-max-nr` is a guess. Shared arrays with 100 fields finished no 1 GB epoch within a 300 s run on a busy machine.

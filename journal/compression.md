@@ -40,7 +40,7 @@ Commit b467dc0 uses Blosc for numeric arrays; 528a09d returns to our codec. Medi
 
 **The second table does not separate the codecs.** To save machine time, clusters ran side by side, on the wrong guess that
 limited links leave enough CPU. With eight, even random bits, which our codec passes through, lost 4 to 14 points. Blosc
-reached 92 to 94% of its ratio; the same share would give ours 140% and 190%, which remains to be measured.
+reached 92 to 94% of its ratio; the same share would give ours 140% and 190%. Alone on a VM, commit e9b5c9c reached 139% and 193%.
 
 Ours stays because of the first table, and because it stores 12 to 14% fewer bytes. A server validates our block by summing
 its bit widths, whereas each of the three replicas must decompress a Blosc block.
@@ -57,5 +57,27 @@ its bit widths, whereas each of the three replicas must decompress a Blosc block
 
 ## Targets
 
-The [figures](../docs/reference/compression.md#figures) of commit 528a09d missed all four targets: 89.7% of the link roofline against 90%
-for random bits, 124% against 125% for ocean state, 155% against 160% for a whole restart, and a blocked time of 37% against 15%.
+Commit 528a09d, with eight clusters on one VM, missed all four targets. The [current figures](../docs/reference/compression.md#figures)
+are of e9b5c9c, one cluster at a time. Both the code and the load changed, so the difference is no measure of either.
+
+| Target | 528a09d, eight clusters | e9b5c9c, one cluster |
+|---|---|---|
+| random bits: 90% of the link roofline | 89.7% (80-90%), missed | 94%, met |
+| ocean: 125% | 124% (115-127%), missed | 139%, met |
+| whole restart: 160% | 155% (123-168%), missed | 193%, met |
+| blocked time with a host budget of 75%: 15% of the checkpoint | 37% (32-37%), missed | not measured, so **still missed** |
+
+The nine runs with a host budget failed at startup, because the command passed `--agent on`, which is an option of the fault
+harness and not of the benchmark. The 4% with the default buffer does not replace them, since that buffer holds the whole state.
+
+The superseded times of 528a09d, as medians (ranges) of three seeds:
+
+| Eight clusters on one VM | EpochStore, s | Ceph, Blosc with zstd, s |
+|---|---|---|
+| checkpoint of random bits | 5.6 (5.6-6.4) | not measured |
+| checkpoint of ocean state | 4.2 (4.0-4.5) | 4.8 (4.6-4.8) |
+| checkpoint of a whole restart | 3.3 (3.0-4.2) | 3.4 (3.2-3.5) |
+| blocked time, ocean state, default buffer | 1.5 (1.1-1.5), or 36% (25-37%) | |
+
+At e9b5c9c, Ceph blocks a rank with ocean state for less time than our 0.16 s, unless it uses zstd: 0.03 s uncompressed,
+0.06 s with LZ4 and 0.70 s with zstd.
