@@ -84,7 +84,10 @@ void accept_processes(HostState& host) {
       continue;
     }
     if (workers.size() < host.thread_count) {
-      auto runtime = SystemRuntime::create({host.config.credentials, "epochstore-agent"});
+      // The hard descriptor limit of the job can be below two connections per server.
+      auto runtime = SystemRuntime::create({.credentials = host.config.credentials,
+                                            .log_name = "epochstore-agent",
+                                            .is_library = true});
       if (!runtime.is_ok()) continue;
       workers.push_back(std::make_unique<Worker>(host, *std::move(runtime)));
     }
