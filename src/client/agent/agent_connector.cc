@@ -1,12 +1,11 @@
 #include "client/agent/agent_connector.h"
 
-#include <sys/resource.h>
-
 #include <thread>
 
 #include "client/agent/agent_launcher.h"
 #include "client/agent/local_socket.h"
 #include "common/error.h"
+#include "runtime/process_limits.h"
 
 namespace epochstore::client {
 namespace {
@@ -26,8 +25,7 @@ constexpr Duration kMaxListenDelay = 512ms;
 
 // A client has up to two connections per server, and leaves half of the limit to the application.
 bool exceeds_descriptor_limit(size_t server_count) {
-  rlimit limit{};
-  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 && 2 * server_count > limit.rlim_cur / 2;
+  return 2 * server_count > get_descriptor_limit() / 2;
 }
 
 }  // namespace
