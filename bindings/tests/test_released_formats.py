@@ -5,7 +5,6 @@ Never change an existing archive. Each holds a throwaway cluster key and its exp
 """
 
 import contextlib
-import hashlib
 import json
 import shutil
 import sys
@@ -15,11 +14,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import released_job
 from harness import EXECUTABLE, run_command
+from released_job import JOB_FILES, check_job, describe_snapshot
 
 import epochstore
 
 ARCHIVES = sorted((Path(__file__).parent / "released_formats").glob("*.tar.xz"))
+ARCHIVES_WITHOUT_JOB = ["0.1.0.tar.xz", "storage-4-log-2.tar.xz"]
 EPOCH_COUNT = 24
 
 
@@ -30,21 +32,6 @@ def run_cluster(directory):
         yield epochstore.connect(directory / "cluster.toml")
     finally:
         run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
-
-
-def describe_snapshot(snapshot):
-    description = {"epoch": snapshot.epoch, "attributes": str(dict(snapshot.attrs)), "objects": {}}
-    for name, is_array in snapshot.list_objects():
-        if is_array:
-            array = snapshot.open_array(name)
-            details = [array.dtype.str, array.shape, array.dimension_names, dict(array.attrs)]
-            contents = array[...].tobytes()
-        else:
-            table = snapshot.open_key_value(name)
-            details = [len(table), dict(table.attrs)]
-            contents = json.dumps({key: value.hex() for key, value in table.items()}).encode()
-        description["objects"][name] = [str(details), hashlib.sha256(contents).hexdigest()]
-    return description
 
 
 def describe_container(container):
@@ -101,8 +88,9 @@ def create_archive(archive_path):
             write_epoch(aborted, random)
             aborted.abort()
             (directory / "expected.json").write_text(json.dumps(describe_container(container)))
+            run_command(sys.executable, released_job.__file__, directory)
         with tarfile.open(archive_path, "w:xz") as archive:
-            for name in ["cluster.toml", "cluster.key", "expected.json", "data"]:
+            for name in ["cluster.toml", "cluster.key", "expected.json", "data", *JOB_FILES]:
                 archive.add(directory / name, name)
 
 
@@ -139,6 +127,8 @@ def test_released_data_opens_whole(output_directory):
             path.rename(directory / "data" / path.name)
 
         with run_cluster(directory) as client:
+            if archive_path.name not in ARCHIVES_WITHOUT_JOB:
+                check_job(directory, client)
             container = client.open_container("ocean")
             assert describe_container(container) == expected
             run_command(EXECUTABLE, "verify", "ocean", "--config", directory / "cluster.toml")
