@@ -2,13 +2,13 @@
 
 #include "common/error.h"
 #include "consensus/replicated_log.h"
+#include "coordinator/connection_table.h"
 #include "coordinator/creation_guard.h"
+#include "coordinator/gateway/gateway.h"
+#include "coordinator/gateway/loopback_connection.h"
 #include "coordinator/leader.h"
-#include "coordinator/leader/connection_table.h"
 #include "coordinator/peer_links.h"
 #include "coordinator/rebuild/log_installer.h"
-#include "coordinator/relay/gateway.h"
-#include "coordinator/relay/loopback_connection.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -20,9 +20,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   ReplicatedCoordinator(Runtime& runtime, Disk& disk, CoordinatorOptions options)
       : runtime_(runtime),
         options_(std::move(options)),
-        roster_(runtime, disk, options_,
-                [this] { connections_.set_announcement(describe_replacements()); }),
-        peers_(runtime, options_.cluster, roster_),
+        address_table_(runtime, disk, options_,
+                       [this] { connections_.set_announcement(describe_replacements()); }),
+        peers_(runtime, options_.cluster, address_table_),
         connections_(runtime, options_.cluster.settings,
                      {.on_message =
                           [this](const Requester& requester, wire::Message message) {
@@ -42,7 +42,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                  [this](uint32_t index) { return connect_coordinator(index); }) {}
 
   Task<Status> open_log_and_listen(Disk& disk) {
-    CO_RETURN_IF_ERROR(co_await roster_.load_replacements());
+    CO_RETURN_IF_ERROR(co_await address_table_.load_replacements());
     const ClusterDefinition& cluster = options_.cluster;
     const consensus::LogOptions log_options{
         .voter = options_.index,
@@ -99,21 +99,21 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   }
 
   void receive_consensus(const wire::Message& message) {
-    if (roster_.merge_replacements(message.sender_replacements()).is_ok() &&
-        roster_.may_receive_consensus(message.sender_replacements())) {
+    if (address_table_.merge_replacements(message.sender_replacements()).is_ok() &&
+        address_table_.may_receive_consensus(message.sender_replacements())) {
       log_->receive_message(message.consensus());
       if (const auto leader = log_->get_leader()) gateway_.set_leader(*leader);
     }
   }
 
   Reply replace_coordinators(const wire::CoordinatorReplacements& replacements) {
-    RETURN_IF_ERROR(roster_.merge_replacements(replacements));
+    RETURN_IF_ERROR(address_table_.merge_replacements(replacements));
     return describe_replacements();
   }
 
   wire::Message describe_replacements() const {
     wire::Message message;
-    *message.mutable_coordinator_replacements() = roster_.get_stored_replacements();
+    *message.mutable_coordinator_replacements() = address_table_.get_stored_replacements();
     return message;
   }
 
@@ -127,7 +127,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   }
 
   std::unique_ptr<Connection> connect_coordinator(uint32_t index) {
-    if (index != options_.index) return runtime_.get_network().connect(roster_.get_address(index));
+    if (index != options_.index)
+      return runtime_.get_network().connect(address_table_.get_address(index));
     auto [initiator, acceptor] = make_loopback_connection(runtime_);
     connections_.add_connection(std::move(acceptor));
     return std::move(initiator);
@@ -136,7 +137,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   // The message is the leader's address, or empty.
   Status make_redirect() const {
     const std::optional<uint32_t> leader = log_->get_leader();
-    return {ErrorCode::kNotLeader, leader ? roster_.get_address(*leader) : ""};
+    return {ErrorCode::kNotLeader, leader ? address_table_.get_address(*leader) : ""};
   }
 
   wire::Message describe_node() {
@@ -226,7 +227,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   StateMachine state_;
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;
-  Roster roster_;
+  CoordinatorAddressTable address_table_;
   PeerLinks peers_;
   ConnectionTable connections_;
   Gateway gateway_;

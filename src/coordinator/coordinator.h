@@ -15,8 +15,9 @@ struct CoordinatorOptions {
   ClusterDefinition cluster;
   uint32_t index = 0;  // Into cluster.coordinator_addresses.
   std::string listen_address;
-  wire::NodeStatus identity;          // pid, host and data_directory, for status requests.
-  std::vector<uint64_t> generations;  // By coordinator; see Roster. Missing ones are 0.
+  wire::NodeStatus identity;  // pid, host and data_directory, for status requests.
+  std::vector<uint64_t>
+      generations;  // By coordinator; see CoordinatorAddressTable. Missing ones are 0.
 };
 
 // One coordinator. All that it has acknowledged is durable, so it can be destroyed at any time.

@@ -11,17 +11,18 @@ constexpr int kConnectAttemptsPerElectionTimeout = 10;
 
 }  // namespace
 
-PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster, Roster& roster)
+PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
+                     CoordinatorAddressTable& address_table)
     : runtime_(runtime),
       cluster_(cluster),
-      roster_(roster),
+      address_table_(address_table),
       links_(cluster.coordinator_addresses.size()) {
   check_links();
 }
 
 void PeerLinks::send_message(uint32_t peer, const wire::Message& message) {
   Link& link = links_[peer];
-  if (link.address != roster_.get_address(peer)) link.channel.reset();
+  if (link.address != address_table_.get_address(peer)) link.channel.reset();
   if ((!link.channel || link.channel->is_closed()) && runtime_.get_time() >= link.retry_time) {
     connect_link(peer);
   }
@@ -34,19 +35,19 @@ void PeerLinks::send_message(uint32_t peer, const wire::Message& message) {
 }
 
 void PeerLinks::send_consensus(uint32_t peer, std::string bytes) {
-  if (!roster_.may_send_consensus()) return;
+  if (!address_table_.may_send_consensus()) return;
   wire::Message message;
   message.set_consensus(std::move(bytes));
-  *message.mutable_sender_replacements() = roster_.get_stored_replacements();
+  *message.mutable_sender_replacements() = address_table_.get_stored_replacements();
   send_message(peer, message);
 }
 
 void PeerLinks::connect_link(uint32_t peer) {
   Link& link = links_[peer];
-  link.address = roster_.get_address(peer);
+  link.address = address_table_.get_address(peer);
   // A replaced coordinator learns of its replacement only here, since no peer connects to it.
   const auto merge_replacements = [this](const Envelope& envelope) {
-    std::ignore = roster_.merge_replacements(envelope.message.coordinator_replacements());
+    std::ignore = address_table_.merge_replacements(envelope.message.coordinator_replacements());
   };
   link.channel = std::make_unique<Channel>(runtime_, runtime_.get_network().connect(link.address),
                                            cluster_.settings,

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/roster.h"
+#include "coordinator/address_table.h"
 #include "protocol/rpc/channel.h"
 
 namespace epochstore::coordinator {
@@ -13,7 +13,8 @@ namespace epochstore::coordinator {
 // dropped when its link is down or congested.
 class PeerLinks {
  public:
-  PeerLinks(Runtime& runtime, const ClusterDefinition& cluster, Roster& roster);
+  PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
+            CoordinatorAddressTable& address_table);
 
   void send_message(uint32_t peer, const wire::Message& message);
   void send_consensus(uint32_t peer, std::string bytes);
@@ -33,7 +34,7 @@ class PeerLinks {
 
   Runtime& runtime_;
   const ClusterDefinition& cluster_;
-  Roster& roster_;
+  CoordinatorAddressTable& address_table_;
   std::vector<Link> links_;
   std::unique_ptr<Timer> timer_;
 };

@@ -5,6 +5,9 @@
 
 namespace epochstore {
 
+// How many members of a group hold a batch before its writer finishes and its epoch commits.
+inline constexpr int kMinCopyCount = 2;
+
 // How many other coordinators a starting coordinator has to hear from: the smallest count that
 // includes a member of every majority. It is 2 for 3 coordinators, 3 for 5, and 4 for 7.
 constexpr size_t get_recovery_quorum(size_t coordinator_count) {

@@ -62,7 +62,7 @@ Task<std::optional<size_t>> WriteService::acquire_credit(const InboundConnection
                                                          const wire::WriteCreditRequest& request) {
   const size_t max_bytes = request.byte_count();
   const size_t min_bytes = request.min_byte_count() != 0 ? request.min_byte_count() : max_bytes;
-  const auto is_heard_or_closed = [&] {
+  const auto is_responsive_or_closed = [&] {
     return connection.is_closed() ||
            connection.channel->get_caller_silence() < context_.settings.suspect_timeout;
   };
@@ -74,11 +74,11 @@ Task<std::optional<size_t>> WriteService::acquire_credit(const InboundConnection
     const auto byte_count = co_await store_credit_.acquire_credit(connection, min_bytes, max_bytes);
     if (!byte_count) break;
     if (request.may_relay()) relay_credit_.return_credit(connection.id, max_bytes - *byte_count);
-    if (is_heard_or_closed()) co_return byte_count;
+    if (is_responsive_or_closed()) co_return byte_count;
     context_.increment_metric("write_credit_deferrals_total");
     store_credit_.return_credit(connection.id, *byte_count);
     relay_credit_.return_credit(connection.id, *byte_count);
-    while (!is_heard_or_closed()) co_await context_.state_changed.wait();
+    while (!is_responsive_or_closed()) co_await context_.state_changed.wait();
   }
   co_return std::nullopt;
 }

@@ -45,7 +45,7 @@ void prepare_disk(simulation::Simulation& simulation, simulation::SimulatedNode&
   info.set_directory_size(encoded_directory.size());
   info.set_directory_checksum(compute_hash64(encoded_directory));
   info.set_cost_bytes(1 << 20);  // Makes the segment look sparse, so that it is compacted.
-  info.set_has_object_erasers(true);
+  info.set_has_object_range_tombstones(true);
   disk::Manifest::Replica& replica = *manifest.add_replicas();
   replica.set_container(kReplica.container.value);
   replica.set_installed_through(kEpoch);

@@ -71,16 +71,18 @@ class GroupModel {
     return records == records_.end() ? no_records_ : records->second;
   }
 
-  static bool does_apply(const OwnedRecord& eraser, const OwnedRecord& record, EpochNumber epoch) {
-    return eraser.order.epoch <= epoch && is_erased_by(record.order, eraser.order);
+  static bool does_apply(const OwnedRecord& range_tombstone, const OwnedRecord& record,
+                         EpochNumber epoch) {
+    return range_tombstone.order.epoch <= epoch &&
+           is_erased_by(record.order, range_tombstone.order);
   }
 
   bool is_erased(const OwnedRecord& record, EpochNumber epoch) const {
-    return std::ranges::any_of(get_records(record.object), [&](const OwnedRecord& eraser) {
-      return (eraser.kind == RecordKind::kEraseObject ||
-              (eraser.kind == RecordKind::kEraseKey && eraser.key == record.key &&
-               is_within_epoch_limit(eraser.region, record.order.epoch))) &&
-             does_apply(eraser, record, epoch);
+    return std::ranges::any_of(get_records(record.object), [&](const OwnedRecord& range_tombstone) {
+      return (range_tombstone.kind == RecordKind::kEraseObject ||
+              (range_tombstone.kind == RecordKind::kEraseKey && range_tombstone.key == record.key &&
+               is_within_epoch_limit(range_tombstone.region, record.order.epoch))) &&
+             does_apply(range_tombstone, record, epoch);
     });
   }
 
@@ -88,20 +90,24 @@ class GroupModel {
                                    EpochNumber epoch) const {
     std::vector<bool> is_kept(chunk_bytes, true);
     const RunList whole_chunk{{0, static_cast<uint32_t>(chunk_bytes)}};
-    for (const OwnedRecord& eraser : get_records(record.object)) {
-      if (eraser.kind == RecordKind::kPunchBox && record.kind != RecordKind::kPunchBox &&
-          eraser.order.epoch <= epoch && record.order < eraser.order && !is_erased(eraser, epoch)) {
-        OwnedRecord punch = eraser;
+    for (const OwnedRecord& range_tombstone : get_records(record.object)) {
+      if (range_tombstone.kind == RecordKind::kPunchBox && record.kind != RecordKind::kPunchBox &&
+          range_tombstone.order.epoch <= epoch && record.order < range_tombstone.order &&
+          !is_erased(range_tombstone, epoch)) {
+        OwnedRecord punch = range_tombstone;
         punch.key = record.key;
         const std::vector<bool> is_punched = get_kept_bytes(punch, chunk_bytes, epoch);
-        for (const Run& run : get_punched_runs(eraser.region, record.key)) {
+        for (const Run& run : get_punched_runs(range_tombstone.region, record.key)) {
           for (uint32_t offset = run.offset; offset < run.get_end(); ++offset) {
             if (is_punched[offset]) is_kept[offset] = false;
           }
         }
       }
-      if (eraser.kind != RecordKind::kTruncate || !does_apply(eraser, record, epoch)) continue;
-      for (const Run& run : subtract_runs(whole_chunk, get_kept_runs(eraser.region, record.key))) {
+      if (range_tombstone.kind != RecordKind::kTruncate ||
+          !does_apply(range_tombstone, record, epoch))
+        continue;
+      for (const Run& run :
+           subtract_runs(whole_chunk, get_kept_runs(range_tombstone.region, record.key))) {
         std::fill_n(is_kept.begin() + run.offset, run.length, false);
       }
     }

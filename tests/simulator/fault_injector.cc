@@ -173,13 +173,14 @@ Task<> FaultInjector::isolate_node(SimulatedNode& node) {
   environment_.simulation.reconnect_node(node);
 }
 
-void FaultInjector::set_cut_off(const ClusterNode& coordinator, bool is_cut_off) {
-  log_fault(is_cut_off ? "reaches only coordinators" : "reaches all nodes", coordinator.get_node());
+void FaultInjector::set_cut_off(const ClusterNode& coordinator, bool is_partitioned) {
+  log_fault(is_partitioned ? "reaches only coordinators" : "reaches all nodes",
+            coordinator.get_node());
   std::vector<SimulatedNode*> nodes = list_all_nodes();
   for (const ClusterNode* peer : cluster_.list_coordinators()) std::erase(nodes, &peer->get_node());
   SimulatedNetwork& network = environment_.simulation.get_network();
   const auto set_link =
-      is_cut_off ? &SimulatedNetwork::block_link : &SimulatedNetwork::unblock_link;
+      is_partitioned ? &SimulatedNetwork::block_link : &SimulatedNetwork::unblock_link;
   for (const SimulatedNode* node : nodes) {
     (network.*set_link)(node->get_host(), coordinator.get_node().get_host());
     (network.*set_link)(coordinator.get_node().get_host(), node->get_host());

@@ -27,7 +27,7 @@ class FaultInjector {
   void handle_commit();
 
   // Blocks or unblocks the coordinator's links to all nodes except the other coordinators.
-  void set_cut_off(const ClusterNode& coordinator, bool is_cut_off);
+  void set_cut_off(const ClusterNode& coordinator, bool is_partitioned);
 
   // Returns the server that may hold undetected damage, or null.
   ClusterNode* get_corrupted_server() const { return corrupted_server_; }

@@ -207,7 +207,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "object_tombstone_dropped_early": [
-        Edit("src/storage/aggregation/liveness.cc", "is_eraser_needed_[index] ||", "")
+        Edit("src/storage/aggregation/liveness.cc", "is_range_tombstone_needed_[index] ||", "")
     ],
     "block_checksum": [
         Edit(

@@ -19,14 +19,14 @@ void choose_relay(PendingBatch& pending, uint64_t turn, TargetPredicate is_impai
 }
 
 bool choose_quorum_relay(PendingBatch& pending, Time now, TargetPredicate is_impaired,
-                         TargetPredicate is_cut_off) {
+                         TargetPredicate is_partitioned) {
   const auto relay = std::ranges::find_if(pending.targets, [&](const BatchTarget& target) {
     return target.delivery == Delivery::kAcknowledged && !is_impaired(target);
   });
   if (relay == pending.targets.end()) return false;
   bool has_relayed_target = false;
   for (BatchTarget& target : pending.targets) {
-    if (target.delivery == Delivery::kAcknowledged || !is_cut_off(target)) continue;
+    if (target.delivery == Delivery::kAcknowledged || !is_partitioned(target)) continue;
     target.delivery = Delivery::kRelayed;
     has_relayed_target = true;
   }

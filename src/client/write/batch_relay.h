@@ -18,9 +18,10 @@ using TargetPredicate = absl::FunctionRef<bool(const BatchTarget&)>;
 void choose_relay(PendingBatch& pending, uint64_t turn, TargetPredicate is_impaired);
 
 // Makes a member that has acknowledged the batch the relay to the unacknowledged members for which
-// `is_cut_off` holds. If it returns true, the caller queues the batch for `pending.relay` again.
+// `is_partitioned` holds. If it returns true, the caller queues the batch for `pending.relay`
+// again.
 bool choose_quorum_relay(PendingBatch& pending, Time now, TargetPredicate is_impaired,
-                         TargetPredicate is_cut_off);
+                         TargetPredicate is_partitioned);
 
 // `batches` are those of one frame to `server`.
 void add_relays(ServerId server, std::span<const PendingPointer> batches,

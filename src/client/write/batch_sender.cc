@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "protocol/data/batch.h"
+#include "protocol/quorum.h"
 
 namespace epochstore::client {
 namespace {
@@ -15,7 +16,6 @@ constexpr size_t kRequestGrowthFactor = 4;
 // Well above the queue that servers keep on their links, and well below suspect_timeout.
 constexpr Duration kMaxFrameLatency = std::chrono::milliseconds(200);
 constexpr size_t kMinDeliverableBytes = size_t{16} << 10;
-constexpr size_t kQuorumCount = 2;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
 constexpr uint64_t kHealthyScanTicks = 10;
@@ -121,13 +121,13 @@ void BatchSender::relay_for_quorum(const PendingPointer& pending, Time now) {
         return !target.is_departing &&
                (target.delivery == Delivery::kAcknowledged || !is_link_blocked(target.server));
       });
-  if (static_cast<size_t>(direct_count) >= kQuorumCount) return;
+  if (direct_count >= kMinCopyCount) return;
   const auto is_unfit_relay = [this](const BatchTarget& target) { return is_impaired(target); };
-  const auto is_cut_off = [this](const BatchTarget& target) {
+  const auto is_partitioned = [this](const BatchTarget& target) {
     return !has_declined(target) && is_link_blocked(target.server) &&
            !monitor_.is_suspected(target.server);
   };
-  if (!choose_quorum_relay(*pending, now, is_unfit_relay, is_cut_off)) return;
+  if (!choose_quorum_relay(*pending, now, is_unfit_relay, is_partitioned)) return;
   runtime_.get_metrics().increment("client_quorum_relays_total");
   monitor_.request_refresh();
   ServerQueue& queue = queues_[pending->relay->value];
@@ -371,8 +371,8 @@ bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& targe
     return other.delivery == Delivery::kAcknowledged &&
            (other.server < target.server || !is_lagging(other));
   };
-  return is_lagging(target) && static_cast<size_t>(std::ranges::count_if(
-                                   pending.targets, is_preferred_copy)) >= kQuorumCount;
+  return is_lagging(target) &&
+         std::ranges::count_if(pending.targets, is_preferred_copy) >= kMinCopyCount;
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -388,7 +388,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
     return static_cast<size_t>(
         std::ranges::count(pending.targets, delivery, &BatchTarget::delivery));
   };
-  const size_t quorum_count = std::min(kQuorumCount, pending.targets.size());
+  const size_t quorum_count = std::min<size_t>(kMinCopyCount, pending.targets.size());
   const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
   const bool has_quorum =
       has_current_map(pending) &&
@@ -510,9 +510,10 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
         return !target.is_departing &&
                (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
       });
-  if (static_cast<size_t>(usable_count) >= std::min(kQuorumCount, pending.targets.size())) return;
-  if (static_cast<size_t>(std::ranges::count(pending.targets, Delivery::kRefused,
-                                             &BatchTarget::delivery)) >= kQuorumCount) {
+  if (static_cast<size_t>(usable_count) >= std::min<size_t>(kMinCopyCount, pending.targets.size()))
+    return;
+  if (std::ranges::count(pending.targets, Delivery::kRefused, &BatchTarget::delivery) >=
+      kMinCopyCount) {
     complete_batch(pending, *pending.last_error);
     return;
   }

@@ -160,7 +160,8 @@ std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
     abort.set_reason(*std::move(reason));
     return command;
   }
-  if (tally_->get_sum() != expected_ || tally_->get_short_group_count() != 0) return std::nullopt;
+  if (tally_->get_sum() != expected_ || tally_->get_under_replicated_group_count() != 0)
+    return std::nullopt;
   if (is_third_copy_awaited() || !may_commit) return std::nullopt;
   return make_commit();
 }
@@ -202,7 +203,7 @@ std::optional<std::string> Certifier::describe_batch_loss() const {
   for (const uint32_t server : monitor_.get_suspected_servers()) {
     if (membership.get_groups_of(server).empty()) continue;
     if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
-        monitor_.get_sole_down_duration(server) >= timeout) {
+        monitor_.get_down_duration_excluding_outages(server) >= timeout) {
       abandoned_servers.insert(server);
     }
   }
@@ -229,7 +230,7 @@ std::optional<std::string> Certifier::find_abort_reason() {
                             return group.is_copy(replica) && !replica.catalog_conflict.empty();
                           })->catalog_conflict;
   }
-  if (is_whole && tally_->get_short_group_count() == 0) return std::nullopt;
+  if (is_whole && tally_->get_under_replicated_group_count() == 0) return std::nullopt;
   if (!tally_->get_full_groups().empty()) {
     context_.increment_metric("no_space_aborts_total");
     return fmt::format("no_space: fewer than {} replicas of group {} have space; {}", kMinCopyCount,
@@ -277,8 +278,9 @@ std::string Certifier::describe_wait() const {
       "waits for {}: replicas reported {} of {} batches, and {} groups have fewer than {} copies{}",
       servers.empty() ? "replicas to catch up"
                       : fmt::format("{} servers {}", server_count, servers),
-      tally_->get_sum().batch_count, expected_.batch_count, tally_->get_short_group_count(),
-      kMinCopyCount, describe_replica_problems(context_, monitor_, get_container()));
+      tally_->get_sum().batch_count, expected_.batch_count,
+      tally_->get_under_replicated_group_count(), kMinCopyCount,
+      describe_replica_problems(context_, monitor_, get_container()));
 }
 
 }  // namespace epochstore::coordinator

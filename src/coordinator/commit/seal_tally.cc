@@ -41,7 +41,8 @@ void SealTally::add_report(uint32_t server, const wire::SealReport& report,
          .has_report = true,
          .is_complete = entry.is_complete(),
          .has_no_space = entry.error().code() == static_cast<uint32_t>(ErrorCode::kNoSpace),
-         .is_excused = entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
+         .is_excluded_from_wait =
+             entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
          .catalog_conflict = entry.catalog_conflict()});
@@ -69,7 +70,7 @@ void SealTally::update_totals(uint32_t id, int sign) {
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
   const int copy_count = group.count_copies();
-  if (copy_count < kMinCopyCount) short_group_count_ += sign;
+  if (copy_count < kMinCopyCount) under_replicated_group_count_ += sign;
 
   const auto update_set = [&](std::set<uint32_t>& groups) {
     if (sign > 0) {
@@ -84,7 +85,7 @@ void SealTally::update_totals(uint32_t id, int sign) {
       if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
       continue;
     }
-    if (copy_count < kReplicaCount && !replica.is_excused) {
+    if (copy_count < kReplicaCount && !replica.is_excluded_from_wait) {
       awaited_counts_[replica.server] += sign;
       if (replica.has_report) {
         missing_batch_counts_[replica.server] +=

@@ -22,7 +22,7 @@ class SealTally {
     bool is_complete = false;
     bool has_no_space = false;
     // It failed or is catching up, so a commit that has two copies does not wait for it.
-    bool is_excused = false;
+    bool is_excluded_from_wait = false;
     Digest digest;
     uint64_t finished_repair_attempt = 0;
     std::string catalog_conflict;
@@ -51,7 +51,7 @@ class SealTally {
   const Group& get_group(uint32_t group) const { return groups_[group]; }
   const Digest& get_sum() const { return sum_; }
   // Written groups with fewer than kMinCopyCount copies.
-  size_t get_short_group_count() const { return short_group_count_; }
+  size_t get_under_replicated_group_count() const { return under_replicated_group_count_; }
   // The sum over the replicas of the servers that are not abandoned. Empty unless each group has
   // such a replica, and all of them have reported the same digest, so that no repair can change it.
   std::optional<Digest> sum_agreed_digests(const std::set<uint32_t>& abandoned_servers) const;
@@ -76,7 +76,7 @@ class SealTally {
   const Membership& membership_;
   std::vector<Group> groups_;
   Digest sum_;
-  size_t short_group_count_ = 0;
+  size_t under_replicated_group_count_ = 0;
   std::vector<int> awaited_counts_;             // By server.
   std::vector<uint64_t> missing_batch_counts_;  // By server.
   std::set<uint32_t> differing_groups_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/leader/connection_table.h"
+#include "coordinator/connection_table.h"
 #include "coordinator/leader/proposer.h"
 #include "coordinator/leader/timer_set.h"
 #include "coordinator/state/state_machine.h"

@@ -45,7 +45,7 @@ void ServerMonitor::handle_tick() {
     down_count += is_suspected(server);
   }
   if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
-    calm_time_ = context_.get_time() + context_.settings.lag_timeout;
+    widespread_suspicion_end_time_ = context_.get_time() + context_.settings.lag_timeout;
   }
   is_majority_down_ = 2 * down_count > active_count;
   if (is_majority_down_) outage_end_time_ = context_.get_time();
@@ -179,7 +179,7 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
   return now - servers_[server].disk_failure_time.value_or(servers_[server].contact_time);
 }
 
-Duration ServerMonitor::get_sole_down_duration(uint32_t server) const {
+Duration ServerMonitor::get_down_duration_excluding_outages(uint32_t server) const {
   if (is_majority_down_) return {};
   const Duration inherited =
       is_suspected(server) ? get_inherited_down_duration(server) : Duration::zero();
@@ -198,7 +198,7 @@ void ServerMonitor::collect_timers(TimerSet& timers) const {
     const Duration silence = context_.get_time() - outage_end_time_;
     timers.set_elapsed({stored::Timers::SERVER_DOWN, 0, id},
                        servers_[id].was_working || is_majority_down_
-                           ? get_sole_down_duration(id)
+                           ? get_down_duration_excluding_outages(id)
                            : get_inherited_down_duration(id) + silence);
   }
 }

@@ -47,14 +47,16 @@ class ServerMonitor {
   // Zero unless it is suspected, and while it may still be starting.
   Duration get_down_duration(uint32_t server) const;
   // The same, but zero during an outage of most servers, and counted from the end of the last one.
-  Duration get_sole_down_duration(uint32_t server) const;
+  Duration get_down_duration_excluding_outages(uint32_t server) const;
   bool is_lost(uint32_t server) const {
-    return get_sole_down_duration(server) > context_.settings.rebuild_delay;
+    return get_down_duration_excluding_outages(server) > context_.settings.rebuild_delay;
   }
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
   bool is_majority_down() const { return is_majority_down_; }
   // More than a tenth of the servers, and more than two, were suspected within lag_timeout.
-  bool is_suspicion_widespread() const { return context_.get_time() < calm_time_; }
+  bool is_suspicion_widespread() const {
+    return context_.get_time() < widespread_suspicion_end_time_;
+  }
   bool is_every_server_silent() const {
     return context_.get_time() - report_time_ > 2 * context_.settings.heartbeat_interval;
   }
@@ -136,7 +138,7 @@ class ServerMonitor {
   Duration report_time_{};         // The latest of any server.
   bool is_majority_down_ = false;
   Duration outage_end_time_{};
-  Duration calm_time_{};
+  Duration widespread_suspicion_end_time_{};
   uint64_t window_transferred_bytes_ = 0;
   Duration window_start_time_{};
   double transfer_bytes_per_second_ = 0;

@@ -201,7 +201,7 @@ class Planner {
     for (const wire::Member& member : members) {
       const Server& server = servers_[member.server()];
       if (!is_departing(member)) {
-        if (is_gone(member.server())) add_departure(group, member, false);
+        if (is_removed_and_down(member.server())) add_departure(group, member, false);
       } else if (std::ranges::count(kept, &member) != 0 || (server.is_up && !has_quorum)) {
         add_departure(group, member, true);
         has_cancelled = true;
@@ -210,7 +210,7 @@ class Planner {
     return has_cancelled;
   }
 
-  bool is_gone(uint32_t server) const {
+  bool is_removed_and_down(uint32_t server) const {
     return !servers_[server].is_up &&
            membership_.get_server(server).state() == wire::ServerEntry::REMOVED;
   }
@@ -282,7 +282,7 @@ class Planner {
       if (context_.state.is_complete(group, witness)) *removal.add_witnesses() = std::move(witness);
     }
     if (!is_departing(*surplus)) {
-      if (caught_up_count >= required_count && !is_gone(surplus->server())) {
+      if (caught_up_count >= required_count && !is_removed_and_down(surplus->server())) {
         add_departure(group, *surplus, false);
       }
       return;

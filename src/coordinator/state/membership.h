@@ -8,11 +8,11 @@
 
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
+#include "protocol/quorum.h"
 
 namespace epochstore::coordinator {
 
 inline constexpr int kReplicaCount = 3;
-inline constexpr int kMinCopyCount = 2;
 inline constexpr int kMaxMemberCount = 8;  // Of one group, learners included.
 inline constexpr int kMaxServerCount = 1 << 16;
 

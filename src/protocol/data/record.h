@@ -63,10 +63,10 @@ bool is_valid_record(const Record& record);
 
 // An erasing record applies to earlier epochs and to its own rank's earlier records. Other ranks'
 // records of its epoch count as later, so that ranks need no barrier to re-create an object.
-inline bool is_erased_by(const OrderKey& record, const OrderKey& eraser) {
-  return record.epoch < eraser.epoch ||
-         (record.epoch == eraser.epoch && record.rank == eraser.rank &&
-          record.sequence < eraser.sequence);
+inline bool is_erased_by(const OrderKey& record, const OrderKey& range_tombstone) {
+  return record.epoch < range_tombstone.epoch ||
+         (record.epoch == range_tombstone.epoch && record.rank == range_tombstone.rank &&
+          record.sequence < range_tombstone.sequence);
 }
 
 // The optional region of a kEraseKey, which then spares the records of epochs above `last_epoch`.

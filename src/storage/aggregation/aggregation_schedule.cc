@@ -38,7 +38,7 @@ bool is_analysis_urgent(const StoreContext& context, const ContainerState& state
   for (const SegmentUsage& usage : usages) {
     const disk::SegmentInfo& info = usage.segment->info;
     if (usage.live != nullptr && info.min_epoch() <= state.analyzed_epoch) continue;
-    if (info.has_object_erasers()) return true;
+    if (info.has_object_range_tombstones()) return true;
     new_entry_count += info.entry_count();
   }
   return state.has_dropped_replica || is_nearly_full(context) ||

@@ -210,7 +210,7 @@ TEST_F(AggregationTest, DropsTombstonesAndRaisesHorizon) {
 }
 
 // Rank 1's write hides rank 0's only for a merge that overlooks rank 1's later erasure.
-TEST_F(AggregationTest, MergeOfSmallSegmentsRespectsErasersInOtherSegments) {
+TEST_F(AggregationTest, MergeOfSmallSegmentsRespectsRangeTombstonesInOtherSegments) {
   std::vector<std::vector<OwnedRecord>> records{
       {make_put(0, "visible")},
       {make_put(0, "erased")},

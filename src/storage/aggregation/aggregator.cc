@@ -168,7 +168,8 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
   const std::vector<SegmentUsage> punched = choose_segments_to_punch(context_, usages);
   for (const SegmentUsage& usage : punched) table_.add_holes(*usage.segment, usage.live->hole_map);
   if (!punched.empty()) {
-    state.needs_analysis |= state.has_tombstones;  // They may have lost what they hid.
+    // A tombstone is obsolete once the versions that it hides are gone.
+    state.needs_analysis |= state.has_tombstones;
     co_return true;
   }
   if (context_.runtime.get_time() < state.earliest_compaction_time) co_return false;
@@ -184,7 +185,7 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
   const Status status = co_await compact_segments(container, state, input_ids, should_scan_all);
   if (status.is_ok()) {
     context_.count_event("storage_compactions_total");
-    state.needs_analysis |= state.has_tombstones;  // They may have lost what they hid.
+    state.needs_analysis |= state.has_tombstones;
   } else {
     context_.runtime.log(LogLevel::kWarning, "compaction failed: {}", status.to_string());
     state.earliest_compaction_time = context_.runtime.get_time() + kRetryDelay;
@@ -262,7 +263,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   for (const Removal& removal : removals) {
     if (!apply_removal(removal, {})) continue;
     context_.count_event("storage_dead_segment_removals_total");
-    state.needs_analysis |= has_tombstones;  // They may have lost what they hid.
+    state.needs_analysis |= has_tombstones;
   }
   // The counts miss the groups that were not scanned, and those that may still install the segment.
   std::set<uint64_t> incomplete_ids;
@@ -314,7 +315,8 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
     if (should_scan_all) {
       views = list_views(state, replica);
     } else {
-      // An eraser in another segment may reveal what looks hidden here, so every version is kept.
+      // A range tombstone in another segment may reveal what looks hidden here, so every version is
+      // kept.
       std::erase_if(replica.segments, is_other);
     }
     LivenessScan scan(reader_, replica.segments, id.group, std::move(views));

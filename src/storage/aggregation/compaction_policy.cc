@@ -80,7 +80,7 @@ double get_dead_fraction(const SegmentUsage& usage) {
 }
 
 // Holes must free most of the segment's dead space, and cost less than copying the rest.
-bool is_punching_worthwhile(const StoreContext& context, const SegmentUsage& usage) {
+bool should_punch_holes(const StoreContext& context, const SegmentUsage& usage) {
   const disk::SegmentInfo& info = usage.segment->info;
   const std::string& hole_map = usage.live->hole_map;
   const double freed_bytes = static_cast<double>(count_hole_bytes(hole_map, info)) -
@@ -92,9 +92,9 @@ bool is_punching_worthwhile(const StoreContext& context, const SegmentUsage& usa
 
 // Takes `candidates` in order while the output fits the free space and one step's size. A step
 // may scan the indexes of all `usages`, so its size grows with them.
-std::set<uint64_t> take_affordable(const StoreContext& context,
-                                   std::span<const SegmentUsage> usages,
-                                   std::span<const SegmentUsage> candidates) {
+std::set<uint64_t> select_within_space_budget(const StoreContext& context,
+                                              std::span<const SegmentUsage> usages,
+                                              std::span<const SegmentUsage> candidates) {
   constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;
   const uint64_t step_bytes = std::max(kMinStepSegmentCount * context.options.segment_bytes,
                                        std::min(kStepBytesPerEntry * count_entries(usages),
@@ -161,7 +161,7 @@ std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
   }
   std::vector<SegmentUsage> chosen;
   for (const SegmentUsage& usage : usages) {
-    if (usage.live != nullptr && is_punching_worthwhile(context, usage)) chosen.push_back(usage);
+    if (usage.live != nullptr && should_punch_holes(context, usage)) chosen.push_back(usage);
   }
   return chosen;
 }
@@ -184,7 +184,7 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
     chosen.push_back(usage);
     excess_bytes -= get_dead_bytes(usage);
   }
-  return take_affordable(context, usages, chosen);
+  return select_within_space_budget(context, usages, chosen);
 }
 
 std::set<uint64_t> choose_small_segments(const StoreContext& context,
@@ -207,11 +207,11 @@ std::set<uint64_t> choose_small_segments(const StoreContext& context,
   for (const auto& [tier, members] : tiers) {
     const bool is_tiny = members.front().segment->get_size() < kMaxTinySegmentBytes;
     if (members.size() < (is_tiny ? kTierWidth : kMaxTierSegmentCount)) continue;
-    std::set<uint64_t> ids = take_affordable(context, usages, members);
+    std::set<uint64_t> ids = select_within_space_budget(context, usages, members);
     if (ids.size() >= kTierWidth) return ids;
   }
   if (index_segments.size() < kMaxIndexSegmentCount || context.is_busy()) return {};
-  std::set<uint64_t> ids = take_affordable(context, usages, index_segments);
+  std::set<uint64_t> ids = select_within_space_budget(context, usages, index_segments);
   return ids.size() >= kMaxIndexSegmentCount ? ids : std::set<uint64_t>();
 }
 

@@ -56,20 +56,20 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   if (!std::exchange(has_unevaluated_key_, false)) co_return false;
   entry_count_ += versions_.entries.size();
   if (versions_.get_key().empty()) {
-    object_versions_ = ObjectErasers(versions_);
-    is_eraser_needed_.assign(object_versions_.get_versions().entries.size(), false);
-    has_lost_keys_ =
-        std::ranges::any_of(object_versions_.get_losses(),
-                            [this](const Entry& eraser) { return is_live_loss(eraser); });
+    object_versions_ = ObjectRangeTombstones(versions_);
+    is_range_tombstone_needed_.assign(object_versions_.get_versions().entries.size(), false);
+    has_lost_keys_ = std::ranges::any_of(
+        object_versions_.get_losses(),
+        [this](const Entry& range_tombstone) { return is_live_loss(range_tombstone); });
   }
   evaluate_key(key);
   co_return true;
 }
 
-bool LivenessScan::is_live_loss(const Entry& eraser) const {
-  if (eraser.kind != RecordKind::kLostKeys) return false;
-  const int view_index = get_view_index(eraser.order.epoch);
-  return view_index >= 0 && is_loss_visible(eraser, object_versions_, views_[view_index]);
+bool LivenessScan::is_live_loss(const Entry& range_tombstone) const {
+  if (range_tombstone.kind != RecordKind::kLostKeys) return false;
+  const int view_index = get_view_index(range_tombstone.order.epoch);
+  return view_index >= 0 && is_loss_visible(range_tombstone, object_versions_, views_[view_index]);
 }
 
 void LivenessScan::finish_object(LiveKey& key) {
@@ -78,18 +78,21 @@ void LivenessScan::finish_object(LiveKey& key) {
   key.can_merge = false;
   std::set<std::pair<EpochNumber, std::string_view>> losses;  // Every rank may have sent the same.
   for (size_t index = 0; index < object_versions_.get_versions().entries.size(); ++index) {
-    const Entry& eraser = object_versions_.get_versions().entries[index];
+    const Entry& range_tombstone = object_versions_.get_versions().entries[index];
     const auto is_erased_box = [&](const Entry& other) {
-      return other.kind == RecordKind::kPunchBox && other.order < eraser.order;
+      return other.kind == RecordKind::kPunchBox && other.order < range_tombstone.order;
     };
-    if (eraser.kind != RecordKind::kPunchBox &&
-        std::ranges::any_of(object_versions_.get_sender_erasers(eraser.order), is_erased_box)) {
-      is_eraser_needed_[index] = true;
+    if (range_tombstone.kind != RecordKind::kPunchBox &&
+        std::ranges::any_of(object_versions_.get_sender_range_tombstones(range_tombstone.order),
+                            is_erased_box)) {
+      is_range_tombstone_needed_[index] = true;
     }
     const bool is_first_loss =
-        is_live_loss(eraser) && losses.emplace(eraser.order.epoch, eraser.region).second;
-    keep_or_drop_tombstone({.entry = eraser, .view_index = get_view_index(eraser.order.epoch)},
-                           is_eraser_needed_[index] || is_first_loss, key);
+        is_live_loss(range_tombstone) &&
+        losses.emplace(range_tombstone.order.epoch, range_tombstone.region).second;
+    keep_or_drop_tombstone(
+        {.entry = range_tombstone, .view_index = get_view_index(range_tombstone.order.epoch)},
+        is_range_tombstone_needed_[index] || is_first_loss, key);
   }
   object_versions_ = {};
   has_lost_keys_ = false;
@@ -179,8 +182,9 @@ void LivenessScan::evaluate_replacements(size_t entry_count, LiveKey& key) {
   }
 }
 
-// Without punches and erasers, a view's new versions compete only with each other, and hide each
-// older byte that they cover. So each version is overlaid once, rather than once per later view.
+// Without punches and range tombstones, a view's new versions compete only with each other, and
+// hide each older byte that they cover. So each version is overlaid once, rather than once per
+// later view.
 void LivenessScan::evaluate_writes(const RunList& enclosing_runs, LiveKey& key) {
   UnclaimedBytes unwritten_bytes(enclosing_runs);
   RunList first_written_runs;
@@ -251,21 +255,22 @@ void LivenessScan::evaluate_key(LiveKey& key) {
     return evaluate_writes(enclosing_runs, key);
   }
 
-  const auto affects_any_version = [&](const Entry& eraser) {
+  const auto affects_any_version = [&](const Entry& range_tombstone) {
     return std::ranges::any_of(entries, [&](const Entry& entry) {
-      return is_affected_by(entry, eraser, versions_.get_key());
+      return is_affected_by(entry, range_tombstone, versions_.get_key());
     });
   };
   for (const Entry& entry : entries) {
-    object_versions_.visit_candidates(entry.order, [&](const Entry& eraser) {
-      const size_t index = &eraser - object_versions_.get_versions().entries.data();
-      if (is_eraser_needed_[index]) return;
-      is_eraser_needed_[index] = is_affected_by(entry, eraser, versions_.get_key());
+    object_versions_.visit_candidates(entry.order, [&](const Entry& range_tombstone) {
+      const size_t index = &range_tombstone - object_versions_.get_versions().entries.data();
+      if (is_range_tombstone_needed_[index]) return;
+      is_range_tombstone_needed_[index] =
+          is_affected_by(entry, range_tombstone, versions_.get_key());
     });
     const LiveVersion whole{entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)};
     if (entry.kind == RecordKind::kEraseKey) {
       keep_or_drop_tombstone(whole, affects_any_version(entry) || has_lost_keys_, key);
-    } else if (whole.view_index < 0 && !is_object_eraser(entry)) {
+    } else if (whole.view_index < 0 && !is_object_range_tombstone(entry)) {
       key.versions.push_back(whole);
     }
   }

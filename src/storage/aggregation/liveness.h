@@ -87,7 +87,7 @@ class LivenessScan {
   void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);
   bool hides_older_version(const Entry& tombstone, const RunList& runs) const;
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
-  bool is_live_loss(const Entry& eraser) const;
+  bool is_live_loss(const Entry& range_tombstone) const;
   void finish_object(LiveKey& key);
 
   VersionCursor cursor_;
@@ -95,10 +95,10 @@ class LivenessScan {
   DisjointRegionCache* const region_cache_;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
-  ObjectErasers object_versions_;
+  ObjectRangeTombstones object_versions_;
   // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.
   bool has_lost_keys_ = false;
-  std::vector<bool> is_eraser_needed_;  // Parallel to the entries of `object_versions_`.
+  std::vector<bool> is_range_tombstone_needed_;  // Parallel to the entries of `object_versions_`.
   // Parallel to versions_.entries, for the view being evaluated and the one before it.
   std::vector<uint64_t> visible_bytes_;
   std::vector<uint64_t> previous_visible_bytes_;

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/aggregation/test_aggregation.h"
-#include "storage/read/object_erasers.h"
+#include "storage/read/object_range_tombstones.h"
 
 namespace epochstore::storage::testing {
 namespace {
@@ -92,11 +92,11 @@ TEST(LivenessTest, VersionIsTestedAgainstFewOfTheTruncationsOfAllRanks) {
     versions.entries.push_back(
         {.kind = RecordKind::kTruncate, .order = {2, rank, 1}, .region = truncation});
   }
-  const ObjectErasers erasers(versions);
+  const ObjectRangeTombstones range_tombstones(versions);
   const auto list_candidate_ranks = [&](const OrderKey& order) {
     std::vector<uint32_t> ranks;
-    erasers.visit_candidates(order,
-                             [&](const Entry& eraser) { ranks.push_back(eraser.order.rank); });
+    range_tombstones.visit_candidates(
+        order, [&](const Entry& range_tombstone) { ranks.push_back(range_tombstone.order.rank); });
     return ranks;
   };
   EXPECT_EQ(list_candidate_ranks({1, 7, 0}), std::vector({19'999U}));

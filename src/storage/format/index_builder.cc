@@ -168,7 +168,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   entry_bytes_ += static_cast<size_t>(end - data);
   cost_bytes_ += get_entry_cost(record.key.size(), payload.size());
   saved_bytes_ += blocks.get_decoded_bytes() - payload.size();
-  has_object_erasers_ |= erases_object(record.kind);
+  has_object_range_tombstones_ |= erases_object(record.kind);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
   max_epoch_ = std::max(max_epoch_, record.order.epoch);
 }
@@ -278,7 +278,7 @@ bool IndexEncoder::encode_step() {
 
 std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info) {
   while (encode_step()) continue;
-  info.set_has_object_erasers(builder_.has_object_erasers_);
+  info.set_has_object_range_tombstones(builder_.has_object_range_tombstones_);
   info.set_min_epoch(builder_.min_epoch_);
   info.set_max_epoch(builder_.max_epoch_);
   info.set_entry_count(builder_.slots_.size());

@@ -75,7 +75,7 @@ class IndexBuilder {
   uint64_t external_payload_bytes_ = 0;
   uint64_t cost_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
-  bool has_object_erasers_ = false;
+  bool has_object_range_tombstones_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};
   EpochNumber max_epoch_ = 0;
 };

@@ -47,9 +47,9 @@ inline bool is_selected(const Entry& entry, const Segment& segment, EpochRange e
 }
 
 // Whether `entry` is hidden in every view by `newer`, a version of the same key: one rank has
-// repeated a put or a write in one epoch, and any eraser that removes `newer` removes both. Readers
-// skip such entries, so that a key's memory does not grow with the repetitions. A tombstone does
-// not count, since aggregation must see what it hides.
+// repeated a put or a write in one epoch, and any range tombstone that removes `newer` removes
+// both. Readers skip such entries, so that a key's memory does not grow with the repetitions. A
+// tombstone does not count, since aggregation must see what it hides.
 inline bool is_superseded_by(const Entry& entry, const Entry& newer) {
   return entry.order.rank == newer.order.rank && entry.order.epoch == newer.order.epoch &&
          entry.order.sequence < newer.order.sequence && entry.kind == newer.kind &&

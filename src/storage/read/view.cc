@@ -50,7 +50,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (segment->info.min_epoch() > epoch) continue;
       append_fixed(segment_ids, segment->info.id());
       last_segment_id_ = std::max(last_segment_id_, segment->info.id());
-      has_object_erasers_ |= segment->info.has_object_erasers();
+      has_object_range_tombstones_ |= segment->info.has_object_range_tombstones();
     }
     segment_ids_hash_ = compute_hash128(segment_ids);
   }
@@ -83,7 +83,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return source_.watch_for_damage(read_page(std::move(query)));
   }
   Task<Result<ViewSummary>> compute_summary() override {
-    return source_.watch_for_damage(read_everything());
+    return source_.watch_for_damage(compute_view_summary());
   }
 
  private:
@@ -103,10 +103,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                            quote_text(versions.get_key()));
   }
 
-  SearchScope make_scope(EpochRange epochs, bool needs_object_erasers = false) const {
+  SearchScope make_scope(EpochRange epochs, bool needs_object_range_tombstones = false) const {
     const auto is_member = [&](const Segment& segment) {
       return epochs.overlaps(segment) &&
-             (!needs_object_erasers || segment.info.has_object_erasers());
+             (!needs_object_range_tombstones || segment.info.has_object_range_tombstones());
     };
     return {epochs, {locator_, source_.replica.segments, is_member}};
   }
@@ -125,11 +125,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // Most objects have no erasing record in any segment, which spares a lookup.
-  Task<Result<ObjectErasers>> find_object_erasers(const ObjectId& object) {
-    if (!has_object_erasers_) co_return ObjectErasers();
+  Task<Result<ObjectRangeTombstones>> find_object_range_tombstones(const ObjectId& object) {
+    if (!has_object_range_tombstones_) co_return ObjectRangeTombstones();
     KeyVersions versions = make_versions(object, {});
-    CO_RETURN_IF_ERROR(co_await add_versions(eraser_scope_, versions));
-    co_return ObjectErasers(std::move(versions));
+    CO_RETURN_IF_ERROR(co_await add_versions(range_tombstone_scope_, versions));
+    co_return ObjectRangeTombstones(std::move(versions));
   }
 
   // `newest_versions` are those of `newest_scope_`. Returns false, and leaves `output`
@@ -138,7 +138,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                    const RunList& runs, std::string_view fill_value,
                                    const Buffer& output, AccessPattern pattern,
                                    CompressedRecords* compressed = nullptr) {
-    const Result<ObjectErasers> object_versions = co_await find_object_erasers(object);
+    const Result<ObjectRangeTombstones> object_versions =
+        co_await find_object_range_tombstones(object);
     CO_RETURN_IF_ERROR(object_versions);
     std::vector<Semaphore::Permit> permits;
     if (const size_t byte_count = estimate_excess_overlay_bytes(newest_versions, output.size())) {
@@ -291,7 +292,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<std::vector<std::optional<Entry>>>> find_puts(const ObjectId& object,
                                                             std::span<const std::string_view> keys,
                                                             BufferList& blocks) {
-    const Result<ObjectErasers> object_versions = co_await find_object_erasers(object);
+    const Result<ObjectRangeTombstones> object_versions =
+        co_await find_object_range_tombstones(object);
     CO_RETURN_IF_ERROR(object_versions);
     std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
     std::ranges::sort(distinct_keys);
@@ -377,7 +379,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // No deletion can end the loss of a permanent object's keys, so later epochs list the known ones.
-  bool is_key_list_lost(const ObjectId& object, const ObjectErasers& object_versions) const {
+  bool is_key_list_lost(const ObjectId& object,
+                        const ObjectRangeTombstones& object_versions) const {
     return std::ranges::any_of(object_versions.get_losses(), [&](const Entry& loss) {
       return loss.kind == RecordKind::kLostKeys && is_loss_visible(loss, object_versions, epoch_) &&
              (loss.order.epoch == epoch_ || !is_permanent_object(object));
@@ -385,7 +388,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<KeyPage>> read_page(ListQuery query) {
-    const Result<ObjectErasers> object_versions = co_await find_object_erasers(query.object);
+    const Result<ObjectRangeTombstones> object_versions =
+        co_await find_object_range_tombstones(query.object);
     CO_RETURN_IF_ERROR(object_versions);
     if (!query.may_omit_lost_keys && is_key_list_lost(query.object, *object_versions)) {
       co_return make_loss_error("part of the listing");
@@ -436,7 +440,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return page;
   }
 
-  Task<Status> add_chunk(const KeyVersions& versions, const ObjectErasers& object_versions,
+  Task<Status> add_chunk(const KeyVersions& versions, const ObjectRangeTombstones& object_versions,
                          ViewSummary& summary) {
     const std::vector<VisiblePart> parts =
         find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions.entries));
@@ -472,12 +476,12 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     summary.byte_count += data.size();
   }
 
-  Task<Result<ViewSummary>> read_everything() {
+  Task<Result<ViewSummary>> compute_view_summary() {
     VersionCursor cursor(source_.reader, source_.replica.segments,
                          make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
     ViewSummary summary;
     KeyVersions versions;
-    ObjectErasers object_versions;
+    ObjectRangeTombstones object_versions;
     std::vector<KeyVersions> values;
     size_t value_bytes = 0;
     for (size_t key_count = 1;; ++key_count) {
@@ -513,10 +517,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       make_scope({find_newest_epoch(source_.replica.segments, epoch_), epoch_});
   // A lookup in a full checkpoint never needs the older epochs.
   SearchScope older_scope_ = make_scope({0, newest_scope_.epochs.first - 1});
-  SearchScope eraser_scope_ = make_scope({0, epoch_}, /*needs_object_erasers=*/true);
+  SearchScope range_tombstone_scope_ =
+      make_scope({0, epoch_}, /*needs_object_range_tombstones=*/true);
   SearchScope listing_scope_ = make_scope({0, epoch_});
   boost::unordered_flat_map<uint64_t /*hash of the sort key*/, uint8_t> chunk_read_counts_;
-  bool has_object_erasers_ = false;
+  bool has_object_range_tombstones_ = false;
   Hash128 segment_ids_hash_;  // Of the segments that can contribute to the view.
   uint64_t last_segment_id_ = 0;
 };

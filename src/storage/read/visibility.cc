@@ -12,55 +12,58 @@ namespace {
 // For a smaller record, remembering its region costs more than expanding it again.
 constexpr uint32_t kMinRememberedPayloadBytes = 512;
 
-// Whether `eraser` removes all of `entry`, a version of `key`.
-bool is_removed_by(const Entry& entry, const Entry& eraser, std::string_view key) {
-  if (!is_erased_by(entry.order, eraser.order)) return false;
-  if (eraser.kind == RecordKind::kEraseKey) {
-    return is_key_update(entry) && is_within_epoch_limit(eraser.region, entry.order.epoch);
+// Whether `range_tombstone` removes all of `entry`, a version of `key`.
+bool is_removed_by(const Entry& entry, const Entry& range_tombstone, std::string_view key) {
+  if (!is_erased_by(entry.order, range_tombstone.order)) return false;
+  if (range_tombstone.kind == RecordKind::kEraseKey) {
+    return is_key_update(entry) && is_within_epoch_limit(range_tombstone.region, entry.order.epoch);
   }
-  if (eraser.kind == RecordKind::kLostKeys) {
-    return entry.kind != RecordKind::kLostKeys && is_in_key_range(eraser.region, key);
+  if (range_tombstone.kind == RecordKind::kLostKeys) {
+    return entry.kind != RecordKind::kLostKeys && is_in_key_range(range_tombstone.region, key);
   }
-  return eraser.kind == RecordKind::kEraseObject;
+  return range_tombstone.kind == RecordKind::kEraseObject;
 }
 
 // Both consider the erasing records of at most `epoch`.
 bool is_key_erased(const Entry& entry, const KeyVersions& versions, EpochNumber epoch) {
-  for (const Entry& eraser : versions.entries) {
-    if (eraser.order.epoch < entry.order.epoch) break;
-    if (eraser.kind == RecordKind::kEraseKey && eraser.order.epoch <= epoch &&
-        is_removed_by(entry, eraser, versions.get_key())) {
+  for (const Entry& range_tombstone : versions.entries) {
+    if (range_tombstone.order.epoch < entry.order.epoch) break;
+    if (range_tombstone.kind == RecordKind::kEraseKey && range_tombstone.order.epoch <= epoch &&
+        is_removed_by(entry, range_tombstone, versions.get_key())) {
       return true;
     }
   }
   return false;
 }
 
-bool is_erased(const Entry& entry, std::string_view key, const ObjectErasers& erasers,
-               EpochNumber epoch) {
+bool is_erased(const Entry& entry, std::string_view key,
+               const ObjectRangeTombstones& range_tombstones, EpochNumber epoch) {
   bool is_removed = false;
-  erasers.visit_candidates(entry.order, [&](const Entry& eraser) {
-    is_removed |= eraser.order.epoch <= epoch && is_removed_by(entry, eraser, key);
+  range_tombstones.visit_candidates(entry.order, [&](const Entry& range_tombstone) {
+    is_removed |=
+        range_tombstone.order.epoch <= epoch && is_removed_by(entry, range_tombstone, key);
   });
   return is_removed;
 }
 
-// Returns the bytes of a chunk that `eraser` leaves to a version at `order`, if it is a kTruncate
-// or kPunchBox that applies.
-std::optional<RunList> find_kept_runs(const OrderKey& order, const Entry& eraser,
-                                      std::string_view key, const ObjectErasers& erasers) {
-  if (eraser.kind == RecordKind::kTruncate && is_erased_by(order, eraser.order)) {
-    return get_kept_runs(eraser.region, key);
+// Returns the bytes of a chunk that `range_tombstone` leaves to a version at `order`, if it is a
+// kTruncate or kPunchBox that applies.
+std::optional<RunList> find_kept_runs(const OrderKey& order, const Entry& range_tombstone,
+                                      std::string_view key,
+                                      const ObjectRangeTombstones& range_tombstones) {
+  if (range_tombstone.kind == RecordKind::kTruncate && is_erased_by(order, range_tombstone.order)) {
+    return get_kept_runs(range_tombstone.region, key);
   }
-  if (eraser.kind != RecordKind::kPunchBox || order >= eraser.order) return std::nullopt;
+  if (range_tombstone.kind != RecordKind::kPunchBox || order >= range_tombstone.order)
+    return std::nullopt;
   // Like a kPunch, the box loses what its own rank erases later in the epoch.
-  RunList punched_runs = get_punched_runs(eraser.region, key);
+  RunList punched_runs = get_punched_runs(range_tombstone.region, key);
   if (punched_runs.empty()) return std::nullopt;
-  for (const Entry& later : erasers.get_sender_erasers(eraser.order)) {
-    if (later.order <= eraser.order || later.kind == RecordKind::kPunchBox) continue;
+  for (const Entry& later : range_tombstones.get_sender_range_tombstones(range_tombstone.order)) {
+    if (later.order <= range_tombstone.order || later.kind == RecordKind::kPunchBox) continue;
     if (later.kind == RecordKind::kTruncate) {
       punched_runs = intersect_runs(punched_runs, get_kept_runs(later.region, key));
-    } else if (is_removed_by(eraser, later, key)) {
+    } else if (is_removed_by(range_tombstone, later, key)) {
       return std::nullopt;
     }
   }
@@ -79,22 +82,24 @@ RunList get_runs(const Entry& entry) {
   return runs.is_ok() ? *std::move(runs) : RunList();
 }
 
-bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key) {
+bool is_affected_by(const Entry& entry, const Entry& range_tombstone, std::string_view key) {
   const bool is_loss = entry.kind == RecordKind::kLostKeys;
-  if (const std::optional<RunList> kept_runs = find_kept_runs(entry.order, eraser, key, {})) {
+  if (const std::optional<RunList> kept_runs =
+          find_kept_runs(entry.order, range_tombstone, key, {})) {
     return is_loss ||
            (is_chunk_update(entry) && !subtract_runs(get_runs(entry), *kept_runs).empty());
   }
   return (is_key_update(entry) || is_chunk_update(entry) || is_loss) &&
-         is_removed_by(entry, eraser, key);
+         is_removed_by(entry, range_tombstone, key);
 }
 
-bool is_loss_visible(const Entry& loss, const ObjectErasers& object_versions, EpochNumber epoch) {
+bool is_loss_visible(const Entry& loss, const ObjectRangeTombstones& object_versions,
+                     EpochNumber epoch) {
   return loss.order.epoch <= epoch && !is_erased(loss, {}, object_versions, epoch);
 }
 
-const Entry* find_key_loss(const KeyVersions& versions, const ObjectErasers& object_versions,
-                           EpochNumber epoch) {
+const Entry* find_key_loss(const KeyVersions& versions,
+                           const ObjectRangeTombstones& object_versions, EpochNumber epoch) {
   const std::string_view key = versions.get_key();
   for (const Entry& loss : object_versions.get_losses()) {
     if (loss.kind != RecordKind::kLostKeys || !is_in_key_range(loss.region, key)) continue;
@@ -107,8 +112,8 @@ const Entry* find_key_loss(const KeyVersions& versions, const ObjectErasers& obj
   return nullptr;
 }
 
-const Entry* find_visible_update(const KeyVersions& versions, const ObjectErasers& object_versions,
-                                 EpochNumber epoch) {
+const Entry* find_visible_update(const KeyVersions& versions,
+                                 const ObjectRangeTombstones& object_versions, EpochNumber epoch) {
   for (const Entry& entry : versions.entries) {
     if (entry.order.epoch <= epoch && is_key_update(entry) &&
         !is_key_erased(entry, versions, epoch) &&
@@ -170,9 +175,10 @@ bool ChunkOverlay::claim_lost_bytes(std::string_view key) {
 std::optional<RunList> ChunkOverlay::apply_truncations(std::string_view key) const {
   const OrderKey& order = part_.entry->order;
   std::optional<RunList> kept_runs;
-  object_versions_.visit_candidates(order, [&](const Entry& eraser) {
-    if (eraser.order.epoch > epoch_ || (kept_runs && kept_runs->empty())) return;
-    if (const std::optional<RunList> runs = find_kept_runs(order, eraser, key, object_versions_)) {
+  object_versions_.visit_candidates(order, [&](const Entry& range_tombstone) {
+    if (range_tombstone.order.epoch > epoch_ || (kept_runs && kept_runs->empty())) return;
+    if (const std::optional<RunList> runs =
+            find_kept_runs(order, range_tombstone, key, object_versions_)) {
       kept_runs = intersect_runs(kept_runs ? *kept_runs : part_.entry_runs, *runs);
     }
   });
@@ -180,8 +186,8 @@ std::optional<RunList> ChunkOverlay::apply_truncations(std::string_view key) con
 }
 
 std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
-                                            const ObjectErasers& object_versions, EpochNumber epoch,
-                                            const RunList& runs) {
+                                            const ObjectRangeTombstones& object_versions,
+                                            EpochNumber epoch, const RunList& runs) {
   std::vector<VisiblePart> parts;
   if (runs.empty() || versions.entries.empty()) return parts;
   ChunkOverlay(object_versions, epoch, runs).add_versions(versions, [&](const VisiblePart& part) {
@@ -214,9 +220,9 @@ RunList unite_written_runs(std::span<const VisiblePart> parts) {
   return runs;
 }
 
-void track_object(const KeyVersions& versions, ObjectErasers& object_versions) {
+void track_object(const KeyVersions& versions, ObjectRangeTombstones& object_versions) {
   if (versions.get_key().empty()) {
-    object_versions = ObjectErasers(versions);
+    object_versions = ObjectRangeTombstones(versions);
   } else if (versions.get_object_prefix() != object_versions.get_versions().sort_key) {
     object_versions = {};
   }

@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "storage/read/object_erasers.h"
+#include "storage/read/object_range_tombstones.h"
 #include "storage/read/unclaimed_bytes.h"
 
 // Which versions a view shows. Reads and aggregation share these rules.
@@ -14,24 +14,25 @@ namespace epochstore::storage {
 
 inline bool is_chunk_update(const Entry& entry) { return updates_chunk(entry.kind); }
 inline bool is_key_update(const Entry& entry) { return updates_key(entry.kind); }
-inline bool is_object_eraser(const Entry& entry) { return erases_object(entry.kind); }
+inline bool is_object_range_tombstone(const Entry& entry) { return erases_object(entry.kind); }
 
 // Regions were validated when they were written, and are checksummed since.
 RunList get_runs(const Entry& entry);
 
-// Whether `eraser` removes any part of `entry`, a version of `key`.
-bool is_affected_by(const Entry& entry, const Entry& eraser, std::string_view key);
+// Whether `range_tombstone` removes any part of `entry`, a version of `key`.
+bool is_affected_by(const Entry& entry, const Entry& range_tombstone, std::string_view key);
 
 // Whether the kLostKeys record `loss` applies at `epoch`. A deletion of its object ends it.
-bool is_loss_visible(const Entry& loss, const ObjectErasers& object_versions, EpochNumber epoch);
+bool is_loss_visible(const Entry& loss, const ObjectRangeTombstones& object_versions,
+                     EpochNumber epoch);
 // Returns the kLostKeys record that makes a key without a visible update lost rather than absent,
 // or null.
-const Entry* find_key_loss(const KeyVersions& versions, const ObjectErasers& object_versions,
-                           EpochNumber epoch);
+const Entry* find_key_loss(const KeyVersions& versions,
+                           const ObjectRangeTombstones& object_versions, EpochNumber epoch);
 
 // Returns the kPut, kDeleteKey or kLostValue that is visible at `epoch`, or null.
-const Entry* find_visible_update(const KeyVersions& versions, const ObjectErasers& object_versions,
-                                 EpochNumber epoch);
+const Entry* find_visible_update(const KeyVersions& versions,
+                                 const ObjectRangeTombstones& object_versions, EpochNumber epoch);
 
 struct VisiblePart {
   const Entry* entry = nullptr;  // A kWrite, kPunch or kLostRegion.
@@ -51,7 +52,7 @@ class ChunkOverlay {
   using PartVisitor = absl::FunctionRef<void(const VisiblePart&)>;
 
   // `runs` is not empty.
-  ChunkOverlay(const ObjectErasers& object_versions, EpochNumber epoch, const RunList& runs)
+  ChunkOverlay(const ObjectRangeTombstones& object_versions, EpochNumber epoch, const RunList& runs)
       : object_versions_(object_versions),
         epoch_(epoch),
         range_{runs.front().offset, runs.back().get_end() - runs.front().offset},
@@ -73,7 +74,7 @@ class ChunkOverlay {
   // Returns what is left of `part_.entry_runs`, or nothing if no kTruncate or kPunchBox applies.
   std::optional<RunList> apply_truncations(std::string_view key) const;
 
-  const ObjectErasers& object_versions_;
+  const ObjectRangeTombstones& object_versions_;
   const EpochNumber epoch_;
   const Run range_;
   UnclaimedBytes unclaimed_;
@@ -84,15 +85,15 @@ class ChunkOverlay {
 
 // Returns the parts of a ChunkOverlay, newest first.
 std::vector<VisiblePart> find_visible_parts(const KeyVersions& versions,
-                                            const ObjectErasers& object_versions, EpochNumber epoch,
-                                            const RunList& runs);
+                                            const ObjectRangeTombstones& object_versions,
+                                            EpochNumber epoch, const RunList& runs);
 // A run that contains every version of the chunk.
 RunList get_enclosing_runs(std::span<const Entry> versions);
 
 // The runs that the kWrite `parts` supply.
 RunList unite_written_runs(std::span<const VisiblePart> parts);
 // Keeps `object_versions` current while a scan passes `versions` in sort key order.
-void track_object(const KeyVersions& versions, ObjectErasers& object_versions);
+void track_object(const KeyVersions& versions, ObjectRangeTombstones& object_versions);
 
 // Reads the visible bytes of the kWrite `parts` into `output`, which holds the data of
 // `output_runs`.

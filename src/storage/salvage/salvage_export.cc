@@ -153,7 +153,7 @@ class SalvageExport final : public Export {
     } else if (!changed_epoch_indexes_.empty()) {
       const size_t index = changed_epoch_indexes_.extract(changed_epoch_indexes_.begin()).value();
       const EpochRange epochs = get_interval(index);
-      add_erasers(epochs);
+      add_range_tombstones(epochs);
       co_await add_value_change(epochs);
       co_await add_chunk_change(epochs);
     } else {
@@ -189,7 +189,7 @@ class SalvageExport final : public Export {
     SortKeyRange keys{std::max(all_keys_.first, std::string(previous_key)),
                       std::min(all_keys_.last, std::string(block.last_key))};
     // An erasing record in the block would affect all keys of its object.
-    if (segment.info.has_object_erasers()) {
+    if (segment.info.has_object_range_tombstones()) {
       keys.last = make_upper_bound(keys.last.substr(0, kObjectPrefixBytes));
     }
     add_gap(keys, epochs, may_have_merged_records);
@@ -226,9 +226,9 @@ class SalvageExport final : public Export {
   }
 
   // They are passed on, since they also apply to keys that only other copies know.
-  void add_erasers(EpochRange epochs) {
+  void add_range_tombstones(EpochRange epochs) {
     for (const Entry& entry : versions_.entries) {
-      if ((is_object_eraser(entry) || entry.kind == RecordKind::kEraseKey) &&
+      if ((is_object_range_tombstone(entry) || entry.kind == RecordKind::kEraseKey) &&
           epochs.contains(entry.order.epoch) &&
           (entry.kind != RecordKind::kLostKeys ||
            is_loss_visible(entry, object_versions_, epochs.last))) {
@@ -242,16 +242,18 @@ class SalvageExport final : public Export {
     const Entry* const loss = find_key_loss(versions_, object_versions_, epochs.last);
     const EpochNumber unknown_epoch = find_last_unknown_epoch({0, epochs.last});
     const Entry unknown_put{.kind = RecordKind::kPut, .order = {unknown_epoch}};
-    bool has_eraser = false;
-    for (const Entry& eraser : versions_.entries) {
-      if (eraser.kind != RecordKind::kEraseKey || !epochs.contains(eraser.order.epoch)) continue;
-      has_eraser = true;
-      if (loss == nullptr && eraser.order.epoch > unknown_epoch &&
-          is_affected_by(unknown_put, eraser, versions_.get_key())) {
+    bool has_range_tombstone = false;
+    for (const Entry& range_tombstone : versions_.entries) {
+      if (range_tombstone.kind != RecordKind::kEraseKey ||
+          !epochs.contains(range_tombstone.order.epoch))
+        continue;
+      has_range_tombstone = true;
+      if (loss == nullptr && range_tombstone.order.epoch > unknown_epoch &&
+          is_affected_by(unknown_put, range_tombstone, versions_.get_key())) {
         return add_record({.kind = RecordKind::kDeleteKey, .order = {epochs.last}}, epochs);
       }
     }
-    if (has_eraser && unknown_epoch != 0) {
+    if (has_range_tombstone && unknown_epoch != 0) {
       add_record({.kind = RecordKind::kLostValue, .order = {epochs.last}}, epochs,
                  SalvageTag::kUnknownErasure);
     }
@@ -387,7 +389,7 @@ class SalvageExport final : public Export {
   std::vector<Gap> incomplete_ranges_;  // `gaps_`, extended by find_incomplete_epochs().
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
-  ObjectErasers object_versions_;
+  ObjectRangeTombstones object_versions_;
   std::set<size_t> changed_epoch_indexes_;  // Those of `versions_` that are not yet in the stream.
   TransferPartBuilder part_;
   bool is_finished_ = false;

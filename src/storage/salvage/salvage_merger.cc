@@ -12,7 +12,7 @@ namespace {
 
 // All output records have rank 0, so these sequences make the erasing records of an epoch apply
 // only to earlier epochs.
-constexpr uint64_t kEraserSequence = 0;
+constexpr uint64_t kRangeTombstoneSequence = 0;
 constexpr uint64_t kLostKeysSequence = 1;
 constexpr uint64_t kUpdateSequence = 2;
 
@@ -177,9 +177,9 @@ Task<Result<bool>> SalvageMerger::read_change() {
   finish_known_name(sort_key, epoch);
   if (sort_key_.empty() || get_object(sort_key) != get_object(sort_key_)) {
     add_lost_keys(get_object(sort_key));
-    erasers_.reset();
-    eraser_versions_.entries.clear();
-    eraser_regions_.clear();
+    range_tombstones_.reset();
+    range_tombstone_versions_.entries.clear();
+    range_tombstone_regions_.clear();
   }
   sort_key_ = sort_key;
   epoch_ = epoch;
@@ -207,7 +207,7 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
     CO_RETURN_IF_ERROR(has_change);
     has_read_changes_ = !*has_change;
     if (has_read_changes_) break;
-    merge_erasers();
+    merge_range_tombstones();
     resolve_tentative_values();
     merge_value();
     merge_chunk();
@@ -341,17 +341,19 @@ void SalvageMerger::resolve_tentative_values() {
     }
     for (const Record& record : source.tentative_change) {
       if (record.kind == RecordKind::kEraseKey)
-        versions.entries.push_back(make_entry(record, kEraserSequence));
+        versions.entries.push_back(make_entry(record, kRangeTombstoneSequence));
     }
   }
   if (is_in_common_gap()) return;
   versions.sort_key = sort_key_;
-  std::set<std::pair<EpochNumber, std::string_view>> added_erasers;
-  for (const Entry& eraser : versions.entries) {
-    if (!added_erasers.emplace(eraser.order.epoch, eraser.region).second) continue;
-    add_record(eraser.make_record({}), eraser.order.epoch, kEraserSequence);
+  std::set<std::pair<EpochNumber, std::string_view>> added_range_tombstones;
+  for (const Entry& range_tombstone : versions.entries) {
+    if (!added_range_tombstones.emplace(range_tombstone.order.epoch, range_tombstone.region).second)
+      continue;
+    add_record(range_tombstone.make_record({}), range_tombstone.order.epoch,
+               kRangeTombstoneSequence);
     const Entry name{.kind = RecordKind::kPut, .order = {name_epoch_}};
-    if (is_affected_by(name, eraser, versions.get_key())) name_epoch_ = 0;
+    if (is_affected_by(name, range_tombstone, versions.get_key())) name_epoch_ = 0;
   }
   for (Source& source : sources_) std::erase_if(source.change, is_unknown_erasure);
   for (const Record& record : list_deciding_records()) {
@@ -359,28 +361,30 @@ void SalvageMerger::resolve_tentative_values() {
   }
   if (versions.entries.empty()) return;
   std::ranges::sort(versions.entries, std::greater(), &Entry::order);
-  if (const Entry* const update = find_visible_update(versions, get_erasers(), epoch_))
+  if (const Entry* const update = find_visible_update(versions, get_range_tombstones(), epoch_))
     confirm_tentative_value(update->order.epoch);
 }
 
-const ObjectErasers& SalvageMerger::get_erasers() {
-  if (erasers_) return *erasers_;
-  std::ranges::sort(eraser_versions_.entries, std::greater(), &Entry::order);
-  return erasers_.emplace(eraser_versions_);
+const ObjectRangeTombstones& SalvageMerger::get_range_tombstones() {
+  if (range_tombstones_) return *range_tombstones_;
+  std::ranges::sort(range_tombstone_versions_.entries, std::greater(), &Entry::order);
+  return range_tombstones_.emplace(range_tombstone_versions_);
 }
 
-void SalvageMerger::merge_erasers() {
-  std::set<std::tuple<EpochNumber, RecordKind, std::string_view>> erasers;
+void SalvageMerger::merge_range_tombstones() {
+  std::set<std::tuple<EpochNumber, RecordKind, std::string_view>> range_tombstones;
   for (const Source& source : sources_) {
     for (const Record& record : source.change) {
       const EpochNumber epoch = get_written_epoch(record);
-      if (erases_object(record.kind) && erasers.emplace(epoch, record.kind, record.region).second) {
-        Entry entry = make_entry(
-            record, record.kind == RecordKind::kLostKeys ? kLostKeysSequence : kEraserSequence);
+      if (erases_object(record.kind) &&
+          range_tombstones.emplace(epoch, record.kind, record.region).second) {
+        Entry entry =
+            make_entry(record, record.kind == RecordKind::kLostKeys ? kLostKeysSequence
+                                                                    : kRangeTombstoneSequence);
         add_record(record, epoch, entry.order.sequence);
-        entry.region = eraser_regions_.emplace_back(record.region);
-        eraser_versions_.entries.push_back(entry);
-        erasers_.reset();
+        entry.region = range_tombstone_regions_.emplace_back(record.region);
+        range_tombstone_versions_.entries.push_back(entry);
+        range_tombstones_.reset();
       }
     }
   }
@@ -477,7 +481,7 @@ void SalvageMerger::merge_chunk() {
     const KeyVersions versions{.sort_key = sort_key_,
                                .entries = {make_entry(record, kUpdateSequence)}};
     for (const VisiblePart& part :
-         find_visible_parts(versions, get_erasers(), epoch_, undecided_runs)) {
+         find_visible_parts(versions, get_range_tombstones(), epoch_, undecided_runs)) {
       undecided_runs = subtract_runs(undecided_runs, part.runs);
       if (is_unreadable(record)) {
         unreadable_parts.emplace_back(record, part.runs);

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "common/task.h"
-#include "storage/read/object_erasers.h"
+#include "storage/read/object_range_tombstones.h"
 #include "storage/salvage/salvage_stream.h"
 
 namespace epochstore::storage {
@@ -83,8 +83,8 @@ class SalvageMerger {
   std::vector<Record> list_deciding_records() const;
   void confirm_tentative_value(EpochNumber written_epoch);
   void resolve_tentative_values();
-  void merge_erasers();
-  const ObjectErasers& get_erasers();
+  void merge_range_tombstones();
+  const ObjectRangeTombstones& get_range_tombstones();
   std::optional<std::string> assemble_value() const;
   void merge_value();
   void merge_chunk();
@@ -97,10 +97,11 @@ class SalvageMerger {
   Gaps common_gaps_;
   std::string sort_key_;
   EpochNumber epoch_ = 0;
-  EpochNumber name_epoch_ = 0;              // See finish_known_name().
-  KeyVersions eraser_versions_;             // The merged erasing records of the current object.
-  std::deque<std::string> eraser_regions_;  // What `eraser_versions_` points into.
-  std::optional<ObjectErasers> erasers_;    // The cache of get_erasers().
+  EpochNumber name_epoch_ = 0;            // See finish_known_name().
+  KeyVersions range_tombstone_versions_;  // The merged erasing records of the current object.
+  std::deque<std::string>
+      range_tombstone_regions_;  // What `range_tombstone_versions_` points into.
+  std::optional<ObjectRangeTombstones> range_tombstones_;  // The cache of get_range_tombstones().
   TransferPartBuilder part_;
   SalvageLoss loss_;
 };

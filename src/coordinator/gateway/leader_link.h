@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "coordinator/relay/response_pacer.h"
+#include "coordinator/gateway/response_pacer.h"
 #include "protocol/rpc/adaptive_timeout.h"
 #include "protocol/rpc/channel.h"
 

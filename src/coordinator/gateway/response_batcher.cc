@@ -1,4 +1,4 @@
-#include "coordinator/relay/response_batcher.h"
+#include "coordinator/gateway/response_batcher.h"
 
 namespace epochstore::coordinator {
 namespace {

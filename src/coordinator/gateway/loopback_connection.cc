@@ -1,4 +1,4 @@
-#include "coordinator/relay/loopback_connection.h"
+#include "coordinator/gateway/loopback_connection.h"
 
 #include <vector>
 

@@ -11,12 +11,13 @@ namespace epochstore::coordinator {
 // increments its generation. Coordinators exchange Raft messages only while their generations are
 // equal and durable, so every coordinator that helps the new host recover has shut out the old one.
 //
-// The roster has a file of its own, because a replacement must work while the log has no leader.
-// Rosters merge by taking the higher generation of each coordinator.
-class Roster {
+// The table has a file of its own, because a replacement must work while the log has no leader.
+// Tables merge by taking the higher generation of each coordinator.
+class CoordinatorAddressTable {
  public:
   // `on_stored` runs whenever a change has become durable.
-  Roster(Runtime& runtime, Disk& disk, const CoordinatorOptions& options, Callback<> on_stored);
+  CoordinatorAddressTable(Runtime& runtime, Disk& disk, const CoordinatorOptions& options,
+                          Callback<> on_stored);
 
   // Merges the config and the file. Fails if this coordinator was replaced.
   Task<Status> load_replacements();

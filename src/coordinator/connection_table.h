@@ -5,7 +5,7 @@
 #include <span>
 #include <unordered_map>
 
-#include "coordinator/relay/response_batcher.h"
+#include "coordinator/gateway/response_batcher.h"
 #include "protocol/rpc/channel.h"
 
 namespace epochstore::coordinator {

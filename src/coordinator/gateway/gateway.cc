@@ -1,4 +1,4 @@
-#include "coordinator/relay/gateway.h"
+#include "coordinator/gateway/gateway.h"
 
 #include "common/error.h"
 #include "common/lookup.h"

@@ -1,4 +1,4 @@
-#include "coordinator/roster.h"
+#include "coordinator/address_table.h"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ using Replacements = wire::CoordinatorReplacements;
 
 constexpr char kFileName[] = "roster";
 constexpr char kTemporaryFileName[] = "roster.new";
-constexpr uint32_t kRosterVersion = 1;
+constexpr uint32_t kFileVersion = 1;
 constexpr size_t kMaxFileBytes = size_t{64} << 10;
 
 bool have_equal_generations(const Replacements& left, const Replacements& right) {
@@ -26,8 +26,9 @@ bool have_equal_generations(const Replacements& left, const Replacements& right)
 
 }  // namespace
 
-Roster::Roster(Runtime& runtime, Disk& disk, const CoordinatorOptions& options,
-               Callback<> on_stored)
+CoordinatorAddressTable::CoordinatorAddressTable(Runtime& runtime, Disk& disk,
+                                                 const CoordinatorOptions& options,
+                                                 Callback<> on_stored)
     : runtime_(runtime),
       disk_(disk),
       own_index_(options.index),
@@ -37,14 +38,14 @@ Roster::Roster(Runtime& runtime, Disk& disk, const CoordinatorOptions& options,
   generations_.resize(addresses_.size());
 }
 
-Task<Status> Roster::load_replacements() {
+Task<Status> CoordinatorAddressTable::load_replacements() {
   const Result<Buffer> contents = co_await disk_.read_file(kFileName, 0, kMaxFileBytes);
   if (contents.status().code() != ErrorCode::kNotFound) {
     CO_RETURN_IF_ERROR(contents);
     const auto frame = decode_disk_frame(contents->view(), /*prefix_size=*/0, /*checksum_seed=*/0);
-    if (frame && frame->version != kRosterVersion) {
+    if (frame && frame->version != kFileVersion) {
       co_return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
-                           kFileName, frame->version, kRosterVersion);
+                           kFileName, frame->version, kFileVersion);
     }
     // Like an old disk, a damaged file is repaired by the peers before recovery can end.
     if (Replacements loaded; frame && loaded.ParseFromString(std::string(frame->message))) {
@@ -57,7 +58,7 @@ Task<Status> Roster::load_replacements() {
   co_return co_await store_replacements();
 }
 
-Status Roster::merge_replacements(const Replacements& replacements) {
+Status CoordinatorAddressTable::merge_replacements(const Replacements& replacements) {
   const Result<bool> has_changed = apply_replacements(replacements);
   if (has_changed.status().code() == ErrorCode::kConflict) stop_with_error(has_changed.status());
   RETURN_IF_ERROR(has_changed);
@@ -68,11 +69,11 @@ Status Roster::merge_replacements(const Replacements& replacements) {
   return {};
 }
 
-bool Roster::may_receive_consensus(const Replacements& sender_replacements) const {
+bool CoordinatorAddressTable::may_receive_consensus(const Replacements& sender_replacements) const {
   return may_send_consensus() && have_equal_generations(stored_, sender_replacements);
 }
 
-Result<bool> Roster::apply_replacements(const Replacements& replacements) {
+Result<bool> CoordinatorAddressTable::apply_replacements(const Replacements& replacements) {
   for (const Replacements::Entry& entry : replacements.entries()) {
     RETURN_IF_ERROR(validate_name("address", entry.address()));
     if (entry.coordinator() >= addresses_.size()) {
@@ -100,7 +101,7 @@ Result<bool> Roster::apply_replacements(const Replacements& replacements) {
   return has_changed;
 }
 
-Replacements Roster::list_replacements() const {
+Replacements CoordinatorAddressTable::list_replacements() const {
   Replacements replacements;
   for (uint32_t index = 0; index < generations_.size(); ++index) {
     if (generations_[index] == 0) continue;
@@ -112,13 +113,13 @@ Replacements Roster::list_replacements() const {
   return replacements;
 }
 
-// After an error `is_writing_` stays set, since the roster is not durable.
-Task<Status> Roster::store_replacements() {
+// After an error `is_writing_` stays set, since the table is not durable.
+Task<Status> CoordinatorAddressTable::store_replacements() {
   is_writing_ = true;
   while (!have_equal_generations(stored_, list_replacements())) {
     Replacements written = list_replacements();
     const size_t size = round_up(kDiskFrameHeaderBytes + written.ByteSizeLong(), kDiskBlockBytes);
-    const Buffer frame = encode_disk_frame(kRosterVersion, {}, written, /*checksum_seed=*/0, size);
+    const Buffer frame = encode_disk_frame(kFileVersion, {}, written, /*checksum_seed=*/0, size);
     CO_RETURN_IF_ERROR(co_await disk_.create_file(kTemporaryFileName));
     CO_RETURN_IF_ERROR(co_await disk_.write_file(kTemporaryFileName, 0, {frame}));
     CO_RETURN_IF_ERROR(co_await disk_.sync_file(kTemporaryFileName));
@@ -131,7 +132,7 @@ Task<Status> Roster::store_replacements() {
   co_return Status();
 }
 
-void Roster::stop_with_error(const Status& error) {
+void CoordinatorAddressTable::stop_with_error(const Status& error) {
   has_failed_ = true;
   runtime_.stop_with_error(error);
 }

@@ -1,4 +1,4 @@
-#include "coordinator/leader/connection_table.h"
+#include "coordinator/connection_table.h"
 
 #include "common/error.h"
 #include "common/lookup.h"

@@ -1,4 +1,4 @@
-#include "coordinator/relay/response_pacer.h"
+#include "coordinator/gateway/response_pacer.h"
 
 namespace epochstore::coordinator {
 namespace {

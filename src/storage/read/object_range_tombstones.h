@@ -10,23 +10,25 @@ namespace epochstore::storage {
 
 // The erasing records of one object. Every rank can send the same one, and the copies differ only
 // in their effect on their own rank's records, so a version is tested against few of them.
-class ObjectErasers {
+class ObjectRangeTombstones {
  public:
-  ObjectErasers() = default;
+  ObjectRangeTombstones() = default;
   // `versions` are those of the object's empty key.
-  explicit ObjectErasers(KeyVersions versions) : versions_(std::move(versions)) {
+  explicit ObjectRangeTombstones(KeyVersions versions) : versions_(std::move(versions)) {
     std::erase_if(versions_.entries, [](const Entry& entry) { return !erases_object(entry.kind); });
     std::set<std::tuple<EpochNumber, RecordKind, std::string_view>> identities;
     std::optional<Sender> last_erasing_sender;
-    for (size_t index = 0; const Entry& eraser : versions_.entries) {
+    for (size_t index = 0; const Entry& range_tombstone : versions_.entries) {
       // A later record of its sender can remove a kPunchBox, which then stands for no other copy.
-      const bool is_box = eraser.kind == RecordKind::kPunchBox;
-      if (!is_box) last_erasing_sender = get_sender(eraser);
-      if ((is_box && last_erasing_sender == get_sender(eraser)) ||
-          identities.insert({eraser.order.epoch, eraser.kind, eraser.region}).second) {
+      const bool is_box = range_tombstone.kind == RecordKind::kPunchBox;
+      if (!is_box) last_erasing_sender = get_sender(range_tombstone);
+      if ((is_box && last_erasing_sender == get_sender(range_tombstone)) ||
+          identities
+              .insert({range_tombstone.order.epoch, range_tombstone.kind, range_tombstone.region})
+              .second) {
         distinct_indexes_.push_back(index);
       }
-      if (eraser.kind == RecordKind::kLostKeys) losses_.push_back(eraser);
+      if (range_tombstone.kind == RecordKind::kLostKeys) losses_.push_back(range_tombstone);
       ++index;
     }
   }
@@ -44,11 +46,11 @@ class ObjectErasers {
       if (versions_.entries[index].order.epoch < order.epoch) break;
       visit(versions_.entries[index]);
     }
-    std::ranges::for_each(get_sender_erasers(order), visit);
+    std::ranges::for_each(get_sender_range_tombstones(order), visit);
   }
 
   // Those with the epoch and rank of `order`.
-  std::span<const Entry> get_sender_erasers(const OrderKey& order) const {
+  std::span<const Entry> get_sender_range_tombstones(const OrderKey& order) const {
     return std::ranges::equal_range(versions_.entries, Sender(order.epoch, order.rank),
                                     std::greater(), get_sender);
   }

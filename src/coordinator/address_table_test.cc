@@ -7,9 +7,9 @@ using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 
 // The servers, the client and the other coordinators keep the original config.
-class RosterTest : public ClusterTest {
+class AddressTableTest : public ClusterTest {
  protected:
-  RosterTest() { start_cluster(3, 1); }
+  AddressTableTest() { start_cluster(3, 1); }
 
   std::unique_ptr<Coordinator> start_replacement(uint32_t index) {
     simulation::SimulatedNode& node = simulation_.add_node(fmt::format("replacement-{}", index));
@@ -27,7 +27,7 @@ class RosterTest : public ClusterTest {
   CoordinatorOptions options_;
 };
 
-TEST_F(RosterTest, RunningProcessesFollowTheReplacementOfEveryCoordinator) {
+TEST_F(AddressTableTest, RunningProcessesFollowTheReplacementOfEveryCoordinator) {
   std::vector<std::unique_ptr<Coordinator>> replacements;
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
     stop_coordinator(index);
@@ -38,7 +38,7 @@ TEST_F(RosterTest, RunningProcessesFollowTheReplacementOfEveryCoordinator) {
   EXPECT_EQ(client_->get_addresses(), options_.cluster.coordinator_addresses);
 }
 
-TEST_F(RosterTest, ReplacedLeaderStopsWhenItReturnsToRestartedPeers) {
+TEST_F(AddressTableTest, ReplacedLeaderStopsWhenItReturnsToRestartedPeers) {
   EXPECT_EQ(commit_epoch(1), 3);
   const uint32_t replaced = find_leader();
   nodes_[replaced]->pause();
@@ -58,7 +58,7 @@ TEST_F(RosterTest, ReplacedLeaderStopsWhenItReturnsToRestartedPeers) {
   EXPECT_EQ(commit_epoch(3), 3);
 }
 
-TEST_F(RosterTest, DamagedFileIsRecoveredFromPeers) {
+TEST_F(AddressTableTest, DamagedFileIsRecoveredFromPeers) {
   const auto replacement = start_replacement(0);
   stop_coordinator(1);
   nodes_[1]->get_disk().flip_bit("roster", 20);
@@ -69,7 +69,7 @@ TEST_F(RosterTest, DamagedFileIsRecoveredFromPeers) {
   EXPECT_EQ(commit_epoch(1), 3);
 }
 
-TEST_F(RosterTest, RefusesAMalformedReplacement) {
+TEST_F(AddressTableTest, RefusesAMalformedReplacement) {
   const auto channel = connect_coordinator(0);
   EXPECT_THAT(
       call_coordinator(

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/leader/connection_table.h"
+#include "coordinator/connection_table.h"
 
 namespace epochstore::coordinator {
 

@@ -1,4 +1,4 @@
-#include "coordinator/relay/leader_link.h"
+#include "coordinator/gateway/leader_link.h"
 
 #include "common/error.h"
 

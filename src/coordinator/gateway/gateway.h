@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/relay/leader_link.h"
+#include "coordinator/gateway/leader_link.h"
 
 namespace epochstore::coordinator {
 
