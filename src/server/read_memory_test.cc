@@ -104,6 +104,8 @@ TEST_F(ReadMemoryTest, SlicedReadOfAStridedRecordMatchesAModel) {
         call_server(0, make_chunk_read(encode_box_region({offset, 2}, {{{kReadRunCount, 7}}}))));
   };
   EXPECT_TRUE(read_strided(1) == expected);
+  // Admission charges for the runs of one slice, so no step may expand more of them.
+  EXPECT_EQ(get_metric(0, "read_slices_total"), 4);
   EXPECT_EQ(read_strided(1'000'000), "<not_found>");
 }
 

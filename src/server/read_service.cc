@@ -296,10 +296,8 @@ Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request
   if (item.region().empty()) {
     co_return convert_value(co_await (*view)->get_value(object, item.key(), kSmallValueBytes));
   }
-  Result<RunList> runs = decode_region(item.region());
-  CO_RETURN_IF_ERROR(runs);
-  Result<RegionData> data = co_await (*view)->read_region_data(object, item.key(), *std::move(runs),
-                                                               request.fill_value());
+  Result<RegionData> data = co_await read_region(context_.runtime, **view, object, item.key(),
+                                                 item.region(), request.fill_value());
   if (!data.is_ok()) co_return convert_store_error(data.status());
   if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
   co_return data;

@@ -39,14 +39,14 @@ class ReadService {
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<ReadCost>& costs,
                          ReadScope& scope);
   // Reads the items from `first_index` on into `results`, with one lookup for a group's values.
-  static Task<> read_window(const wire::ReadRequest& request, int first_index,
-                            const ReadScope& scope, std::vector<Result<RegionData>>& results);
+  Task<> read_window(const wire::ReadRequest& request, int first_index, const ReadScope& scope,
+                     std::vector<Result<RegionData>>& results);
   // `indexes` are values of one group, or one region. `results` start at item `first_index`.
-  static Task<> read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
-                           const ReadScope& scope, int first_index,
-                           std::vector<Result<RegionData>>& results);
-  static Task<Result<RegionData>> read_item(const wire::ReadRequest& request, int index,
-                                            const ReadScope& scope);
+  Task<> read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
+                    const ReadScope& scope, int first_index,
+                    std::vector<Result<RegionData>>& results);
+  Task<Result<RegionData>> read_item(const wire::ReadRequest& request, int index,
+                                     const ReadScope& scope);
   // Reads the values that `results`, which start at item `first_index`, found too large. Drops the
   // results that do not fit the budget, but never the first.
   Task<> read_large_values(const wire::ReadRequest& request, int first_index, ReadScope& scope,

@@ -11,12 +11,12 @@ constexpr size_t kRunMemoryBytes = 96;
 // A disk read covers the checksummed pieces at both ends of a run.
 constexpr size_t kMaxRunPaddingBytes = size_t{32} << 10;
 
-Task<Result<RegionData>> read_slices(storage::View& view, BufferPool& pool, ObjectId object,
+Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, ObjectId object,
                                      const std::string& key, std::string_view region,
                                      const std::string& fill_value) {
   const Result<RegionBounds> bounds = get_region_bounds(region);
   CO_RETURN_IF_ERROR(bounds);
-  const Buffer output = pool.allocate(bounds->byte_count);
+  const Buffer output = runtime.get_buffer_pool().allocate(bounds->byte_count);
   size_t output_offset = 0;
   bool is_written = false;
   for (uint32_t begin = 0; begin < bounds->end;) {
@@ -26,6 +26,7 @@ Task<Result<RegionData>> read_slices(storage::View& view, BufferPool& pool, Obje
     begin = runs.back().get_end();
     const Buffer slice = output.slice(output_offset, count_bytes(runs));
     output_offset += slice.size();
+    runtime.get_metrics().increment("read_slices_total");
     const Result<Buffer> data = co_await view.read_chunk(object, key, std::move(runs), fill_value);
     CO_RETURN_IF_ERROR(data);
     is_written |= !data->empty();
@@ -46,14 +47,14 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
           disk_bytes + std::min(run_count, kMaxSliceRunCount) * kRunMemoryBytes};
 }
 
-Task<Result<RegionData>> read_region(storage::View& view, BufferPool& pool, ObjectId object,
+Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, ObjectId object,
                                      const std::string& key, std::string_view region,
                                      const std::string& fill_value) {
   if (RunList runs;
       estimate_run_count(region) <= kMaxSliceRunCount && decode_region(region, runs)) {
     return view.read_region_data(object, key, std::move(runs), fill_value);
   }
-  return read_slices(view, pool, object, key, region, fill_value);
+  return read_slices(runtime, view, object, key, region, fill_value);
 }
 
 }  // namespace epochstore::server

@@ -9,7 +9,7 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
 
 // Reads the encoded `region` within that cost, in slices if it has many runs. The result can be
 // empty if nothing in it is written. The arguments outlive the task.
-Task<Result<RegionData>> read_region(storage::View& view, BufferPool& pool, ObjectId object,
+Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, ObjectId object,
                                      const std::string& key, std::string_view region,
                                      const std::string& fill_value);
 
