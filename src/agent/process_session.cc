@@ -17,7 +17,7 @@ constexpr size_t kMaxUnreportedBytes = size_t{2} << 20;
 }  // namespace
 
 ProcessSession::~ProcessSession() {
-  for (const auto& [key, rank] : ranks_) rank->epoch->is_closed = true;
+  for (const auto& [key, epoch] : epochs_) epoch->is_closed = true;
   if (pidfd_.is_open()) runtime_.get_event_loop().remove_handler(pidfd_.get());
   if (budget_slot_) host_.free_slot(*budget_slot_);
 }
@@ -49,9 +49,9 @@ Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList bu
   if (message.has_call()) {
     tasks_.spawn(serve_call(std::move(*message.mutable_call())));
   } else if (message.has_close_epoch()) {
-    const auto rank =
-        ranks_.find({message.close_epoch().container(), message.close_epoch().epoch()});
-    if (rank != ranks_.end()) rank->second->epoch->is_closed = true;
+    const auto epoch =
+        epochs_.find({message.close_epoch().container(), message.close_epoch().epoch()});
+    if (epoch != epochs_.end()) epoch->second->is_closed = true;
   } else if (message.has_ping()) {
     send_batch_results();
   } else {
@@ -84,18 +84,16 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
     return make_error(ErrorCode::kInvalidArgument, "{} batches need one group below {} each",
                       buffers.size(), group_count);
   }
-  std::shared_ptr<client::RankSession>& rank = ranks_[{batches.container(), batches.epoch()}];
-  if (!rank) {
-    rank = std::make_shared<client::RankSession>(/*rank=*/0, id_, /*is_independent=*/false);
-    rank->epoch = std::make_shared<client::EpochSession>(
-        std::make_shared<client::ContainerState>(ContainerId(batches.container())),
-        batches.epoch());
-    rank->epoch->min_map_version = batches.min_map_version();
+  std::shared_ptr<client::BatchEpoch>& epoch = epochs_[{batches.container(), batches.epoch()}];
+  if (!epoch) {
+    epoch = std::make_shared<client::BatchEpoch>(ContainerId(batches.container()), batches.epoch());
+    epoch->process_id = id_;
+    epoch->min_map_version = batches.min_map_version();
     context_.monitor.observe_map_version(batches.min_map_version());
   }
-  rank->pending_batch_count += buffers.size();
+  epoch->pending_batch_count += buffers.size();
   for (size_t index = 0; const uint32_t group : batches.groups()) {
-    on_batch_({.rank = rank,
+    on_batch_({.epoch = epoch,
                .group = GroupId(group),
                .bytes = std::move(buffers[index]),
                .id = batches.first_id() + index});
@@ -106,9 +104,9 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
 
 // Each report wakes the process, so it waits until half of the epoch's batches are delivered.
 void ProcessSession::handle_batch_done(const client::OutgoingBatch& batch, const Status& status) {
-  const client::EpochSession& epoch = *batch.rank->epoch;
-  const size_t pending_count = --batch.rank->pending_batch_count;
-  if (pending_count == 0) ranks_.erase({epoch.container->id.value, epoch.epoch});
+  client::BatchEpoch& epoch = *batch.epoch;
+  const size_t pending_count = --epoch.pending_batch_count;
+  if (pending_count == 0) epochs_.erase({epoch.container_id.value, epoch.epoch});
   if (status.is_ok()) {
     delivered_ids_.push_back(batch.id);
     delivered_bytes_ += batch.bytes.size();
@@ -171,9 +169,9 @@ Task<Response> ProcessSession::call_server(wire::AgentMessage::Call& call) {
   }
   has_called_server_ = true;
   Completion<Response> completion;
-  context_.read_links.get_link(ServerId(call.server()))
-      .call(std::move(*call.mutable_server_request()), {},
-            static_cast<wire::Message::BodyCase>(call.expected_body()), completion.make_callback());
+  context_.transport.call_server(ServerId(call.server()), std::move(*call.mutable_server_request()),
+                                 static_cast<wire::Message::BodyCase>(call.expected_body()),
+                                 completion.make_callback());
   co_return co_await completion;
 }
 

@@ -9,11 +9,11 @@
 
 namespace epochstore::agent {
 
-// The agent's side of one process's AgentLink. Its end drops the process's unsent batches, and
+// The agent's side of one process's AgentTransport. Its end drops the process's unsent batches, and
 // tells the coordinators nothing: the process may be alive, and sends them again.
 class ProcessSession final : private EventHandler {
  public:
-  // The batches that it passes to `on_batch` have `id` as the id of their rank.
+  // The batches that it passes to `on_batch` have `id` as the `process_id` of their epoch.
   ProcessSession(HostState& host, SystemRuntime& runtime, client::Context& context, uint64_t id,
                  Callback<client::OutgoingBatch> on_batch)
       : host_(host),
@@ -48,7 +48,7 @@ class ProcessSession final : private EventHandler {
   std::optional<uint32_t> budget_slot_;  // Set by the hello.
 
   // By container and epoch, while they have pending batches.
-  std::map<std::pair<uint64_t, EpochNumber>, std::shared_ptr<client::RankSession>> ranks_;
+  std::map<std::pair<uint64_t, EpochNumber>, std::shared_ptr<client::BatchEpoch>> epochs_;
   std::vector<uint64_t> delivered_ids_;
   size_t delivered_bytes_ = 0;
   std::unique_ptr<Timer> result_timer_;

@@ -6,12 +6,8 @@ Worker::Worker(HostState& host, std::unique_ptr<SystemRuntime> runtime)
     : host_(host),
       runtime_(std::move(runtime)),
       context_(*runtime_, host.config.get_cluster_definition(),
-               {.unreachable_timeout = host.unreachable_timeout}, nullptr) {
-  context_.on_batch_done = [this](const client::OutgoingBatch& batch, const Status& status) {
-    if (--pending_batch_count_ == 0) context_.monitor.set_lease_timeout(std::nullopt);
-    const auto session = sessions_.find(batch.rank->id);
-    if (session != sessions_.end()) session->second->handle_batch_done(batch, status);
-  };
+               {.unreachable_timeout = host.unreachable_timeout}, nullptr,
+               std::bind_front(&Worker::handle_batch_done, this)) {
   handle_tick();
   thread_.emplace([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); });
 }
@@ -56,14 +52,20 @@ void Worker::queue_batch(client::OutgoingBatch batch) {
   queued_batches_.push_back(std::move(batch));
   if (queued_batches_.size() > 1) return;
   send_timer_ = runtime_->start_timer(
-      {}, [this] { context_.send_batches(std::exchange(queued_batches_, {})); });
+      {}, [this] { context_.transport.send_batches(std::exchange(queued_batches_, {})); });
+}
+
+void Worker::handle_batch_done(const client::OutgoingBatch& batch, const Status& status) {
+  if (--pending_batch_count_ == 0) context_.monitor.set_lease_timeout(std::nullopt);
+  const auto session = sessions_.find(batch.epoch->process_id);
+  if (session != sessions_.end()) session->second->handle_batch_done(batch, status);
 }
 
 void Worker::handle_tick() {
   std::vector<uint32_t> bypassed_servers;
   const auto server_count = static_cast<uint32_t>(context_.monitor.get_map().servers_size());
   for (uint32_t server = 0; server < server_count; ++server) {
-    if (context_.read_links.get_link(ServerId(server)).is_bypassed()) {
+    if (context_.transport.is_bypassed(ServerId(server))) {
       bypassed_servers.push_back(server);
     }
   }

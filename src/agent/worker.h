@@ -25,6 +25,7 @@ class Worker {
   Task<> open_sessions();
   void close_session(uint64_t id);
   void queue_batch(client::OutgoingBatch batch);
+  void handle_batch_done(const client::OutgoingBatch& batch, const Status& status);
   void handle_tick();
 
   HostState& host_;

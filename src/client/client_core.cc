@@ -223,11 +223,7 @@ Task<Status> wait_until_cleaned_up(Context& context, Duration timeout) {
 }
 
 Task<Result<Metrics::Values>> collect_metrics(Context& context) {
-  Metrics::Values agent_values;
-  if (context.has_agent()) agent_values = co_await context.agent->get_metrics();
-  Metrics::Values values = context.runtime.get_metrics().get_values();
-  for (const auto& [name, value] : agent_values) values["agent_" + name] = value;
-  co_return values;
+  co_return co_await context.transport.collect_metrics();
 }
 
 // Runs on the caller's side. Every epoch has a rank 0, so the first one to commit after an upgrade

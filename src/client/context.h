@@ -2,13 +2,11 @@
 
 #include "client/read/catalog_reader.h"
 #include "client/read/read_scheduler.h"
-#include "client/session/agent_link.h"
 #include "client/session/cleanup_tasks.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/core_options.h"
+#include "client/session/direct_transport.h"
 #include "client/session/dispatcher.h"
-#include "client/session/server_link.h"
-#include "client/write/batch_sender.h"
 #include "client/write/epoch_tracker.h"
 #include "client/write/write_buffer.h"
 
@@ -16,12 +14,9 @@ namespace epochstore::client {
 
 // The components of one client. Callers reach those that belong to the loop through `dispatcher`.
 struct Context {
+  // Without `batch_handler`, the results of batches go to `epochs`.
   Context(Runtime& event_loop, ClusterDefinition cluster_definition, CoreOptions core_options,
-          Dispatcher* custom_dispatcher);
-
-  bool has_agent() const { return agent && agent->try_attach(); }
-  // Delivers `batches` through the agent or the sender, and reports each to `on_batch_done`.
-  void send_batches(std::vector<OutgoingBatch> batches);
+          Dispatcher* custom_dispatcher, BatchHandler batch_handler = nullptr);
 
   Runtime& runtime;
   const ClusterDefinition cluster;
@@ -31,12 +26,12 @@ struct Context {
 
   ClusterMonitor monitor;
   WriteBuffer write_buffer;
-  BatchSender::DoneHandler on_batch_done;  // An agent replaces it.
-  BatchSender sender;
+  const BatchHandler on_batch_done;
+  DirectTransport direct_transport;
+  const std::shared_ptr<ServerTransport> agent_transport;  // May be null.
+  ServerTransport& transport;
   EpochTracker epochs;
-  ServerPool read_links;
   ReadScheduler reads;
-  std::shared_ptr<AgentLink> agent;  // May be null.
   CatalogLister catalogs{*this};
   std::map<ContainerId, std::shared_ptr<ContainerState>> containers;
   CleanupTasks cleanup;

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/agent/agent_client.h"
+#include "client/agent/agent_transport.h"
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
 #include "config/config.h"
@@ -91,8 +91,8 @@ class Client::State::Loop : public client::Dispatcher {
               client::CoreOptions{options.write_buffer_bytes, options.unreachable_timeout,
                                   client::get_process_identity(), is_proven_dead,
                                   [&](client::Context& context) {
-                                    return make_agent_client(*runtime_, context, config,
-                                                             agent_options);
+                                    return make_agent_transport(*runtime_, context, config,
+                                                                agent_options);
                                   }},
               this) {}
 

@@ -21,16 +21,15 @@ ReadTarget make_catalog_target(const CatalogVersion& version) {
           kCatalogObject};
 }
 
-Task<CatalogListing> list_catalog(Context& context, CatalogVersion version) {
-  if (context.has_agent()) co_return co_await context.agent->get_listing(version);
+}  // namespace
+
+Task<CatalogListing> read_catalog_listing(Context& context, CatalogVersion version) {
   context.runtime.get_metrics().increment("client_catalog_listings_total");
   auto page =
       co_await list_key_page(context, make_catalog_target(version), list_all_groups(context),
                              {.limit = kMaxListedObjectCount, .include_values = true});
   co_return page.is_ok() ? std::make_shared<Page<KeyValuePair>>(*std::move(page)) : nullptr;
 }
-
-}  // namespace
 
 struct CatalogLister::Request {
   CatalogVersion version;
@@ -63,7 +62,7 @@ Task<Result<CatalogListing>> CatalogLister::get_listing(CatalogVersion version) 
 }
 
 Task<> CatalogLister::run_request(Request& request) {
-  request.listing = co_await list_catalog(context_, request.version);
+  request.listing = co_await context_.transport.list_catalog(request.version);
   // A waiter can destroy the request, and with it this task.
   request.timer = context_.runtime.start_timer({}, [&request] { request.end_wait(); });
 }

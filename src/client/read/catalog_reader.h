@@ -24,6 +24,9 @@ struct CatalogVersion {
   bool operator==(const CatalogVersion&) const = default;
 };
 
+// Asks the servers for the first page of a catalog. Returns null if that fails. Runs on the loop.
+Task<CatalogListing> read_catalog_listing(Context& context, CatalogVersion version);
+
 // Lists catalogs, once for all callers that ask for the same version. Used on the loop only.
 class CatalogLister {
  public:

@@ -149,9 +149,8 @@ class KeyLister {
         // A failed request does not say which group caused it, so retries divide the groups.
         const bool is_extra_request =
             source.failed_servers.empty() && last_error_.is_ok() && !assignments.contains(server);
-        const std::tuple rank(context_.read_links.get_link(server).is_bypassed(),
-                              member.is_learner(), is_extra_request,
-                              context_.runtime.generate_random(), server);
+        const std::tuple rank(context_.transport.is_bypassed(server), member.is_learner(),
+                              is_extra_request, context_.runtime.generate_random(), server);
         if (!best || rank < *best) best = rank;
       }
       if (!best) return false;
@@ -202,13 +201,14 @@ class KeyLister {
   // Gives up on a server that is bypassed and has had suspect_timeout to answer.
   Task<Response> call_server(ServerId server, wire::Message request) {
     Completion<Response> completion;
-    ServerLink& link = context_.read_links.get_link(server);
-    link.call(std::move(request), {}, wire::Message::kListResponse, completion.make_callback());
+    context_.transport.call_server(server, std::move(request), wire::Message::kListResponse,
+                                   completion.make_callback());
     std::unique_ptr<Timer> timer;
     const Settings& settings = context_.cluster.settings;
     Callback<Duration> start_timer = [&](Duration delay) {
       timer = context_.runtime.start_timer(delay, [&] {
-        if (!link.is_bypassed()) return start_timer(settings.heartbeat_interval);
+        if (!context_.transport.is_bypassed(server))
+          return start_timer(settings.heartbeat_interval);
         completion.make_callback()(
             make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
       });

@@ -198,9 +198,7 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
     query.policy = ReplicaPolicy::kSpread;
   }
   if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
-  const auto is_bypassed = [this](ServerId server) {
-    return links_.get_link(server).is_bypassed();
-  };
+  const auto is_bypassed = [this](ServerId server) { return transport_.is_bypassed(server); };
   const auto can_share_request = [&](ServerId server) {
     const auto request = requests.find(server);
     return request != requests.end() &&
@@ -227,10 +225,10 @@ void ReadScheduler::send_request(ServerId server, Items items) {
   hedge_budget_ = std::min(kMaxHedgeBudget, hedge_budget_ + kHedgeFraction * request->hedge_cost);
   start_hedge_timer(*request, get_hedge_delay());
   runtime_.get_metrics().increment("client_read_requests_total");
-  links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
-                               [this, request = std::move(request)](const Response& response) {
-                                 handle_response(*request, response);
-                               });
+  transport_.call_server(server, std::move(message), wire::Message::kReadResponse,
+                         [this, request = std::move(request)](const Response& response) {
+                           handle_response(*request, response);
+                         });
 }
 
 Duration ReadScheduler::get_hedge_delay() const {
@@ -245,8 +243,7 @@ void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
     const Duration age = now - request.send_time;
     // A server that answers earlier requests is not stuck, however long its queue is.
     const Time progress_time = std::max(request.send_time, response_times_[request.server]);
-    if (!links_.get_link(request.server).is_bypassed() &&
-        now - progress_time < settings_.lag_timeout) {
+    if (!transport_.is_bypassed(request.server) && now - progress_time < settings_.lag_timeout) {
       if (hedge_budget_ < request.hedge_cost || age < get_hedge_delay()) {
         start_hedge_timer(request, 2 * delay);
         return;
@@ -350,9 +347,9 @@ ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envel
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Status& error = item->last_error;
   const bool has_failed_everywhere = item->outstanding_servers.empty();
-  const bool is_unreachable = std::ranges::all_of(
-      item->outstanding_servers,
-      [this](ServerId server) { return links_.get_link(server).is_bypassed(); });
+  const bool is_unreachable =
+      std::ranges::all_of(item->outstanding_servers,
+                          [this](ServerId server) { return transport_.is_bypassed(server); });
   if (has_failed_everywhere && is_refusal(error.code())) {
     fail_operation(*item->operation, error);
     complete_item(item);

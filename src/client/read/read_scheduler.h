@@ -14,7 +14,7 @@
 #include "client/read/replica_selector.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/dispatcher.h"
-#include "client/session/server_link.h"
+#include "client/session/server_transport.h"
 
 namespace epochstore::client {
 
@@ -36,12 +36,12 @@ class ReadScheduler {
   using ItemSink = absl::FunctionRef<void(uint64_t, std::optional<std::string_view>)>;
 
   ReadScheduler(Runtime& runtime, const Settings& settings, const CoreOptions& options,
-                ClusterMonitor& monitor, ServerPool& links)
+                ClusterMonitor& monitor, ServerTransport& transport)
       : runtime_(runtime),
         settings_(settings),
         options_(options),
         monitor_(monitor),
-        links_(links),
+        transport_(transport),
         selector_(settings.lag_timeout) {}
 
   // Runs on the caller's side, as do `source` and `sink`.
@@ -86,7 +86,7 @@ class ReadScheduler {
   const Settings& settings_;
   const CoreOptions& options_;
   ClusterMonitor& monitor_;
-  ServerPool& links_;
+  ServerTransport& transport_;
   ReplicaSelector selector_;
 
   std::deque<ItemPointer> waiting_items_;

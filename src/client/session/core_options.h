@@ -9,7 +9,7 @@
 
 namespace epochstore::client {
 
-class AgentLink;
+class ServerTransport;
 struct Context;
 
 // See ClientOptions.
@@ -21,7 +21,7 @@ struct CoreOptions {
   std::function<bool(const wire::ProcessIdentity&)> is_proven_dead;
   // Called by the core's constructor. If it is empty or returns null, the client always connects to
   // the servers directly.
-  std::function<std::shared_ptr<AgentLink>(Context&)> make_agent_link;
+  std::function<std::shared_ptr<ServerTransport>(Context&)> make_agent_transport;
 };
 
 }  // namespace epochstore::client

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/session/agent_link.h"
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -17,11 +16,6 @@ constexpr uint32_t kMaxProbeIntervals = 5;
 
 void ServerLink::call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
                       Callback<Response> on_response) {
-  // A ping probes the direct connection.
-  if (agent_ != nullptr && !request.has_ping() && agent_->try_attach()) {
-    agent_->call(server_, std::move(request), expected, std::move(on_response));
-    return;
-  }
   if (!channel_) {
     const std::string& address =
         monitor_.get_map().servers(static_cast<int>(server_.value)).address();
@@ -44,8 +38,7 @@ void ServerLink::call(wire::Message request, BufferList payload, wire::Message::
 }
 
 bool ServerLink::is_bypassed() const {
-  return has_failed() || (channel_ && channel_->get_silence() >= settings_.suspect_timeout) ||
-         (agent_ != nullptr && agent_->is_bypassed(server_));
+  return has_failed() || (channel_ && channel_->get_silence() >= settings_.suspect_timeout);
 }
 
 void ServerLink::handle_close(Status reason) {
@@ -92,7 +85,7 @@ void ServerLink::start_silence_timer() {
 ServerLink& ServerPool::get_link(ServerId server) {
   if (server.value >= links_.size()) links_.resize(server.value + 1);
   std::unique_ptr<ServerLink>& link = links_[server.value];
-  if (!link) link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, server, agent_);
+  if (!link) link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, server);
   return *link;
 }
 

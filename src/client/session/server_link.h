@@ -9,15 +9,13 @@
 
 namespace epochstore::client {
 
-class AgentLink;
-
 // Calls to one storage server, over a connection that is opened on demand, and this client's view
 // of that server's liveness. Every call is answered or fails; callbacks never run inside call().
 class ServerLink {
  public:
   ServerLink(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor,
-             ServerId server, AgentLink* agent)
-      : runtime_(runtime), settings_(settings), monitor_(monitor), server_(server), agent_(agent) {}
+             ServerId server)
+      : runtime_(runtime), settings_(settings), monitor_(monitor), server_(server) {}
 
   // A response whose body is not `expected` is an error.
   void call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
@@ -43,7 +41,6 @@ class ServerLink {
   const Settings& settings_;
   const ClusterMonitor& monitor_;
   ServerId server_;
-  AgentLink* agent_;
 
   std::unique_ptr<Channel> channel_;
   // Kept here, so that a closed channel can be destroyed before its calls have failed.
@@ -63,15 +60,11 @@ class ServerPool {
 
   // `server` is in the cluster map. The reference stays valid.
   ServerLink& get_link(ServerId server);
-  // Calls, which must have no payload, go through `agent` whenever it is attached. Precedes the
-  // first get_link().
-  void set_agent(AgentLink* agent) { agent_ = agent; }
 
  private:
   Runtime& runtime_;
   const Settings& settings_;
   const ClusterMonitor& monitor_;
-  AgentLink* agent_ = nullptr;
   std::vector<std::unique_ptr<ServerLink>> links_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "client/read/catalog_reader.h"
 #include "client/session/epoch_catalog.h"
+#include "client/write/outgoing_batch.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
@@ -61,22 +62,20 @@ inline bool is_abort(const Status& status) {
 struct RankSession;
 
 // All ranks of this client in one epoch.
-struct EpochSession {
+struct EpochSession : BatchEpoch {
+  EpochSession(std::shared_ptr<ContainerState> state, EpochNumber number)
+      : BatchEpoch(state->id, number), container(std::move(state)) {}
+
   const std::shared_ptr<ContainerState> container;
-  const EpochNumber epoch;
   EpochCatalog catalog;
   CatalogReader catalog_reader;
-  // The epoch is decided, or cannot commit because a rank of this client will never finish.
-  std::atomic<bool> is_closed = false;
   std::atomic<bool> has_progress = false;  // Since the last heartbeat.
   // Calls that wait for servers: for a catalog lookup, or for buffer space that any epoch holds.
   std::atomic<size_t> server_wait_count = 0;
 
   // The remaining fields belong to the loop.
   Duration writer_timeout{};
-  uint64_t min_map_version = 0;  // Acknowledgements count only under a map that is this new.
   size_t unfinished_rank_count = 0;
-  size_t pending_batch_count = 0;
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
   RankWrites unsent_writes;  // Cover at least `unsent_finishes`.
   bool is_abort_requested = false;

@@ -43,7 +43,7 @@ void prefetch_ahead(const Pointers& pointers, size_t index) {
 }  // namespace
 
 BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreOptions& options,
-                         ClusterMonitor& monitor, DoneHandler on_done)
+                         ClusterMonitor& monitor, BatchHandler on_done)
     : runtime_(runtime),
       settings_(settings),
       options_(options),
@@ -61,7 +61,7 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
     pending->batch = std::move(batch);
     pending->submit_time = now;
     pending->position = pending_.insert(pending_.end(), pending);
-    if (pending->batch.rank->epoch->is_closed) {
+    if (pending->batch.epoch->is_closed) {
       evaluate_batch(*pending);
     } else {
       assign_targets(pending);
@@ -376,11 +376,11 @@ bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& targe
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
-  return monitor_.get_map().version() >= pending.batch.rank->epoch->min_map_version;
+  return monitor_.get_map().version() >= pending.batch.epoch->min_map_version;
 }
 
 void BatchSender::evaluate_batch(PendingBatch& pending) {
-  if (pending.batch.rank->epoch->is_closed) {
+  if (pending.batch.epoch->is_closed) {
     complete_batch(pending, {ErrorCode::kEpochAborted, {}});
     return;
   }
@@ -499,7 +499,7 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
     if (now - pending.submit_time < options_.unreachable_timeout) return;
     complete_batch(pending,
                    make_error(ErrorCode::kTimeout, "no coordinator sent map version {} in {} ms",
-                              pending.batch.rank->epoch->min_map_version,
+                              pending.batch.epoch->min_map_version,
                               options_.unreachable_timeout / std::chrono::milliseconds(1)));
     return;
   }

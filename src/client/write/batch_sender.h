@@ -14,12 +14,8 @@ namespace epochstore::client {
 // the loop only.
 class BatchSender {
  public:
-  // Runs once per batch: with success, with the reason why it is undeliverable, or with
-  // kEpochAborted if its epoch was closed meanwhile. It must not call the sender.
-  using DoneHandler = Callback<const OutgoingBatch&, const Status&>;
-
   BatchSender(Runtime& runtime, const Settings& settings, const CoreOptions& options,
-              ClusterMonitor& monitor, DoneHandler on_done);
+              ClusterMonitor& monitor, BatchHandler on_done);
 
   void send_batches(std::vector<OutgoingBatch> batches);
   void apply_map_change();
@@ -88,7 +84,7 @@ class BatchSender {
   const Settings& settings_;
   const CoreOptions& options_;
   ClusterMonitor& monitor_;
-  DoneHandler on_done_;
+  BatchHandler on_done_;
   PendingList pending_;              // In order of submission.
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerPool links_;

@@ -267,12 +267,12 @@ void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const Ra
 }
 
 void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
-  ++batch.rank->pending_batch_count;
-  ++batch.rank->epoch->pending_batch_count;
+  ++batch.charge->rank->pending_batch_count;
+  ++batch.epoch->pending_batch_count;
 }
 
 void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& status) {
-  RankSession& rank = *batch.rank;
+  RankSession& rank = *batch.charge->rank;
   buffer_.release_batch(batch);
   rank.epoch->has_progress.store(true, std::memory_order_relaxed);
   --rank.epoch->pending_batch_count;

@@ -9,7 +9,6 @@
 #include "client/session/cleanup_tasks.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/sessions.h"
-#include "client/write/batch_sender.h"
 #include "client/write/write_buffer.h"
 
 namespace epochstore::client {

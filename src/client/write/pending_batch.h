@@ -7,21 +7,10 @@
 #include <memory>
 #include <optional>
 
-#include "client/session/sessions.h"
-#include "common/buffer.h"
+#include "client/write/outgoing_batch.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
-
-struct BufferCharge;
-
-struct OutgoingBatch {
-  std::shared_ptr<RankSession> rank;
-  GroupId group;
-  Buffer bytes;
-  std::shared_ptr<BufferCharge> charge;
-  uint64_t id = 0;  // In an agent: the number that the batch's process gave it.
-};
 
 // kRelayed: the batch's relay is to pass it on.
 enum class Delivery : uint8_t { kQueued, kRelayed, kSent, kAcknowledged, kRefused };

@@ -79,7 +79,7 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
     const size_t allocated_bytes = builder.get_capacity();
     const std::scoped_lock lock(mutex_);
     OutgoingBatch batch = finish_batch(group, builder);
-    buffer_.submit_batches({&batch, 1}, allocated_bytes);
+    buffer_.submit_batches(session_, {&batch, 1}, allocated_bytes);
     return;
   }
 
@@ -165,7 +165,7 @@ size_t RankBuffer::submit_staged(Entries entries) {
     for (const StagedEntry& entry : planned.entries) builder.add_record(entry.record->get_record());
     batches.push_back(finish_batch(planned.entries.front().group, builder));
   }
-  buffer_.submit_batches(batches, allocated_bytes);
+  buffer_.submit_batches(session_, batches, allocated_bytes);
   return entry_count;
 }
 
@@ -180,7 +180,7 @@ OutgoingBatch RankBuffer::finish_batch(GroupId group, BatchBuilder& builder) {
   const BatchKey key{session_->rank, session_->id, take_batch_sequence(group)};
   Batch batch = builder.finish({epoch.container->id, epoch.epoch, group, key});
   digest_.add_hash(batch.hash);
-  return {session_, group, std::move(batch.bytes)};
+  return {session_->epoch, group, std::move(batch.bytes)};
 }
 
 void RankBuffer::release_staged() {

@@ -34,9 +34,11 @@ Buffer WriteBuffer::allocate_batches(size_t size) {
   return (shared_pool_ != nullptr ? *shared_pool_ : runtime_.get_buffer_pool()).allocate(size);
 }
 
-void WriteBuffer::submit_batches(std::span<OutgoingBatch> batches, size_t allocated_bytes) {
+void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
+                                 std::span<OutgoingBatch> batches, size_t allocated_bytes) {
   const size_t charged_bytes = allocated_bytes + batches.size() * kBatchOverheadBytes;
-  const auto charge = std::make_shared<BufferCharge>(charged_bytes, batches.size());
+  const auto charge =
+      std::make_shared<BufferCharge>(std::move(rank), charged_bytes, batches.size());
   for (OutgoingBatch& batch : batches) batch.charge = charge;
   batch_bytes_ += charged_bytes;
 

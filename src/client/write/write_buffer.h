@@ -8,15 +8,17 @@
 #include <vector>
 
 #include "client/session/dispatcher.h"
-#include "client/write/batch_sender.h"
+#include "client/session/sessions.h"
 #include "client/write/host_budget.h"
+#include "client/write/outgoing_batch.h"
 
 namespace epochstore::client {
 
 class RankBuffer;
 
-// The write buffer space of batches that share one allocation.
+// The write buffer space of batches that share one allocation, and their rank.
 struct BufferCharge {
+  std::shared_ptr<RankSession> rank;
   size_t byte_count = 0;
   size_t batch_count = 0;  // Those that are not yet done.
 };
@@ -54,7 +56,8 @@ class WriteBuffer {
 
   Buffer allocate_batches(size_t size);
   // `batches` share one allocation of `allocated_bytes`.
-  void submit_batches(std::span<OutgoingBatch> batches, size_t allocated_bytes);
+  void submit_batches(std::shared_ptr<RankSession> rank, std::span<OutgoingBatch> batches,
+                      size_t allocated_bytes);
   // Returns a ticket for remove_rank().
   uint64_t add_rank(std::weak_ptr<RankBuffer> rank);
   void remove_rank(uint64_t ticket);

@@ -1,4 +1,4 @@
-#include "client/agent/agent_client.h"
+#include "client/agent/agent_transport.h"
 
 #include <algorithm>
 #include <map>
@@ -18,10 +18,10 @@ constexpr size_t kPoolMarginBytes = size_t{96} << 20;
 // An agent that answers none of this many pings within lag_timeout is abandoned.
 constexpr uint32_t kPingCount = 5;
 
-class AgentClient final : public AgentLink {
+class AgentTransport final : public ServerTransport {
  public:
-  AgentClient(SystemRuntime& runtime, Context& context, const Config& config,
-              const AgentOptions& options)
+  AgentTransport(SystemRuntime& runtime, Context& context, const Config& config,
+                 const AgentOptions& options)
       : runtime_(runtime),
         context_(context),
         connector_(
@@ -33,14 +33,16 @@ class AgentClient final : public AgentLink {
       buffer_bytes_ = std::min(options.host_buffer_bytes, HostBudget::kMaxProcessBytes);
       context_.write_buffer.set_host_budget(&*budget_);
     }
+    // Now, so that an agent starts while this client loads the cluster map.
+    try_attach();
   }
 
-  ~AgentClient() override {
+  ~AgentTransport() override {
     context_.write_buffer.set_shared_pool(nullptr);
     context_.write_buffer.set_host_budget(nullptr);
   }
 
-  bool try_attach() override {
+  bool try_attach() {
     if (channel_) return true;
     ScopedDescriptor socket =
         connector_.try_connect(static_cast<size_t>(context_.monitor.get_map().servers_size()));
@@ -48,7 +50,7 @@ class AgentClient final : public AgentLink {
     auto channel = LocalChannel::create(
         runtime_, std::move(socket),
         std::min(buffer_bytes_, HostBudget::kMaxProcessBytes) / 4 * 5 + kPoolMarginBytes,
-        {.on_message = std::bind_front(&AgentClient::handle_message, this),
+        {.on_message = std::bind_front(&AgentTransport::handle_message, this),
          .on_close = [this](const Status& reason) {
            handle_failure(reason, /*is_silent=*/false);
          }});
@@ -66,15 +68,16 @@ class AgentClient final : public AgentLink {
   }
 
   void send_batches(std::vector<OutgoingBatch> batches) override {
+    if (!try_attach()) return context_.direct_transport.send_batches(std::move(batches));
     report_closed_epochs();
     runtime_.get_metrics().increment("client_agent_batches_total",
                                      static_cast<double>(batches.size()));
     for (auto batch = batches.begin(); batch != batches.end();) {
-      const std::shared_ptr<EpochSession> epoch = batch->rank->epoch;
+      const std::shared_ptr<BatchEpoch> epoch = batch->epoch;
       if (std::ranges::count(epochs_, epoch) == 0) epochs_.push_back(epoch);
       wire::AgentMessage message;
       wire::AgentMessage::Batches& body = *message.mutable_batches();
-      body.set_container(epoch->container->id.value);
+      body.set_container(epoch->container_id.value);
       body.set_epoch(epoch->epoch);
       body.set_min_map_version(epoch->min_map_version);
       body.set_first_id(next_id_);
@@ -85,15 +88,19 @@ class AgentClient final : public AgentLink {
         byte_count += buffers.emplace_back(batch->bytes).size();
         batches_.emplace_hint(batches_.end(), next_id_++, std::move(*batch));
         ++batch;
-      } while (batch != batches.end() && batch->rank->epoch == epoch &&
+      } while (batch != batches.end() && batch->epoch == epoch &&
                byte_count + batch->bytes.size() <= kMaxMessageBytes);
       channel_->send_message(std::move(message), std::move(buffers));
     }
     start_ping_timer();
   }
 
-  void call(ServerId server, wire::Message request, wire::Message::BodyCase expected,
-            Callback<Response> on_response) override {
+  void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
+                   Callback<Response> on_response) override {
+    if (!try_attach()) {
+      return context_.direct_transport.call_server(server, std::move(request), expected,
+                                                   std::move(on_response));
+    }
     wire::AgentMessage::Call body;
     *body.mutable_server_request() = std::move(request);
     body.set_server(server.value);
@@ -101,7 +108,8 @@ class AgentClient final : public AgentLink {
     send_call({std::move(body), std::move(on_response)});
   }
 
-  Task<CatalogListing> get_listing(CatalogVersion version) override {
+  Task<CatalogListing> list_catalog(CatalogVersion version) override {
+    if (!try_attach()) co_return co_await context_.direct_transport.list_catalog(version);
     wire::AgentMessage::Call body;
     body.mutable_list_catalog()->set_container(version.container.value);
     body.mutable_list_catalog()->set_epoch(version.epoch);
@@ -118,20 +126,22 @@ class AgentClient final : public AgentLink {
     co_return page;
   }
 
-  Task<Metrics::Values> get_metrics() override {
+  Task<Metrics::Values> collect_metrics() override {
     wire::AgentMessage::Call body;
     body.mutable_get_metrics();
-    const Response response = co_await call_agent(std::move(body));
-    Metrics::Values values;
+    Response response = Envelope();
+    if (try_attach()) response = co_await call_agent(std::move(body));
+    Metrics::Values values = runtime_.get_metrics().get_values();
     if (!response.is_ok()) co_return values;
     for (const auto& metric : response->message.node_status().metrics()) {
-      values[metric.name()] = metric.value();
+      values["agent_" + metric.name()] = metric.value();
     }
     co_return values;
   }
 
-  bool is_bypassed(ServerId server) const override {
-    return std::ranges::binary_search(bypassed_servers_, server.value);
+  bool is_bypassed(ServerId server) override {
+    return context_.direct_transport.is_bypassed(server) ||
+           std::ranges::binary_search(bypassed_servers_, server.value);
   }
 
  private:
@@ -201,11 +211,11 @@ class AgentClient final : public AgentLink {
 
   // Lets the agent drop the batches of aborted epochs.
   void report_closed_epochs() {
-    std::erase_if(epochs_, [this](const std::shared_ptr<EpochSession>& epoch) {
+    std::erase_if(epochs_, [this](const std::shared_ptr<BatchEpoch>& epoch) {
       if (epoch->pending_batch_count == 0) return true;
       if (!epoch->is_closed) return false;
       wire::AgentMessage message;
-      message.mutable_close_epoch()->set_container(epoch->container->id.value);
+      message.mutable_close_epoch()->set_container(epoch->container_id.value);
       message.mutable_close_epoch()->set_epoch(epoch->epoch);
       channel_->send_message(std::move(message));
       return true;
@@ -247,16 +257,15 @@ class AgentClient final : public AgentLink {
 
     std::vector<OutgoingBatch> batches;
     for (auto& [id, batch] : std::exchange(batches_, {})) batches.push_back(std::move(batch));
-    if (!batches.empty()) context_.send_batches(std::move(batches));
+    if (!batches.empty()) send_batches(std::move(batches));
     for (auto& [id, call] : std::exchange(calls_, {})) {
       if (!call.body.has_server_request()) {
         call.on_response(reason);
         continue;
       }
-      context_.read_links.get_link(ServerId(call.body.server()))
-          .call(std::move(*call.body.mutable_server_request()), {},
-                static_cast<wire::Message::BodyCase>(call.body.expected_body()),
-                std::move(call.on_response));
+      call_server(ServerId(call.body.server()), std::move(*call.body.mutable_server_request()),
+                  static_cast<wire::Message::BodyCase>(call.body.expected_body()),
+                  std::move(call.on_response));
     }
   }
 
@@ -270,7 +279,7 @@ class AgentClient final : public AgentLink {
   uint64_t next_id_ = 1;
   std::map<uint64_t, OutgoingBatch> batches_;
   std::map<uint64_t, Call> calls_;
-  std::vector<std::shared_ptr<EpochSession>> epochs_;  // Those of `batches_` that are open.
+  std::vector<std::shared_ptr<BatchEpoch>> epochs_;  // Those of `batches_` that are open.
   std::vector<uint32_t> bypassed_servers_;
   uint32_t silent_interval_count_ = 0;
   std::unique_ptr<Timer> ping_timer_;
@@ -278,10 +287,11 @@ class AgentClient final : public AgentLink {
 
 }  // namespace
 
-std::unique_ptr<AgentLink> make_agent_client(SystemRuntime& runtime, Context& context,
-                                             const Config& config, const AgentOptions& options) {
+std::unique_ptr<ServerTransport> make_agent_transport(SystemRuntime& runtime, Context& context,
+                                                      const Config& config,
+                                                      const AgentOptions& options) {
   if (options.mode == AgentOptions::Mode::kOff) return nullptr;
-  return std::make_unique<AgentClient>(runtime, context, config, options);
+  return std::make_unique<AgentTransport>(runtime, context, config, options);
 }
 
 }  // namespace epochstore::client

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/session/server_link.h"
+#include "client/session/server_transport.h"
+#include "client/write/batch_sender.h"
+
+namespace epochstore::client {
+
+struct Context;
+
+// The transport over this process's own connections. An agent serves one to its processes.
+class DirectTransport final : public ServerTransport {
+ public:
+  DirectTransport(Context& context, BatchHandler on_batch_done);
+
+  void send_batches(std::vector<OutgoingBatch> batches) override;
+  void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
+                   Callback<Response> on_response) override;
+  Task<CatalogListing> list_catalog(CatalogVersion version) override;
+  bool is_bypassed(ServerId server) override;
+  Task<Metrics::Values> collect_metrics() override;
+
+  void apply_map_change() { sender_.apply_map_change(); }
+
+ private:
+  Context& context_;
+  BatchSender sender_;
+  ServerPool read_links_;
+};
+
+}  // namespace epochstore::client

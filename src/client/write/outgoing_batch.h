@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "common/buffer.h"
+#include "common/identifiers.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+
+namespace epochstore::client {
+
+// What the delivery of a batch needs to know of its epoch.
+struct BatchEpoch {
+  BatchEpoch(ContainerId id, EpochNumber number) : container_id(id), epoch(number) {}
+
+  const ContainerId container_id;
+  const EpochNumber epoch;
+  // The epoch is decided, or cannot commit because a rank of this client will never finish.
+  std::atomic<bool> is_closed = false;
+
+  // The remaining fields belong to the loop.
+  uint64_t min_map_version = 0;  // Acknowledgements count only under a map that is this new.
+  size_t pending_batch_count = 0;
+  uint64_t process_id = 0;  // In an agent: the session that the batches came from.
+};
+
+struct BufferCharge;
+
+struct OutgoingBatch {
+  std::shared_ptr<BatchEpoch> epoch;
+  GroupId group;
+  Buffer bytes;
+  // For the BatchHandler. A transport ignores them.
+  std::shared_ptr<BufferCharge> charge;
+  uint64_t id = 0;  // In an agent: the number that the batch's process gave it.
+};
+
+// Runs once per batch: with success, with the reason why it is undeliverable, or with kEpochAborted
+// if its epoch was closed meanwhile. It must not call the transport.
+using BatchHandler = std::function<void(const OutgoingBatch&, const Status&)>;
+
+}  // namespace epochstore::client
