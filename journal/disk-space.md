@@ -46,3 +46,21 @@ Erasing records may use the reserve. Key deletions get only half, because the co
 A file system that another program has filled has no reserve, so each server keeps a file of 256 KiB. It is removed when a
 deletion arrives; removing it when the disk fills would hand its blocks to that program. On three full tmpfs mounts, a write
 was refused, a deletion committed, and the next write succeeded.
+
+## Constant arrays and rebuilds
+
+The forecast multiplied a checkpoint's stored size by the container's compression ratio. One array of 8 GiB of zeros made
+that ratio so high that five servers of 1 GiB, 4% full, refused pins in every container and placed no replica.
+
+| Option | Why not, or why |
+|---|---|
+| forecast the stored size | the next checkpoint of a field that compresses by 2 may not compress |
+| the decoded size of the second largest epoch | ignores one import of zeros, but not a mask in every checkpoint |
+| drop the reservation if it can never fit | one that barely fits still refuses all pins on an empty cluster |
+| **the decoded size, but at most three times the stored size of each segment** | chosen; measured model fields compress by less |
+
+A rebuild used to wait rather than take the next checkpoint's room. That trades a second failure, which loses committed data,
+for an abort, which does not. It now waits only if the committed epochs do not fit; a drain, which loses no copy, still waits.
+
+A salvage had the same blind spot: it wrote decoded data, so a damaged group of zeros needed its decoded size on all three
+members. Its streams and its output now stay compressed.

@@ -4,7 +4,14 @@ import json
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, list_pins, make_python_command, run_command, wait_until
+from harness import (
+    EXECUTABLE,
+    get_compression_ratio,
+    list_pins,
+    make_python_command,
+    run_command,
+    wait_until,
+)
 
 import epochstore
 
@@ -66,6 +73,22 @@ def test_held_epochs_leave_room_for_checkpoints(small_container):
         assert (snapshot.open_array("state")[:] == generate_bytes(snapshot.epoch, 2 << 20)).all()
         snapshot.release()
     small_container.create_named_snapshot("last")
+
+
+@pytest.mark.parametrize("mask_epoch_count", [1, 4])
+def test_constant_array_reserves_no_space_for_its_decoded_size(small_container, mask_epoch_count):
+    zeros = np.zeros(1 << 20)
+    for number in range(1, 5):
+        with small_container.open_epoch(number, independent=True) as epoch:
+            epoch.require_array("state", (1 << 18,), "uint8")[:] = generate_bytes(number, 1 << 18)
+            mask = epoch.require_array("mask", (32, zeros.size))
+            for index in range(32 if number <= mask_epoch_count else 0):
+                mask[index] = zeros
+    wait_until(lambda: get_compression_ratio(small_container) > 50)
+    with small_container.acquire_snapshot():
+        commit_array(small_container, "state", 1 << 18)
+        small_container.create_named_snapshot("last")
+        assert "no_space" not in [problem["kind"] for problem in get_status()["problem_details"]]
 
 
 def test_full_cluster_names_the_remedy_and_commits_deletions(small_container):

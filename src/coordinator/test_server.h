@@ -31,6 +31,7 @@ class TestServer {
   uint64_t capacity_bytes = 0;        // Each retained epoch takes 1,000 bytes per group.
   bool has_small_old_epochs = false;  // All but the newest take one byte instead.
   std::string catalog_conflict;
+  std::string repair_error;
   wire::ClusterMap map;
   wire::ContainerDirective container;
 
@@ -135,6 +136,7 @@ class TestServer {
 
   void report_space(wire::ContainerReport& report) const {
     report.set_checkpoint_bytes(uint64_t{1000} * report.groups_size());
+    report.set_max_checkpoint_bytes(report.checkpoint_bytes());
     for (const EpochNumber epoch : container.retained_epochs()) {
       auto& entry = *report.add_retained_bytes();
       entry.set_epoch(epoch);
@@ -167,6 +169,7 @@ class TestServer {
       auto& entry = *progress.add_groups();
       entry.set_group(group);
       entry.set_assignment(member->assignment());
+      entry.set_repair_error(repair_error);
       entry.set_durable_through(installs_late ? previously_installed_[group] : installed[group]);
       for (int index = 0; index < report.seals_size(); ++index) {
         auto& seal = *report.mutable_seals(index)->add_groups();

@@ -220,6 +220,24 @@ Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
   co_return Status();
 }
 
+// Unavailable members and lost data are reported as problems of their own.
+void CatchUp::record_repair_error(ReplicaId replica, const Status& status) {
+  const ErrorCode code = status.code();
+  const bool is_disk_error =
+      code == ErrorCode::kCorruption || code == ErrorCode::kIoError || code == ErrorCode::kNoSpace;
+  Status& error = jobs_.at(replica).repair_error;
+  if (is_disk_error && code != error.code()) {
+    context_.runtime.log(LogLevel::kWarning, "repair of group {} of container {} failed: {}",
+                         replica.group, replica.container, status.to_string());
+  }
+  error = is_disk_error ? status : Status();
+}
+
+Status CatchUp::get_repair_error(ReplicaId replica) const {
+  const auto job = jobs_.find(replica);
+  return job != jobs_.end() ? job->second.repair_error : Status();
+}
+
 Task<> CatchUp::run_job(ReplicaId replica) {
   Job& job = jobs_.at(replica);
   running_jobs_[replica];
@@ -229,7 +247,12 @@ Task<> CatchUp::run_job(ReplicaId replica) {
     // A source that only lags or restarts is usually ready soon.
     const Duration delay = job.has_damaged_source ? Duration() : context_.settings.lag_timeout;
     if (!job.salvage_time) job.salvage_time = context_.runtime.get_time() + delay;
-    if (is_salvage_due(replica)) status = co_await salvage_replica(replica);
+    if (is_salvage_due(replica)) {
+      status = co_await salvage_replica(replica);
+      record_repair_error(replica, status);
+    }
+  } else {
+    record_repair_error(replica, status);
   }
 
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;

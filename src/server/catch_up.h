@@ -25,6 +25,8 @@ class CatchUp {
   // Called every heartbeat_interval.
   void handle_tick();
 
+  // The disk error that ended the replica's last attempt, after all sources were tried.
+  Status get_repair_error(ReplicaId replica) const;
   size_t get_job_count() const { return jobs_.size(); }
   uint64_t get_transferred_bytes() const { return transferred_bytes_; }
   // Transfers that have not started count with the mean size of those that have.
@@ -38,6 +40,7 @@ class CatchUp {
     Time retry_time;
     std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
     bool has_damaged_source = false;
+    Status repair_error;
   };
   struct ObservedSeal {
     EpochNumber epoch = 0;
@@ -57,6 +60,7 @@ class CatchUp {
   std::vector<ServerId> list_sources(GroupId group);
 
   Task<> run_job(ReplicaId replica);
+  void record_repair_error(ReplicaId replica, const Status& status);
   Task<Status> copy_from_any_source(ReplicaId replica);
   bool is_salvage_due(ReplicaId replica) const;
   Task<Status> salvage_replica(ReplicaId replica);

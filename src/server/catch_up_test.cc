@@ -175,6 +175,24 @@ TEST_F(CatchUpTest, PauseDuringASalvageDoesNotPostponeTheNextOne) {
   expect_large_epoch(2, 1);
 }
 
+TEST_F(CatchUpTest, SalvageThatFailsIsReportedUntilItsCauseEnds) {
+  commit_large_epoch(1, kMembers);
+  for (const uint32_t server : kMembers) corrupt_value(server, make_value(20 + server));
+  auto& disk = get_node(2).get_disk();
+  const uint64_t capacity_bytes =
+      std::exchange(disk.get_options().capacity_bytes, disk.get_used_bytes() + 100'000);
+  EXPECT_EQ(read_value(2, 1, "22"), "<corruption>");
+  const auto get_repair_error = [&] {
+    return coordinator.records[2].container.value().groups(0).repair_error();
+  };
+  EXPECT_TRUE(
+      simulation.run_until([&] { return get_repair_error().starts_with("no_space"); }, kTimeout));
+  disk.get_options().capacity_bytes = capacity_bytes;
+  EXPECT_TRUE(simulation.run_until([&] { return get_repair_error().empty(); }, kTimeout));
+  ASSERT_TRUE(wait_for_install(2, 1));
+  expect_large_epoch(2, 1);
+}
+
 TEST_F(CatchUpTest, ShortLagTimeoutDoesNotFailTransfersFromSlowDisks) {
   commit_large_epoch(1, kMembers);
   simulation.run_for(2s);

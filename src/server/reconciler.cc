@@ -133,6 +133,9 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
     entry.set_assignment(assignment);
     entry.set_durable_through(state.is_damaged ? 0 : state.durable_through);
     entry.set_is_damaged(state.is_damaged);
+    if (const Status error = catch_up_.get_repair_error({id, group}); !error.is_ok()) {
+      entry.set_repair_error(error.to_string());
+    }
     if (const auto found = context_.missing_data.find({id, group});
         found != context_.missing_data.end()) {
       const MissingData& missing = found->second;
@@ -144,6 +147,7 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   }
   const storage::ContainerUsage usage = context_.store.get_container_usage(id);
   report.set_checkpoint_bytes(usage.checkpoint_bytes);
+  report.set_max_checkpoint_bytes(usage.max_checkpoint_bytes);
   report.set_stored_bytes(usage.stored_bytes);
   report.set_logical_bytes(usage.logical_bytes);
   auto retained_bytes = context_.store.get_retained_bytes(id);

@@ -138,8 +138,11 @@ Task<Result<Buffer>> Salvager::read_part(Stream& stream) {
   Response response = co_await peers_.call_peer(
       stream.server, make_part_request(stream.transfer_id, stream.next_part_index++),
       FailurePolicy::kTolerateStall);
-  if (!response.is_ok()) failed_sources_.insert(stream.server);
-  CO_RETURN_IF_ERROR(response);
+  if (!response.is_ok()) {
+    failed_sources_.insert(stream.server);
+    co_return make_error(response.status().code(), "the copy on server {} is unreadable: {}",
+                         stream.server, response.status().message());
+  }
   if (response->message.read_transfer_response().is_last() != response->payload.empty()) {
     co_return Status(ErrorCode::kCorruption, "only the last transfer part may be empty");
   }

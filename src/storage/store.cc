@@ -86,8 +86,8 @@ class SegmentStore final : public Store {
     for (const auto& segment : *segments) {
       if (has_readers && !segment->was_installed) reader_.prefetch_index(segment);
       if (!segment->was_installed) {
-        checkpoints_[id.container].add_bytes(epoch, segment->get_size(),
-                                             context_.runtime.get_time());
+        checkpoints_[id.container].add_segment(
+            epoch, segment->get_size(), segment->info.saved_bytes(), context_.runtime.get_time());
       }
     }
     table_.add_segments(id, *std::move(segments));
@@ -146,9 +146,11 @@ class SegmentStore final : public Store {
     return aggregator_.get_retained_bytes(container);
   }
   ContainerUsage get_container_usage(ContainerId container) const override {
-    const auto estimator = checkpoints_.find(container);
+    const auto found = checkpoints_.find(container);
+    const CheckpointEstimator estimator =
+        found != checkpoints_.end() ? found->second : CheckpointEstimator();
     const SegmentBytes bytes = table_.get_segment_bytes(container);
-    return {estimator != checkpoints_.end() ? estimator->second.get_checkpoint_bytes() : 0,
+    return {estimator.get_checkpoint_bytes(), estimator.get_max_checkpoint_bytes(),
             aggregator_.get_index_bytes(container), bytes.stored_bytes, bytes.logical_bytes};
   }
   StoreUsage get_usage() const override {
@@ -179,16 +181,18 @@ class SegmentStore final : public Store {
   }
 
   void restore_checkpoint_estimates() {
-    std::map<std::tuple<ContainerId, EpochNumber, uint64_t /*segment id*/>, uint64_t> sizes;
+    std::map<std::tuple<ContainerId, EpochNumber, uint64_t /*segment id*/>, const Segment*>
+        segments;
     for (const auto& [id, replica] : table_.get_replicas()) {
       for (const auto& segment : replica.segments) {
-        sizes[{id.container, segment->info.batch_epoch(), segment->info.id()}] =
-            segment->get_size();
+        segments[{id.container, segment->info.batch_epoch(), segment->info.id()}] = segment.get();
       }
     }
-    for (const auto& [key, size] : sizes) {
+    for (const auto& [key, segment] : segments) {
       const auto& [container, epoch, segment_id] = key;
-      if (epoch != 0) checkpoints_[container].add_bytes(epoch, size, context_.runtime.get_time());
+      if (epoch == 0) continue;
+      checkpoints_[container].add_segment(epoch, segment->get_size(), segment->info.saved_bytes(),
+                                          context_.runtime.get_time());
     }
   }
 

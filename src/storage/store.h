@@ -63,6 +63,7 @@ struct StoreUsage {
 
 struct ContainerUsage {
   uint64_t checkpoint_bytes = 0;  // See CheckpointEstimator.
+  uint64_t max_checkpoint_bytes = 0;
   uint64_t index_bytes = 0;    // Live bytes beyond get_retained_bytes(), as aggregation last found.
   uint64_t stored_bytes = 0;   // Of the installed segments.
   uint64_t logical_bytes = 0;  // The same without compression.

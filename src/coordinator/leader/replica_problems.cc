@@ -45,12 +45,18 @@ std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
   AffectedReplicas lost;
   AffectedReplicas unreachable;
   AffectedReplicas damaged;
+  AffectedReplicas failed;
+  std::string repair_error;
   const auto is_up = [&](uint32_t server) {
     return server >= monitor.get_server_count() || monitor.is_up(server);
   };
   for (uint32_t server = 0; server < monitor.get_server_count(); ++server) {
     for (const auto& replica : monitor.list_impaired_replicas(server, container.get_id())) {
-      if (!replica.has_missing_epochs()) {
+      if (!replica.repair_error().empty()) {
+        failed.groups.insert(replica.group());
+        failed.servers.insert(server);
+        repair_error = fmt::format("server {}: {}", server, replica.repair_error());
+      } else if (!replica.has_missing_epochs()) {
         damaged.groups.insert(replica.group());
         damaged.servers.insert(server);
       } else if (replica.awaited_servers().empty()) {
@@ -80,6 +86,14 @@ std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
                     format_ids(unreachable.servers)),
         "bring one of these servers back with its disk; only if their disks are destroyed, retire "
         "them with `epochstore node remove`"));
+  }
+  if (!failed.groups.empty()) {
+    problems.push_back(make_problem(
+        "repair_failed",
+        fmt::format("container {}: servers {} fail to repair groups {}; {}", name,
+                    format_ids(failed.servers), format_ids(failed.groups), repair_error),
+        "for no_space, free space on that server; for another error that persists, keep the drive "
+        "that it names and start its server on an empty one, so that the other copies are used"));
   }
   if (!damaged.groups.empty()) {
     problems.push_back(make_problem(

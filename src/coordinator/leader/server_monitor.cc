@@ -122,7 +122,7 @@ void ServerMonitor::record_container(
   progress.impaired_replicas.clear();
   for (const auto& group : report.groups()) {
     if (group.group() >= context_.get_membership().get_group_count()) continue;
-    if (group.is_damaged() || group.has_missing_epochs())
+    if (group.is_damaged() || group.has_missing_epochs() || !group.repair_error().empty())
       progress.impaired_replicas.push_back(group);
     const Replica* previous = find_or_null(previous_replicas, group.group());
     if (!previous && group.durable_through() == 0) continue;

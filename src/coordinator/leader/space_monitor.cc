@@ -33,10 +33,11 @@ void SpaceMonitor::record_report(uint32_t server, const wire::ServerReport& repo
   }
   for (const wire::ContainerReport& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;
-    ContainerSpace& entry =
-        space.containers[container.container()] = {.checkpoint_bytes = container.checkpoint_bytes(),
-                                                   .stored_bytes = container.stored_bytes(),
-                                                   .logical_bytes = container.logical_bytes()};
+    ContainerSpace& entry = space.containers[container.container()] = {
+        .checkpoint_bytes = container.checkpoint_bytes(),
+        .max_checkpoint_bytes = container.max_checkpoint_bytes(),
+        .stored_bytes = container.stored_bytes(),
+        .logical_bytes = container.logical_bytes()};
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes[epoch.epoch()] = epoch.byte_count();
     }
@@ -106,17 +107,15 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
     const double checkpoint_bytes =
         has_next_checkpoint ? static_cast<double>(space->checkpoint_bytes) : 0;
     Forecast& forecast = forecasts_[server];
-    // The next checkpoint may not compress.
-    const double compression_ratio =
-        space->stored_bytes == 0
-            ? 1
-            : static_cast<double>(space->logical_bytes) / static_cast<double>(space->stored_bytes);
-    const double uncompressed_bytes = compression_ratio * checkpoint_bytes;
+    const double next_bytes =
+        has_next_checkpoint ? static_cast<double>(space->max_checkpoint_bytes) : 0;
+    const double retained_bytes =
+        kSpaceAmplification * estimate_stored_bytes(*space, retained_epochs);
+    forecast.retained_bytes += retained_bytes;
     forecast.unheld_bytes +=
-        uncompressed_bytes + kSpaceAmplification * estimate_stored_bytes(*space, newest_epochs);
+        next_bytes + kSpaceAmplification * estimate_stored_bytes(*space, newest_epochs);
     forecast.required_bytes +=
-        uncompressed_bytes + kSpaceAmplification * (estimate_stored_bytes(*space, retained_epochs) +
-                                                    held_count * checkpoint_bytes);
+        next_bytes + retained_bytes + kSpaceAmplification * held_count * checkpoint_bytes;
     forecast.unfilled_bytes += kSpaceAmplification * unfilled_count * checkpoint_bytes;
   }
 }
@@ -208,7 +207,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
 }
 
 // Groups differ little in size, so each further one counts with the mean.
-std::vector<int> SpaceMonitor::list_max_group_counts() const {
+std::vector<int> SpaceMonitor::list_max_group_counts(double Forecast::* demand) const {
   const std::vector<Forecast>& forecasts = get_forecasts();
   std::vector<double> replica_counts(forecasts.size());
   for (const wire::GroupEntry& group : context_.get_membership().get_map().groups()) {
@@ -220,14 +219,14 @@ std::vector<int> SpaceMonitor::list_max_group_counts() const {
   double total_count = 0;
   for (size_t server = 0; server < forecasts.size(); ++server) {
     if (forecasts[server].capacity_bytes == 0) continue;
-    total_bytes += forecasts[server].required_bytes;
+    total_bytes += forecasts[server].*demand;
     total_count += replica_counts[server];
   }
   const double replica_bytes = total_bytes / std::max(total_count, 1.0);
   std::vector<int> counts;
   for (size_t server = 0; server < forecasts.size(); ++server) {
     const Forecast& forecast = forecasts[server];
-    const double free_bytes = forecast.capacity_bytes - forecast.required_bytes;
+    const double free_bytes = forecast.capacity_bytes - forecast.*demand;
     counts.push_back(
         clamp_count(forecast.capacity_bytes == 0
                         ? kUnlimitedCount

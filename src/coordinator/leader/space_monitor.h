@@ -16,6 +16,7 @@ class SpaceMonitor {
  public:
   struct Forecast {
     double capacity_bytes = 0;  // 0 if the server is down, leaving or has not reported.
+    double retained_bytes = 0;  // Of the committed epochs alone.
     // The retained epochs, the successors of held ones that retain_count would have freed, and the
     // next checkpoint.
     double required_bytes = 0;
@@ -40,13 +41,14 @@ class SpaceMonitor {
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
   // Empty also if `request` cannot retain a further epoch.
   std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
-  // For each server, the number of groups with which it still has room for the next checkpoint.
-  std::vector<int> list_max_group_counts() const;
+  // For each server, the number of groups with which the `demand` of its forecast still fits.
+  std::vector<int> list_max_group_counts(double Forecast::* demand) const;
 
  private:
   struct ContainerSpace {
     std::map<EpochNumber, uint64_t> retained_bytes;
     uint64_t checkpoint_bytes = 0;
+    uint64_t max_checkpoint_bytes = 0;
     uint64_t stored_bytes = 0;
     uint64_t logical_bytes = 0;
   };

@@ -98,9 +98,9 @@ TEST_F(SpaceMonitorTest, HeldEpochsLeaveRoomForARebuild) {
   EXPECT_EQ(get_cluster_status().servers(0).group_count(), 0);
 }
 
-TEST_F(SpaceMonitorTest, RebuildLeavesRoomForTheNextCheckpoint) {
+TEST_F(SpaceMonitorTest, DrainLeavesRoomForTheNextCheckpoint) {
   start_with_capacity(4, 3.8);
-  servers_[0]->stop_process();
+  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
   simulation_.run_for(2 * cluster_.settings.rebuild_delay);
   // A group needs 3,200 bytes, so each server takes two more.
   EXPECT_EQ(get_cluster_status().servers(0).group_count(), 6);
@@ -108,6 +108,37 @@ TEST_F(SpaceMonitorTest, RebuildLeavesRoomForTheNextCheckpoint) {
   commit_next_epoch();
   expect_success(parse_text("update_container <container: 1 settings <retain_count: 1>>"));
   wait_until_settled();
+  EXPECT_EQ(describe_problems(), "");
+}
+
+TEST_F(SpaceMonitorTest, RebuildTakesTheRoomOfTheNextCheckpoint) {
+  start_with_capacity(4, 3.8);
+  servers_[0]->stop_process();
+  wait_until_settled();
+  EXPECT_EQ(get_cluster_status().servers(0).group_count(), 0);
+  EXPECT_THAT(describe_problems(), HasSubstr("3 servers have no room for the next checkpoint"));
+}
+
+TEST_F(SpaceMonitorTest, RebuildWaitsWhileTheRetainedEpochsDoNotFit) {
+  start_with_capacity(4, 2.6);
+  servers_[0]->stop_process();
+  simulation_.run_for(2 * cluster_.settings.rebuild_delay);
+  // A group retains 2,200 bytes, so each server takes two more.
+  EXPECT_EQ(get_cluster_status().servers(0).group_count(), 6);
+  EXPECT_THAT(describe_problems(), HasSubstr("6 groups wait for a new replica"));
+  expect_success(parse_text("update_container <container: 1 settings <retain_count: 1>>"));
+  wait_until_settled();
+  EXPECT_EQ(get_cluster_status().servers(0).group_count(), 0);
+}
+
+TEST_F(SpaceMonitorTest, FailedRepairIsAProblemWithItsCause) {
+  start_with_capacity(3, 7);
+  servers_[1]->repair_error = "no_space: the disk is full";
+  simulation_.run_for(1s);
+  EXPECT_THAT(describe_problems(), AllOf(HasSubstr("repair_failed"), HasSubstr("free space"),
+                                         HasSubstr("server 1: no_space: the disk is full")));
+  servers_[1]->repair_error.clear();
+  simulation_.run_for(1s);
   EXPECT_EQ(describe_problems(), "");
 }
 

@@ -65,15 +65,15 @@ void add_blocked_rebuild(const LeaderContext& context, const SpaceMonitor& space
       std::ranges::any_of(context.get_membership().get_map().groups(), has_learner)) {
     return;
   }
-  const std::vector<int> max_counts = space.list_max_group_counts();
+  const std::vector<int> max_counts =
+      space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
   int full_count = 0;
   for (int id = 0; id < status.servers_size(); ++id) {
     full_count += static_cast<int>(status.servers(id).group_count()) >= max_counts[id];
   }
   if (full_count == 0) return;
   add_problem(status, "rebuild_no_space",
-              fmt::format("{} groups wait for a new replica, which would leave {} servers no room "
-                          "for the next checkpoint",
+              fmt::format("{} groups wait for a new replica, for which {} servers have no room",
                           status.moving_group_count(), full_count));
 }
 

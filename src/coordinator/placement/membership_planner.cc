@@ -45,7 +45,9 @@ class Planner {
     if (unsettled_groups.empty() && !may_rebalance) return std::move(plan_);
 
     ServerLoads loads(membership_.get_map());
-    loads.set_load_limits(monitor_.get_space().list_max_group_counts());
+    const SpaceMonitor& space = monitor_.get_space();
+    forecast_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
+    retained_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::retained_bytes);
     for (const uint32_t group : settled_groups) {
       for (const auto& member : membership_.get_group(group).members()) {
         loads.add_load(member.server(), 1);
@@ -228,8 +230,8 @@ class Planner {
     for (const wire::Member& member : entry.members()) {
       if (!servers_[member.server()].is_down) peers.push_back(member.server());
     }
-    const bool has_one_live_member = peers.size() == 1;
-    const bool blocks_commit = has_one_live_member && can_unblock_commits_;
+    const size_t live_count = peers.size();
+    const bool blocks_commit = live_count == 1 && can_unblock_commits_;
     if (blocks_commit && urgent_learner_count_ >= kUrgentLearnersPerServer * servers_.size()) {
       return false;
     }
@@ -238,9 +240,14 @@ class Planner {
       peers.clear();
       for (const wire::Member* member : kept) peers.push_back(member->server());
     }
-    // A group with one live member stops all checkpoints, so it takes any space.
-    const auto server = loads.choose_server(entry, peers, std::numeric_limits<int>::max(),
-                                            /*may_exceed_limit=*/has_one_live_member);
+    const auto choose_server = [&](std::span<const int> limits) {
+      return loads.choose_server(entry, peers, std::numeric_limits<int>::max(), limits);
+    };
+    // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
+    // one live member stops all checkpoints, so it takes any space.
+    auto server = choose_server(forecast_limits_);
+    if (!server && live_count < kReplicaCount) server = choose_server(retained_limits_);
+    if (!server && live_count == 1) server = choose_server({});
     if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
     urgent_learner_count_ += blocks_commit;
@@ -300,7 +307,7 @@ class Planner {
     if (loads.is_balanced()) return;
     const auto lagging_members = monitor_.find_lagging_members();
     std::erase_if(groups, [&](uint32_t group) { return lagging_members[group].any(); });
-    for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups))) {
+    for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups), forecast_limits_)) {
       if (!can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
@@ -317,6 +324,8 @@ class Planner {
   const Membership& membership_;
   std::vector<Server> servers_;
   const std::vector<uint32_t> domains_ = number_domains(membership_.get_map());
+  std::vector<int> forecast_limits_;  // Group counts that leave room for the next checkpoint.
+  std::vector<int> retained_limits_;  // Group counts at which the retained epochs fit.
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
   bool can_unblock_commits_ = false;  // By a learner in each group that has one live member.

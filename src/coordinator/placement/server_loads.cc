@@ -40,10 +40,10 @@ void ServerLoads::add_load(uint32_t server, int amount) {
 
 std::optional<uint32_t> ServerLoads::choose_server(const wire::GroupEntry& group,
                                                    std::span<const uint32_t> peers, int max_load,
-                                                   bool may_exceed_limit) const {
+                                                   std::span<const int> limits) const {
   for (const auto& [load, hash, server] : candidates_) {
     if (load > max_load) break;
-    if (!may_exceed_limit && !limits_.empty() && load >= limits_[server]) continue;
+    if (!limits.empty() && load >= limits[server]) continue;
     const auto get_domain = [this](uint32_t peer) { return domains_[peer]; };
     if (std::ranges::find(peers, domains_[server], get_domain) == peers.end() &&
         !find_member(group, server)) {
@@ -58,14 +58,15 @@ bool ServerLoads::is_balanced() const {
          std::get<0>(*candidates_.rbegin()) - std::get<0>(*candidates_.begin()) <= 1;
 }
 
-std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<uint32_t> groups) {
+std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<uint32_t> groups,
+                                                       std::span<const int> limits) {
   std::vector<Move> moves;
   if (is_balanced()) return moves;
   // The most loaded servers give first, so that no replica moves twice.
   for (int load = std::get<0>(*candidates_.rbegin()); load >= std::get<0>(*candidates_.begin()) + 2;
        --load) {
     std::erase_if(groups, [&](uint32_t group) {
-      const std::optional<Move> move = plan_move(group, load);
+      const std::optional<Move> move = plan_move(group, load, limits);
       if (move) moves.push_back(*move);
       return move.has_value();
     });
@@ -73,7 +74,8 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<uint32_t> gro
   return moves;
 }
 
-std::optional<ServerLoads::Move> ServerLoads::plan_move(uint32_t id, int min_source_load) {
+std::optional<ServerLoads::Move> ServerLoads::plan_move(uint32_t id, int min_source_load,
+                                                        std::span<const int> limits) {
   const wire::GroupEntry& group = map_.groups(id);
   for (const wire::Member& member : group.members()) {
     const uint32_t source = member.server();
@@ -83,7 +85,7 @@ std::optional<ServerLoads::Move> ServerLoads::plan_move(uint32_t id, int min_sou
     for (const wire::Member& peer : group.members()) {
       if (peer.server() != source) peers.push_back(peer.server());
     }
-    if (const auto target = choose_server(group, peers, loads_[source] - 2)) {
+    if (const auto target = choose_server(group, peers, loads_[source] - 2, limits)) {
       add_load(source, -1);
       add_load(*target, 1);
       return Move{id, source, *target};

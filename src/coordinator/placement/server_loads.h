@@ -31,29 +31,26 @@ class ServerLoads {
 
   void add_candidate(uint32_t server);
   void add_load(uint32_t server, int amount);
-  // From now on, no server is chosen that has its entry of `limits`, or a higher load.
-  void set_load_limits(std::vector<int> limits) { limits_ = std::move(limits); }
   // Returns the least loaded candidate that is not in `group` and shares no failure domain with
-  // `peers`, if its load is at most `max_load`.
+  // `peers`, if its load is at most `max_load` and below its entry of `limits`, if there are any.
   std::optional<uint32_t> choose_server(const wire::GroupEntry& group,
                                         std::span<const uint32_t> peers, int max_load,
-                                        bool may_exceed_limit = false) const;
+                                        std::span<const int> limits = {}) const;
   // Whether the candidates' loads differ by one at most.
   bool is_balanced() const;
   // Plans at most one move in each of `groups`, each to a server whose load is lower by two or
   // more, and counts them.
-  std::vector<Move> plan_moves(std::vector<uint32_t> groups);
+  std::vector<Move> plan_moves(std::vector<uint32_t> groups, std::span<const int> limits = {});
 
  private:
   using Key = std::tuple<int /*load*/, uint64_t /*hash*/, uint32_t /*server*/>;
 
   Key get_key(uint32_t server) const;
-  std::optional<Move> plan_move(uint32_t group, int min_source_load);
+  std::optional<Move> plan_move(uint32_t group, int min_source_load, std::span<const int> limits);
 
   const wire::ClusterMap& map_;
   std::vector<uint32_t> domains_;
   std::vector<int> loads_;
-  std::vector<int> limits_;
   std::set<Key> candidates_;
 };
 

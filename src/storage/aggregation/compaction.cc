@@ -11,22 +11,6 @@ namespace {
 // A live run's memory: in its version, in the output's region, and as a copy in the assembler.
 constexpr size_t kRunCost = 32;
 
-// Servers know neither an array's element type nor whether its compression is off. So a merged
-// record is compressed if one of its inputs was, and with that input's layout.
-std::optional<ElementLayout> find_layout(std::span<const VisiblePart> parts, const RunList& runs) {
-  for (const VisiblePart& part : parts) {
-    if (part.entry->block_table.empty()) continue;
-    ElementLayout layout = part.entry->get_blocks().get_layout();
-    layout.row_bytes = runs.front().length;
-    if (part.entry_runs.size() > 1) {
-      const uint32_t chunk_row_bytes = part.entry_runs[1].offset - part.entry_runs[0].offset;
-      layout.row_bytes = std::min(layout.row_bytes, chunk_row_bytes);
-    }
-    return layout;
-  }
-  return std::nullopt;
-}
-
 struct AssembledRecord {
   Record* record = nullptr;
   size_t byte_count = 0;

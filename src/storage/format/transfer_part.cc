@@ -67,7 +67,14 @@ Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, Gro
   return records;
 }
 
-void TransferPartBuilder::add_record(std::string_view sort_key, const Record& record) {
+void TransferPartBuilder::add_record(std::string_view sort_key, Record record,
+                                     const std::optional<ElementLayout>& layout) {
+  const auto compressed =
+      layout ? compress_payload(record.payload, *layout, heap_pool_) : std::nullopt;
+  if (compressed) {
+    record.payload = compressed->payload.view();
+    record.block_table = compressed->block_table;
+  }
   const size_t offset = records_.size();
   records_.resize(offset + get_max_encoded_bytes(sort_key, record));
   records_.resize(write_record(records_.data() + offset, sort_key, record) - records_.data());

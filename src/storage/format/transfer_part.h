@@ -24,13 +24,16 @@ Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, Gro
 // Builds a part from records whose memory does not outlive add_record().
 class TransferPartBuilder {
  public:
-  void add_record(std::string_view sort_key, const Record& record);
+  // With a `layout`, compresses the payload of `record`, which must not be compressed yet.
+  void add_record(std::string_view sort_key, Record record,
+                  const std::optional<ElementLayout>& layout = std::nullopt);
   size_t get_size() const { return records_.size(); }
   // Leaves the builder empty. The part is not empty even if it has no record.
   Buffer take_part();
 
  private:
   std::string records_;
+  BufferPool heap_pool_{0};
 };
 
 }  // namespace epochstore::storage

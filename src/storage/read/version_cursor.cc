@@ -84,6 +84,10 @@ Task<Status> VersionCursor::load_next_block(Source& source) {
   }
   const IndexDirectory& directory = *source.directory;
   const int block_index = source.next_block_index++;
+  // The later blocks have no key in the range, so damage in them must not fail this cursor.
+  if (!is_in_range(directory.get_block(block_index).last_key)) {
+    source.next_block_index = directory.get_block_count();
+  }
   if (range_.skipped_blocks != nullptr &&
       range_.skipped_blocks->contains({source.segment->info.id(), block_index})) {
     co_return Status();

@@ -220,6 +220,20 @@ RunList unite_written_runs(std::span<const VisiblePart> parts) {
   return runs;
 }
 
+std::optional<ElementLayout> find_layout(std::span<const VisiblePart> parts, const RunList& runs) {
+  for (const VisiblePart& part : parts) {
+    if (part.entry->block_table.empty()) continue;
+    ElementLayout layout = part.entry->get_blocks().get_layout();
+    layout.row_bytes = runs.front().length;
+    if (part.entry_runs.size() > 1) {
+      const uint32_t chunk_row_bytes = part.entry_runs[1].offset - part.entry_runs[0].offset;
+      layout.row_bytes = std::min(layout.row_bytes, chunk_row_bytes);
+    }
+    return layout;
+  }
+  return std::nullopt;
+}
+
 void track_object(const KeyVersions& versions, ObjectRangeTombstones& object_versions) {
   if (versions.get_key().empty()) {
     object_versions = ObjectRangeTombstones(versions);

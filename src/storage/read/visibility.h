@@ -92,6 +92,10 @@ RunList get_enclosing_runs(std::span<const Entry> versions);
 
 // The runs that the kWrite `parts` supply.
 RunList unite_written_runs(std::span<const VisiblePart> parts);
+// The layout with which to compress the `runs` that are assembled from `parts`. Servers know
+// neither an array's element type nor whether its compression is off, so it is that of a compressed
+// part.
+std::optional<ElementLayout> find_layout(std::span<const VisiblePart> parts, const RunList& runs);
 // Keeps `object_versions` current while a scan passes `versions` in sort key order.
 void track_object(const KeyVersions& versions, ObjectRangeTombstones& object_versions);
 

@@ -214,7 +214,8 @@ class SalvageExport final : public Export {
   }
 
   // `record.order.epoch` is the written epoch, or 0 for a chunk update that is not tentative.
-  void add_record(Record record, EpochRange epochs, SalvageTag tag = SalvageTag::kChange) {
+  void add_record(Record record, EpochRange epochs, SalvageTag tag = SalvageTag::kChange,
+                  const std::optional<ElementLayout>& layout = std::nullopt) {
     const EpochNumber written_epoch = record.order.epoch;
     record.order = make_salvage_order(epochs.last, tag, written_epoch);
     if (record.kind == RecordKind::kEraseKey ||
@@ -222,7 +223,7 @@ class SalvageExport final : public Export {
          written_epoch <= find_last_unknown_epoch(epochs))) {
       record.order.rank |= kTentativeFlag;
     }
-    part_.add_record(versions_.sort_key, record);
+    part_.add_record(versions_.sort_key, record, layout);
   }
 
   // They are passed on, since they also apply to keys that only other copies know.
@@ -270,8 +271,10 @@ class SalvageExport final : public Export {
     const Result<BufferList> payloads = co_await source_.watch_for_damage(
         read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup));
     if (payloads.is_ok()) {
-      add_record({.kind = entry->kind, .order = order, .payload = payloads->front().view()},
-                 epochs);
+      const BlockTable blocks = entry->get_blocks();
+      add_record({.kind = entry->kind, .order = order, .payload = payloads->front().view()}, epochs,
+                 SalvageTag::kChange,
+                 blocks.is_compressed() ? std::optional(blocks.get_layout()) : std::nullopt);
     } else {
       add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
       co_await add_value_parts({entry, 0, entry->get_decoded_bytes()}, epochs);
@@ -324,7 +327,7 @@ class SalvageExport final : public Export {
                 .order = {get_tentative_epoch(parts.front(), epochs)},
                 .region = encode_region(runs),
                 .payload = data.view()},
-               epochs);
+               epochs, SalvageTag::kChange, find_layout(parts, runs));
     co_return true;
   }
 

@@ -222,7 +222,31 @@ void SalvageMerger::add_record(const Record& record, EpochNumber epoch, uint64_t
   part_.add_record(sort_key_, {.kind = record.kind,
                                .order = {epoch, 0, sequence},
                                .region = record.region,
-                               .payload = record.payload});
+                               .payload = record.payload,
+                               .block_table = record.block_table});
+}
+
+// Adds the `runs` of a chunk update that has `record_runs`. What was compressed stays so, or the
+// salvaged replica could need many times the space of the damaged one.
+void SalvageMerger::add_chunk_part(const Record& record, const RunList& record_runs,
+                                   const RunList& runs, uint64_t sequence) {
+  if (runs == record_runs) return add_record(record, epoch_, sequence);
+  std::string_view payload = record.payload;
+  std::optional<ElementLayout> layout;
+  Buffer decoded;
+  if (!record.block_table.empty()) {
+    BufferPool heap_pool(0);
+    decoded = decode_payload(record.block_table, payload, heap_pool).value();
+    layout = BlockTable(record.block_table, payload.size()).get_layout();
+    payload = decoded.view();
+  }
+  const std::string data = payload.empty() ? "" : select_runs(record_runs, payload, runs);
+  part_.add_record(sort_key_,
+                   {.kind = record.kind,
+                    .order = {epoch_, 0, sequence},
+                    .region = encode_region(runs),
+                    .payload = data},
+                   layout);
 }
 
 void SalvageMerger::add_lost_keys(const std::string& object) {
@@ -454,10 +478,7 @@ void SalvageMerger::merge_chunk() {
     const RunList runs = intersect_runs(intersect_runs(record_runs, visible_runs), unclaimed_runs);
     if (runs.empty()) return;
     unclaimed_runs = subtract_runs(unclaimed_runs, runs);
-    const std::string data =
-        record.payload.empty() ? "" : select_runs(record_runs, record.payload, runs);
-    add_record({.kind = record.kind, .region = encode_region(runs), .payload = data}, epoch_,
-               sequence++);
+    add_chunk_part(record, record_runs, runs, sequence++);
   };
   // Data goes before the losses that were accepted earlier, and those before new ones.
   for (const RecordKind kind : {RecordKind::kWrite, RecordKind::kPunch, RecordKind::kLostRegion}) {

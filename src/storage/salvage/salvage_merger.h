@@ -74,6 +74,8 @@ class SalvageMerger {
   // Moves to the lowest sort key and epoch of any source. Returns false at the end.
   Task<Result<bool>> read_change();
   void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
+  void add_chunk_part(const Record& record, const RunList& record_runs, const RunList& runs,
+                      uint64_t sequence);
   void add_lost_keys(const std::string& object);
   void finish_known_name(std::string_view next_sort_key, EpochNumber next_epoch);
   void record_lost_key(const RunList& runs);

@@ -11,7 +11,8 @@
 // each requested epoch, the visible change since the requested epoch before it.
 //
 // The stream consists of transfer parts. Its gaps come first, then its changes by ascending sort
-// key and requested epoch. A record's order key is that of make_salvage_order().
+// key and requested epoch. A record's order key is that of make_salvage_order(). A
+// change is compressed if its stored records were.
 //
 // A record is tentative if its copy has a gap in a later epoch up to the requested one, where an
 // unknown record may hide it. The merger decides that with the records of the other copies.

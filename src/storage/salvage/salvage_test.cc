@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <ranges>
 
 #include "protocol/data/placement.h"
 #include "storage/salvage/salvage_merger.h"
@@ -20,11 +21,11 @@ constexpr uint32_t kChunkBytes = 4 * kPieceBytes;
 // Three replicas of one group, and the coordinator's knowledge of it.
 class Group {
  public:
-  explicit Group(uint64_t seed) : simulation(seed) {
+  explicit Group(uint64_t seed, std::optional<uint64_t> segment_bytes = {}) : simulation(seed) {
     for (const char* name : {"first", "second", "third"}) {
-      stores.emplace_back(
-          simulation, name,
-          TestOptions{.segment_bytes = random.pick_value<uint64_t>({16 << 10, 8 << 20})});
+      stores.emplace_back(simulation, name,
+                          TestOptions{.segment_bytes = segment_bytes.value_or(
+                                          random.pick_value<uint64_t>({16 << 10, 8 << 20}))});
     }
   }
 
@@ -57,18 +58,24 @@ class Group {
     }
   }
 
-  // Truncates the segments with the batches of `batch_epoch` to 0 bytes.
-  void truncate_segments(size_t store_index, EpochNumber batch_epoch) {
+  void edit_segments(size_t store_index,
+                     absl::FunctionRef<void(const disk::SegmentInfo&, std::string&)> edit) {
     TestStore& store = stores[store_index];
     store.wait_until_idle();
     store.crash_node();
     simulation::DiskImage image = store.get_disk().capture_image();
     for (auto& [name, contents] : image) {
-      const auto info = parse_segment_name(name);
-      if (info && info->batch_epoch() == batch_epoch) contents.clear();
+      if (const auto info = parse_segment_name(name)) edit(*info, contents);
     }
     store.get_disk().restore_image(image);
     store.restart_node();
+  }
+
+  // Truncates the segments with the batches of `batch_epoch` to 0 bytes.
+  void truncate_segments(size_t store_index, EpochNumber batch_epoch) {
+    edit_segments(store_index, [&](const disk::SegmentInfo& info, std::string& contents) {
+      if (info.batch_epoch() == batch_epoch) contents.clear();
+    });
   }
 
   // Skips the segments whose `batch_epoch` is in `intact_epochs`.
@@ -175,6 +182,76 @@ TEST(SalvageTest, CombinesTheIntactPiecesOfOneValue) {
   EXPECT_TRUE(
       group.simulation.run_task(view->get_value(kPutObject, "key"))->value_or(Buffer()).view() ==
       data);
+}
+
+// Commits small values to `kReplica` and to the groups before and after it, in one segment. The
+// index has several blocks per group, and the blocks at the boundaries belong to two groups.
+void commit_to_adjacent_groups(Group& group) {
+  ++group.epoch;
+  group.retained_epochs = {1};
+  std::map<ReplicaId, Batch> batches;
+  for (const uint32_t index : {0, 1, 2}) {
+    std::vector<OwnedRecord> records(600);
+    for (OwnedRecord& record : records) {
+      record = {RecordKind::kPut, kPutObject, generate_bytes(group.random, 40), {}, "value"};
+    }
+    const ReplicaId replica{kContainer, GroupId(index)};
+    batches.emplace(replica, make_batch({kContainer, 1, replica.group, {0, 1, 0}}, records));
+    if (replica != kReplica) continue;
+    for (const OwnedRecord& record : records) group.model.add_record(record);
+  }
+  group.set_digest(compute_digest({batches.at(kReplica)}));
+  for (const TestStore& store : group.stores) {
+    for (const auto& [replica, batch] : batches) ASSERT_TRUE(store->append_batch(batch).is_ok());
+    ASSERT_TRUE(group.simulation.run_task(store->flush_epoch(kContainer, 1)).is_ok());
+    for (const auto& [replica, batch] : batches) {
+      ASSERT_TRUE(store->install_epoch(replica, 1, compute_digest({batch})));
+    }
+  }
+}
+
+TEST(SalvageTest, SkipsEveryRangeOfDamagedIndexBlocksInASharedSegment) {
+  constexpr size_t kStepBytes = 12 << 10;  // Less than an index block.
+  constexpr size_t kStepCount = 8;         // They cover the index.
+  for (size_t first = 0; first < kStepCount && !HasFailure(); ++first) {
+    for (const size_t count : {1, 2, 4}) {
+      SCOPED_TRACE(fmt::format("{} steps from step {} before the end", count, first));
+      Group group(first, /*segment_bytes=*/8 << 20);
+      commit_to_adjacent_groups(group);
+      group.edit_segments(0, [&](const disk::SegmentInfo& /*info*/, std::string& contents) {
+        const size_t end = contents.find_last_not_of('\0') - 1024 - first * kStepBytes;
+        const size_t byte_count = std::min(end, count * kStepBytes);
+        std::fill_n(&contents.at(end - byte_count), byte_count, '\0');
+      });
+      ASSERT_TRUE(group.salvage_stores().extents.empty());
+      const auto page = group.simulation.run_task(
+          group.stores[0]
+              ->open_view(kReplica, 1)
+              ->list_keys({.object = kPutObject, .limit = 1000, .max_bytes = 1 << 20}));
+      EXPECT_TRUE(std::ranges::equal(page->entries,
+                                     group.model.list_values(kPutObject, 1) | std::views::keys, {},
+                                     &KeyValuePair::key));
+    }
+  }
+}
+
+TEST(SalvageTest, CompressedDataStaysCompressed) {
+  Group group(1);
+  constexpr uint32_t kByteCount = 1 << 20;
+  const std::string marker = generate_bytes(group.random, kPieceBytes);
+  OwnedRecord write = make_write(0, marker + std::string(kByteCount, 'a'));
+  OwnedRecord put{RecordKind::kPut, kPutObject, "key", {}, std::string(kByteCount, 'b')};
+  write.layout = put.layout = ElementLayout{};
+  group.commit_records({write, put});
+  // Only a part of the second store's record is then needed.
+  group.stores[0].flip_bit_in(marker.substr(0, 16));
+  ASSERT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, kPieceBytes + kByteCount}) == write.payload);
+  const auto view = group.stores[2]->open_view(kReplica, 1);
+  EXPECT_TRUE(
+      group.simulation.run_task(view->get_value(kPutObject, "key"))->value_or(Buffer()).view() ==
+      put.payload);
+  EXPECT_LT(group.stores[0]->get_container_usage(kContainer).stored_bytes, kByteCount / 10);
 }
 
 TEST(SalvageTest, LostPieceIsAnErrorUntilItIsOverwritten) {

@@ -90,14 +90,27 @@ TEST(CheckpointEstimatorTest, IgnoresOneImportAndSmallEpochsAndForgetsOldSizes) 
   EpochNumber epoch = 0;
   Time now;
   for (const uint64_t byte_count : {9000, 100, 1, 1, 100, 1, 1}) {
-    estimator.add_bytes(++epoch, byte_count, now += 1min);
+    estimator.add_segment(++epoch, byte_count, 0, now += 1min);
   }
   EXPECT_EQ(estimator.get_checkpoint_bytes(), 100);
   for (int hour = 1; hour <= 50; ++hour) {
-    estimator.add_bytes(++epoch, 10, now += 1h);
+    estimator.add_segment(++epoch, 10, 0, now += 1h);
     if (hour == 30) EXPECT_EQ(estimator.get_checkpoint_bytes(), 100);
   }
   EXPECT_EQ(estimator.get_checkpoint_bytes(), 10);
+}
+
+TEST(CheckpointEstimatorTest, ReservesTheDecodedSizeOfFieldsButNotOfConstants) {
+  const auto estimate_max_bytes = [](std::vector<std::pair<uint64_t, uint64_t>> epochs) {
+    CheckpointEstimator estimator;
+    for (EpochNumber epoch = 0; const auto& [stored_bytes, saved_bytes] : epochs) {
+      estimator.add_segment(++epoch, stored_bytes, saved_bytes, {});
+    }
+    return estimator.get_max_checkpoint_bytes();
+  };
+  EXPECT_EQ(estimate_max_bytes({{100, 110}, {100, 110}}), 210);
+  EXPECT_EQ(estimate_max_bytes({{50, 1'000'000}, {100, 0}, {100, 0}}), 100);
+  EXPECT_EQ(estimate_max_bytes({{100, 1'000'000}, {100, 1'000'000}}), 300);
 }
 
 }  // namespace

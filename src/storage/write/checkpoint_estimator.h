@@ -10,10 +10,9 @@
 
 namespace epochstore::storage {
 
-// Estimates what a container's next checkpoint will store on this server: the second largest epoch
-// of the last one to two days. Small epochs between checkpoints do not lower that, and a single
-// import does not raise it.
-class CheckpointEstimator {
+// Tracks the size of the second largest epoch of the last one to two days. Small epochs between
+// checkpoints do not lower that, and a single import does not raise it.
+class EpochSizeTracker {
  public:
   // Ignores epochs below the highest so far.
   void add_bytes(EpochNumber epoch, uint64_t byte_count, Time now) {
@@ -28,7 +27,7 @@ class CheckpointEstimator {
     if (epoch == epoch_) epoch_bytes_ += byte_count;
   }
 
-  uint64_t get_checkpoint_bytes() const {
+  uint64_t get_second_largest_bytes() const {
     LargestEpochs largest = current_;
     largest.add_epoch(epoch_bytes_);
     return std::max(largest.second_bytes, previous_bytes_);
@@ -52,6 +51,29 @@ class CheckpointEstimator {
   LargestEpochs current_;  // Without `epoch_`.
   uint64_t previous_bytes_ = 0;
   Time period_start_time_;
+};
+
+// Estimates what a container's next checkpoint will store on this server.
+class CheckpointEstimator {
+ public:
+  // `saved_bytes` is the decoded size of the segment's payloads minus their stored size.
+  void add_segment(EpochNumber epoch, uint64_t stored_bytes, uint64_t saved_bytes, Time now) {
+    stored_.add_bytes(epoch, stored_bytes, now);
+    expanded_.add_bytes(epoch,
+                        std::min(stored_bytes + saved_bytes, kMaxGrowthFactor * stored_bytes), now);
+  }
+
+  uint64_t get_checkpoint_bytes() const { return stored_.get_second_largest_bytes(); }
+  // The size if its data becomes less compressible.
+  uint64_t get_max_checkpoint_bytes() const { return expanded_.get_second_largest_bytes(); }
+
+ private:
+  // Model fields compress by less than this. Masks and other constant arrays compress by orders of
+  // magnitude, and stay constant, so their decoded size predicts nothing.
+  static constexpr uint64_t kMaxGrowthFactor = 3;
+
+  EpochSizeTracker stored_;
+  EpochSizeTracker expanded_;
 };
 
 }  // namespace epochstore::storage
