@@ -13,6 +13,7 @@
 #include "agent/worker.h"
 #include "client/agent/agent_launcher.h"
 #include "client/agent/shared_memory.h"
+#include "common/system_calls.h"
 #include "runtime/process_limits.h"
 
 namespace epochstore::agent {
@@ -100,6 +101,8 @@ void accept_processes(HostState& host) {
 }  // namespace
 
 int run_agent(std::span<char*> arguments) {
+  // The agent outlives the process that started it, and must not keep that one's files open.
+  if (!close_descriptors_from(client::kAgentListenerDescriptor + 1) || ::chdir("/") != 0) return 1;
   const Result<std::unique_ptr<HostState>> host = load_host_state(arguments);
   if (!host.is_ok()) {
     fmt::print(stderr, "{}: {}\n", client::kAgentProgramName, host.status().message());

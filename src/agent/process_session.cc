@@ -1,11 +1,11 @@
 #include "agent/process_session.h"
 
 #include <sodium.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 
 #include "client/agent/local_socket.h"
+#include "common/system_calls.h"
 
 namespace epochstore::agent {
 namespace {
@@ -34,7 +34,7 @@ Status ProcessSession::open_channel(ScopedDescriptor socket, Callback<Status> on
                                               host_.counter_descriptor.get());
   RETURN_IF_ERROR(channel);
   channel_ = *std::move(channel);
-  pidfd_ = ScopedDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, *pid, 0)));
+  pidfd_ = open_pidfd(*pid);
   if (pidfd_.is_open()) runtime_.get_event_loop().set_handler(pidfd_.get(), EPOLLIN, *this);
   return {};
 }

@@ -58,8 +58,6 @@ Result<pid_t> spawn_process(const fs::path& path, char* const* arguments, int li
   for (int descriptor = 0; descriptor < kAgentListenerDescriptor; ++descriptor) {
     ::posix_spawn_file_actions_addopen(&actions, descriptor, "/dev/null", O_RDWR, 0);
   }
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, kAgentListenerDescriptor + 1);
-  ::posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   // In a session of its own, the agent gets no signal that is meant for one process's group.
   posix_spawnattr_t attributes;
