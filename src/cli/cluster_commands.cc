@@ -132,8 +132,7 @@ Status run_up(Session& session, const UpOptions& options) {
 Status run_down(Session& session, const NoOptions& /*options*/) {
   const auto cluster = session.open_local_cluster();
   RETURN_IF_ERROR(cluster);
-  const auto running_count = std::ranges::count_if(
-      (*cluster)->list_nodes(), [&](NodeId node) { return (*cluster)->get_pid(node).has_value(); });
+  const size_t running_count = (*cluster)->list_running_nodes().size();
   RETURN_IF_ERROR((*cluster)->stop());
   print_result({{"stopped_node_count", running_count}}, session.use_json(),
                fmt::format("stopped {} nodes", running_count));
@@ -162,7 +161,7 @@ Status run_init(Session& session, const InitOptions& options) {
        {"group_count", config.group_count}},
       session.use_json(),
       fmt::format("wrote {} with {} coordinators and {} servers; copy its directory to "
-                  "every host and run `epochstore cluster up --directory DIR` there",
+                  "every host, run `epochstore node format --all` there, and start the nodes",
                   config.path.native(), config.coordinators.size(), config.servers.size()));
   return {};
 }
@@ -200,13 +199,12 @@ Result<std::vector<NodeId>> plan_restart(LocalCluster& cluster) {
     return make_error(ErrorCode::kUnavailable, "a rolling restart needs a healthy cluster: {}",
                       summarize_problems(health));
   }
-  auto nodes = cluster.list_nodes();
-  for (const NodeId node : nodes) {
-    if (cluster.get_pid(node)) continue;
+  if (const auto node = cluster.find_externally_started_node()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "`cluster up` did not start {}: restart it through its service manager",
-                      get_node_name(node));
+                      get_node_name(*node));
   }
+  auto nodes = cluster.list_nodes();
   std::ranges::sort(nodes, {}, [leader = health.find_leader()](NodeId node) {
     return std::tuple(node == leader, node.role == Role::kCoordinator, node.index);
   });

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/process.h"
+#include "cluster/data_directories.h"
 
 namespace epochstore::cli {
 namespace {
@@ -56,10 +56,8 @@ Json describe_node(const Config& config, const ClusterHealth& health, const Node
     record["detail"] = node.status->detail();
   } else {
     // A paused process does not answer, but still holds its lock.
-    if (const auto pid = cluster::find_lock_holder(get_lock_file(config, node.id))) {
-      record["pid"] = *pid;
-    }
     if (node.id.index < get_node_configs(config, node.id.role).size()) {
+      if (const auto pid = cluster::find_node_pid(config, node.id)) record["pid"] = *pid;
       record["data_directory"] = get_node_config(config, node.id).data_directory.native();
     }
     record["detail"] = node.status.status().message();

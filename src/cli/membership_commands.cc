@@ -103,15 +103,20 @@ Status run_add(Session& session, const AddOptions& options) {
   }
   const auto node = (*cluster)->add_server(std::move(server));
   RETURN_IF_ERROR(node);
-  const bool is_local = std::ranges::count((*cluster)->list_nodes(), *node) != 0;
-  if (is_local && !options.wait.skip_wait) {
+  const bool is_started = (*cluster)->should_start_node(*node);
+  if (is_started) RETURN_IF_ERROR((*cluster)->start_node(*node));
+  if (is_started && !options.wait.skip_wait) {
     RETURN_IF_ERROR(wait_for_rebalance(**cluster, *node, options.wait));
   }
   const std::string& address = get_node_config((*cluster)->get_config(), *node).address;
-  print_result({{"id", node->index}, {"address", address}, {"is_started", is_local}},
-               session.use_json(),
-               fmt::format("added server {} at {}{}", node->index, address,
-                           is_local ? "" : "; copy the config to its host and start it there"));
+  std::string text = fmt::format("added server {} at {}", node->index, address);
+  if (!is_started) {
+    text += fmt::format(
+        "; copy the config to its host, run `epochstore node format {}` there, and start it",
+        get_node_name(*node));
+  }
+  print_result({{"id", node->index}, {"address", address}, {"is_started", is_started}},
+               session.use_json(), text);
   return {};
 }
 
@@ -144,13 +149,18 @@ Status run_remove(Session& session, const ServerOptions& options) {
   const auto cluster = session.open_local_cluster();
   RETURN_IF_ERROR(cluster);
   AdminClient& admin = (*cluster)->get_admin_client();
+  RETURN_IF_ERROR((*cluster)->check_config_is_writable());
+  const bool is_local = (*cluster)->has_local_address({cluster::Role::kServer, options.id});
   RETURN_IF_ERROR(drain_if_up(admin, options));
   RETURN_IF_ERROR(set_server_state(admin, options.id, wire::ServerEntry::REMOVED));
   // Until its groups are rebuilt, the server may hold a needed copy and must remain startable.
   RETURN_IF_ERROR(wait_for_server(admin, options.id, options.wait, "rebuilding", is_server_empty));
   RETURN_IF_ERROR((*cluster)->retire_server(options.id));
-  print_result({{"id", options.id}, {"state", "removed"}}, session.use_json(),
-               fmt::format("server {} is removed; its data directory can be deleted", options.id));
+  print_result({{"id", options.id}, {"state", "removed"}, {"is_stopped", is_local}},
+               session.use_json(),
+               fmt::format("server {} is removed{}", options.id,
+                           is_local ? " and stopped; its data directory can be deleted"
+                                    : "; stop it on its host before deleting its data directory"));
   return {};
 }
 
@@ -180,8 +190,10 @@ void add_membership_commands(CommandTable& table) {
       group, "add", "Add a server, and start it if it belongs to this host", run_add);
   parser.add_option("--address", options.server.address,
                     "host:port (default in a local cluster: a free port)");
-  parser.add_option("--listen-address", options.server.listen_address, "Default: --address");
-  parser.add_option("--failure-domain", options.server.failure_domain, "Default: the host");
+  parser.add_option("--listen-address", options.server.listen_address,
+                    "Default: all interfaces if the last server has that, or else --address");
+  parser.add_option("--failure-domain", options.server.failure_domain,
+                    "Default: that of the host's other servers, or the host");
   parser.add_option("--data-directory", options.data_directory,
                     "Default: data/server-ID beside the config");
   parser.add_flag("--no-wait", options.wait.skip_wait, "Do not wait for the rebalance");

@@ -151,6 +151,8 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   const auto disk =
       (*runtime)->open_disk(get_node_config(*config, options.node).data_directory, name);
   RETURN_IF_ERROR(disk);
+  const auto lock = cluster::become_lock_holder(get_identity_lock(*config, options.node));
+  RETURN_IF_ERROR(lock);
   return NodeProcess(**runtime, **disk).run_node(*config, options.node);
 }
 

@@ -52,10 +52,10 @@ Status run_replace(Session& session, const ReplaceOptions& options) {
   const NodeId node{cluster::Role::kCoordinator, options.id};
   const auto cluster = session.open_local_cluster();
   RETURN_IF_ERROR(cluster);
-  const bool is_local = std::ranges::count((*cluster)->list_nodes(), node) != 0;
+  const bool is_started = (*cluster)->should_start_node(node);
   const NodeConfig& location = get_node_config(*config, node);
   std::string text = fmt::format("{} is now at {}", get_node_name(node), location.address);
-  if (is_local) {
+  if (is_started) {
     RETURN_IF_ERROR((*cluster)->stop_node(node));
     RETURN_IF_ERROR(format_data_directory(*config, node));
     RETURN_IF_ERROR((*cluster)->start_node(node));
@@ -69,7 +69,7 @@ Status run_replace(Session& session, const ReplaceOptions& options) {
   print_result({{"id", options.id},
                 {"address", location.address},
                 {"generation", location.generation},
-                {"is_started", is_local}},
+                {"is_started", is_started}},
                session.use_json(), text);
   return {};
 }

@@ -32,9 +32,7 @@ Status update_location(const NodeConfig& replacement, NodeConfig& node) {
     const auto address = split_address(replacement.address);
     RETURN_IF_ERROR(address);
     node.address = replacement.address;
-    const std::string host = node.listen_address.substr(0, node.listen_address.rfind(':'));
-    const bool is_wildcard = host == "0.0.0.0" || host == "[::]";
-    node.listen_address = is_wildcard ? fmt::format("{}:{}", host, address->port) : "";
+    node.listen_address = inherit_wildcard_address(node, address->port);
   }
   if (!replacement.listen_address.empty()) {
     RETURN_IF_ERROR(split_address(replacement.listen_address));

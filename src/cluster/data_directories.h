@@ -3,15 +3,26 @@
 #pragma once
 
 #include "cluster/node.h"
+#include "cluster/process.h"
 
 namespace epochstore::cluster {
 
 // That of a local cluster, which shares a drive with the config.
 std::filesystem::path get_default_data_directory(const Config& config, NodeId node);
 
+// Held by the node's process, whoever started it. The offset is specific to the cluster and the
+// node, so that an outdated config never names the process that now uses the directory.
+LockLocation get_identity_lock(const Config& config, NodeId node);
+
+// The process on this host that runs `node`, also if it is paused.
+std::optional<pid_t> find_node_pid(const Config& config, NodeId node);
+
 bool is_formatted(const Config& config, NodeId node);
-// Creates the node's data directory. Leaves a formatted one unchanged.
+// Creates the node's data directory. Leaves a formatted one unchanged. Root gives the directory
+// and its new ancestors to the owner of the key file, who is the user that runs the nodes.
 Status format_data_directory(const Config& config, NodeId node);
+// Fails if the formatted data directory is in use, or belongs to another node.
+Status check_data_directory_identity(const Config& config, NodeId node);
 // Fails with kNotFound unless the node's data directory is formatted, or is the default one.
 Status check_data_directory(const Config& config, NodeId node);
 

@@ -32,6 +32,25 @@ std::string read_last_line(const fs::path& path) {
   return last_line;
 }
 
+// Where failure domains are racks, a new host in a domain of its own could share a rack with
+// another replica of its groups.
+Status check_default_failure_domain(const std::vector<NodeConfig>& servers,
+                                    const std::string& failure_domain) {
+  if (std::ranges::count(servers, failure_domain, &NodeConfig::failure_domain) != 0) return {};
+  for (uint32_t index = 0; index < servers.size(); ++index) {
+    const NodeConfig& server = servers[index];
+    const bool is_default =
+        is_same_host(server.failure_domain, split_address(server.address)->host) ||
+        server.failure_domain == get_node_name({Role::kServer, index});
+    if (is_default) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the new host {} needs --failure-domain, because other servers have one, such as {:?}",
+        failure_domain, server.failure_domain);
+  }
+  return {};
+}
+
 class ProcessCluster final : public LocalCluster {
  public:
   ProcessCluster(LocalClusterOptions options, Config config, PortAllocator ports,
@@ -53,7 +72,30 @@ class ProcessCluster final : public LocalCluster {
   }
 
   std::optional<pid_t> get_pid(NodeId node) const override {
-    return is_local_node(node) ? find_lock_holder(get_lock_file(config_, node)) : std::nullopt;
+    return has_local_address(node) ? find_node_pid(config_, node) : std::nullopt;
+  }
+
+  std::optional<NodeId> find_externally_started_node() const override {
+    const auto nodes = list_running_nodes();
+    const auto node =
+        std::ranges::find_if(nodes, [this](NodeId id) { return is_externally_started(id); });
+    return node == nodes.end() ? std::nullopt : std::optional(*node);
+  }
+
+  bool should_start_node(NodeId node) const override {
+    const bool has_spawned_nodes = does_path_exist(get_lock_file(config_, node).parent_path());
+    return is_local_node(node) && (has_spawned_nodes || !find_externally_started_node());
+  }
+
+  bool has_local_address(NodeId node) const override {
+    const auto& configs = get_node_configs(config_, node.role);
+    return node.index < configs.size() && is_local_address(configs[node.index].address);
+  }
+
+  std::vector<NodeId> list_running_nodes() const override {
+    auto nodes = list_configured_nodes(config_, /*include_removed=*/true);
+    std::erase_if(nodes, [this](NodeId node) { return !get_pid(node); });
+    return nodes;
   }
 
   Status start(Duration timeout, const HealthCallback& on_poll) override {
@@ -98,15 +140,18 @@ class ProcessCluster final : public LocalCluster {
   }
 
   Status signal_node(NodeId node, int signal_number) override {
-    RETURN_IF_ERROR(check_local_node(node));
-    const auto process = ProcessHandle::open_lock_holder(get_lock_file(config_, node));
+    const auto process = open_process(node);
     RETURN_IF_ERROR(process);
     return process->send_signal(signal_number);
   }
 
   Status kill_node(NodeId node) override { return end_nodes({node}, SIGKILL); }
   Status stop_node(NodeId node) override { return end_nodes({node}, SIGTERM); }
-  Status stop() override { return end_nodes(list_nodes(), SIGTERM); }
+  Status stop() override {
+    auto nodes = list_configured_nodes(config_, /*include_removed=*/true);
+    std::erase_if(nodes, [this](NodeId node) { return !has_local_address(node); });
+    return end_nodes(nodes, SIGTERM);
+  }
 
   Status restart_node(NodeId node) override {
     RETURN_IF_ERROR(stop_node(node));
@@ -122,13 +167,25 @@ class ProcessCluster final : public LocalCluster {
     extended_config.servers.push_back(server);
     RETURN_IF_ERROR(validate_topology(extended_config));
     RETURN_IF_ERROR(check_host_addresses(extended_config.servers));
+    RETURN_IF_ERROR(check_next_server_id(node, server));
+    // A server id cannot be taken back, so the local steps that can fail come first.
+    RETURN_IF_ERROR(check_config_is_writable());
+    if (is_local_address(server.address)) {
+      RETURN_IF_ERROR(check_data_directory_identity(extended_config, node));
+      RETURN_IF_ERROR(format_data_directory(extended_config, node));
+    }
     RETURN_IF_ERROR(register_server(node, server));
     RETURN_IF_ERROR(save_config(extended_config));
     config_ = std::move(extended_config);
-    if (!is_local_node(node)) return node;
-    RETURN_IF_ERROR(format_data_directory(config_, node));
-    RETURN_IF_ERROR(start_node(node));
     return node;
+  }
+
+  Status check_config_is_writable() const override {
+    Config trial_config = config_;
+    trial_config.path += ".new";
+    RETURN_IF_ERROR(save_config(trial_config));
+    ::unlink(trial_config.path.c_str());
+    return {};
   }
 
   Status retire_server(uint32_t index) override {
@@ -136,7 +193,7 @@ class ProcessCluster final : public LocalCluster {
     RETURN_IF_ERROR(lock);
     if (index >= config_.servers.size()) return {};
     const NodeId node{Role::kServer, index};
-    if (is_local_node(node)) RETURN_IF_ERROR(stop_node(node));
+    if (has_local_address(node)) RETURN_IF_ERROR(stop_node(node));
     config_.servers[index].is_removed = true;
     return save_config(config_);
   }
@@ -147,12 +204,25 @@ class ProcessCluster final : public LocalCluster {
   }
 
   bool is_local_node(NodeId node) const {
-    const auto& configs = get_node_configs(config_, node.role);
-    if (node.index >= configs.size() || configs[node.index].is_removed) return false;
-    const auto [entry, is_new] =
-        host_locality_.try_emplace(split_address(configs[node.index].address)->host);
+    return has_local_address(node) && !get_node_config(config_, node).is_removed;
+  }
+
+  bool is_local_address(const std::string& address) const {
+    const auto [entry, is_new] = host_locality_.try_emplace(split_address(address)->host);
     if (is_new) entry->second = is_local_host(entry->first);
     return entry->second;
+  }
+
+  bool is_externally_started(NodeId node) const {
+    return !find_lock_holder({get_lock_file(config_, node)}) &&
+           find_lock_holder(get_identity_lock(config_, node));
+  }
+
+  Result<ProcessHandle> open_process(NodeId node) const {
+    if (!has_local_address(node)) return check_local_node(node);
+    auto process = ProcessHandle::open_lock_holder({get_lock_file(config_, node)});
+    if (process.status().code() != ErrorCode::kNotFound) return process;
+    return ProcessHandle::open_lock_holder(get_identity_lock(config_, node));
   }
 
   Status check_local_node(NodeId node) const {
@@ -198,8 +268,7 @@ class ProcessCluster final : public LocalCluster {
   Status end_nodes(const std::vector<NodeId>& nodes, int signal_number) {
     std::vector<std::pair<NodeId, ProcessHandle>> processes;
     for (const NodeId node : nodes) {
-      RETURN_IF_ERROR(check_local_node(node));
-      auto process = ProcessHandle::open_lock_holder(get_lock_file(config_, node));
+      auto process = open_process(node);
       if (process.status().code() == ErrorCode::kNotFound) continue;
       RETURN_IF_ERROR(process);
       RETURN_IF_ERROR(process->send_signal(signal_number));
@@ -208,12 +277,14 @@ class ProcessCluster final : public LocalCluster {
     }
     const auto deadline = Clock::now() + kStopTimeout;
     for (const auto& [node, process] : processes) {
-      if (!process.wait_for_exit(deadline)) RETURN_IF_ERROR(process.send_signal(SIGKILL));
+      if (process.wait_for_exit(deadline) || is_externally_started(node)) continue;
+      RETURN_IF_ERROR(process.send_signal(SIGKILL));
     }
     for (const auto& [node, process] : processes) {
       if (process.wait_for_exit(Clock::now() + kStopTimeout)) continue;
-      return make_error(ErrorCode::kTimeout, "{} has not exited after SIGKILL",
-                        get_node_name(node));
+      return make_error(
+          ErrorCode::kTimeout, "{} has not exited after {}", get_node_name(node),
+          is_externally_started(node) ? "SIGTERM: stop it through its service manager" : "SIGKILL");
     }
     spawner_.reap_exited_children();
     return {};
@@ -236,10 +307,12 @@ class ProcessCluster final : public LocalCluster {
     if (!server.address.empty()) {
       const auto address = split_address(server.address);
       RETURN_IF_ERROR(address);
-      if (server.failure_domain.empty()) {
-        server.failure_domain = choose_failure_domain(config_.servers, address->host);
+      if (server.listen_address.empty()) {
+        server.listen_address = inherit_wildcard_address(config_.servers.back(), address->port);
       }
-      return {};
+      if (!server.failure_domain.empty()) return {};
+      server.failure_domain = choose_failure_domain(config_.servers, address->host);
+      return check_default_failure_domain(config_.servers, server.failure_domain);
     }
     std::set<uint16_t> used_ports;
     for (const NodeId other_node : list_configured_nodes(config_)) {
@@ -256,9 +329,9 @@ class ProcessCluster final : public LocalCluster {
     return {};
   }
 
-  // Changes nothing if the config lacks servers of the cluster map, except for a retry whose first
-  // attempt reached the map but not the file.
-  Status register_server(NodeId node, const NodeConfig& server) {
+  // Fails if the config lacks servers of the cluster map, except for a retry whose first attempt
+  // reached the map but not the file.
+  Status check_next_server_id(NodeId node, const NodeConfig& server) {
     const auto cluster_status = admin_->get_cluster_status(AdminClient::kCallTimeout);
     RETURN_IF_ERROR(cluster_status);
     const auto& servers = cluster_status->servers();
@@ -269,6 +342,10 @@ class ProcessCluster final : public LocalCluster {
                         "address {} again",
                         config_.path.native(), next_id, servers[next_id].entry().address());
     }
+    return {};
+  }
+
+  Status register_server(NodeId node, const NodeConfig& server) {
     wire::Message request;
     request.mutable_add_server()->set_address(server.address);
     request.mutable_add_server()->set_failure_domain(server.failure_domain);

@@ -50,8 +50,15 @@ class LocalCluster {
   virtual AdminClient& get_admin_client() = 0;
   // Coordinators, then servers that are not removed.
   virtual std::vector<NodeId> list_nodes() const = 0;
+  // These two also cover removed servers, whose processes may still run.
+  virtual std::vector<NodeId> list_running_nodes() const = 0;
+  virtual bool has_local_address(NodeId node) const = 0;
   // Empty if the node has no process.
   virtual std::optional<pid_t> get_pid(NodeId node) const = 0;
+  // A running node that no LocalCluster started, such as that of a systemd unit.
+  virtual std::optional<NodeId> find_externally_started_node() const = 0;
+  // False if a new node is not local, or if only a service manager has started this host's nodes.
+  virtual bool should_start_node(NodeId node) const = 0;
 
   // Starts the missing nodes and waits until the cluster is healthy. Fails early, with the last
   // line of the node's log, if a node exits.
@@ -65,7 +72,8 @@ class LocalCluster {
   // Fails with kNotFound if the node has no process.
   virtual Status signal_node(NodeId node, int signal_number) = 0;
   // These wait for the exit, and accept a node that has no process. Stopping sends SIGTERM and
-  // SIGCONT, and SIGKILL after kStopTimeout.
+  // SIGCONT, and SIGKILL after kStopTimeout. An externally started node gets no SIGKILL from it,
+  // after which a service manager would restart the node.
   virtual Status kill_node(NodeId node) = 0;
   virtual Status stop_node(NodeId node) = 0;
   virtual Status stop() = 0;
@@ -74,8 +82,10 @@ class LocalCluster {
 
   // Adds a server to the cluster map and to the config. The defaults are a free loopback port, a
   // data directory under `directory`, and as failure domain the given host or else the node name.
-  // Starts the server if it is local.
+  // Formats the data directory if the server is local, but starts nothing.
   virtual Result<NodeId> add_server(NodeConfig server = {}) = 0;
+  // Fails if the config cannot be rewritten. Call it before a change that the config must follow.
+  virtual Status check_config_is_writable() const = 0;
   // Stops a server that the cluster map lists as removed, and marks it so in the config.
   virtual Status retire_server(uint32_t index) = 0;
 };

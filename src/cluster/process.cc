@@ -1,9 +1,7 @@
 #include "cluster/process.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -12,12 +10,15 @@
 #include <csignal>
 
 #include "common/error.h"
+#include "common/system_calls.h"
 
 namespace epochstore::cluster {
 namespace {
 
 constexpr int kLockDescriptor = 3;
 constexpr int kReportDescriptor = 4;
+constexpr auto kExitPollInterval = std::chrono::milliseconds(1);
+constexpr size_t kMaxStatusBytes = size_t{1} << 20;
 
 // Sent through a pipe that exec closes. Shared memory would not do: ThreadSanitizer replaces
 // vfork() with fork().
@@ -48,7 +49,7 @@ void execute_child(ChildContext& context) {
   }
   context.report_descriptor = kReportDescriptor;
   // Closing any descriptor of a file releases the lock on it, so the duplicates are closed first.
-  if (::close_range(kReportDescriptor + 1, ~0U, 0) != 0 || ::chdir("/") != 0) return;
+  if (!close_descriptors_from(kReportDescriptor + 1) || ::chdir("/") != 0) return;
   struct flock lock = {.l_type = F_WRLCK};
   if (::fcntl(kLockDescriptor, F_SETLK, &lock) != 0) {
     context.is_lock_busy = errno == EAGAIN || errno == EACCES;
@@ -96,44 +97,69 @@ Result<ScopedDescriptor> open_for_child(const std::filesystem::path& path, int f
   return duplicate_for_child(*file);
 }
 
-}  // namespace
-
-std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_file) {
-  const auto file = open_file(lock_file, O_RDONLY);
-  struct flock lock = {.l_type = F_WRLCK};
-  if (!file.is_ok() || ::fcntl(file->get(), F_GETLK, &lock) != 0) return std::nullopt;
-  // The pid is 0 if the holder is in another PID namespace.
-  if (lock.l_type == F_UNLCK || lock.l_pid <= 0) return std::nullopt;
+// The pid is not positive if the holder is in another PID namespace or on another host.
+std::optional<pid_t> query_lock(const ScopedDescriptor& file, off_t offset) {
+  struct flock lock = {.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
+  if (::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
 }
 
-Result<ProcessHandle> ProcessHandle::open_lock_holder(const std::filesystem::path& lock_file) {
+}  // namespace
+
+std::optional<pid_t> find_lock_holder(const LockLocation& location) {
+  const auto file = open_file(location.path, O_RDONLY);
+  const auto pid = file.is_ok() ? query_lock(*file, location.offset) : std::nullopt;
+  return pid > 0 ? pid : std::nullopt;
+}
+
+Result<ScopedDescriptor> become_lock_holder(const LockLocation& location) {
+  auto file = open_file(location.path, O_RDONLY);
+  RETURN_IF_ERROR(file);
+  struct flock lock = {.l_type = F_RDLCK, .l_start = location.offset, .l_len = 1};
+  if (::fcntl(file->get(), F_SETLK, &lock) == 0) return file;
+  return make_system_error(errno, "lock " + location.path.native());
+}
+
+Result<ProcessHandle> ProcessHandle::open_lock_holder(const LockLocation& location) {
   // An unreadable lock file must not be mistaken for a stopped process.
-  RETURN_IF_ERROR(open_file(lock_file, O_RDONLY));
-  while (const auto pid = find_lock_holder(lock_file)) {
-    ScopedDescriptor pidfd(static_cast<int>(::syscall(SYS_pidfd_open, *pid, 0)));
-    if (!pidfd.is_open() && errno != ESRCH) return make_system_error(errno, "pidfd_open");
-    // If the pid still holds the lock, it was not recycled before pidfd_open().
-    if (pidfd.is_open() && find_lock_holder(lock_file) == pid) {
-      return ProcessHandle(std::move(pidfd));
+  const auto file = open_file(location.path, O_RDONLY);
+  RETURN_IF_ERROR(file);
+  while (const auto pid = query_lock(*file, location.offset)) {
+    if (*pid <= 0) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{} is held by a process in another PID namespace or on another host",
+                        location.path.native());
     }
+    auto status_file = open_file(fmt::format("/proc/{}/status", *pid), O_RDONLY);
+    // If the pid still holds the lock, it was not recycled before the open.
+    if (query_lock(*file, location.offset) != pid) continue;
+    if (!status_file.is_ok()) return Status(ErrorCode::kIoError, status_file.status().message());
+    return ProcessHandle(*pid, *std::move(status_file));
   }
-  return make_error(ErrorCode::kNotFound, "no process holds {}", lock_file.native());
+  return make_error(ErrorCode::kNotFound, "no process holds {}", location.path.native());
 }
 
 Status ProcessHandle::send_signal(int signal_number) const {
-  if (::syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0) == 0) return {};
-  return errno == ESRCH ? Status() : make_system_error(errno, "pidfd_send_signal");
+  if (has_exited() || ::kill(pid_, signal_number) == 0 || errno == ESRCH) return {};
+  return make_system_error(errno, fmt::format("send signal {} to pid {}", signal_number, pid_));
+}
+
+// The lock does not tell, because an exiting process can release it before its ports.
+bool ProcessHandle::has_exited() const {
+  ::lseek(status_file_.get(), 0, SEEK_SET);
+  const auto text = read_all(status_file_.get(), kMaxStatusBytes, "process status");
+  if (!text.is_ok()) return true;  // The process has been reaped.
+  // The main thread is a zombie already while other threads exit.
+  return text->find("\nState:\tZ") != std::string::npos &&
+         text->find("\nThreads:\t1\n") != std::string::npos;
 }
 
 bool ProcessHandle::wait_for_exit(std::chrono::steady_clock::time_point deadline) const {
-  while (true) {
-    const auto timeout =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
-    pollfd request{.fd = pidfd_.get(), .events = POLLIN};
-    const int ready_count = ::poll(&request, 1, std::max(0, static_cast<int>(timeout.count())));
-    if (ready_count >= 0 || errno != EINTR) return ready_count > 0;
+  while (!has_exited()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kExitPollInterval);
   }
+  return true;
 }
 
 ProcessSpawner::ProcessSpawner(bool kill_with_parent)

@@ -18,22 +18,37 @@
 // The kernel names the holder, so no stored pid can become stale.
 namespace epochstore::cluster {
 
-std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_file);
+// One byte of a file, which need not be that long.
+struct LockLocation {
+  std::filesystem::path path;
+  off_t offset = 0;
+};
 
-// Refers to one process through a pidfd, never to a later process with the same pid.
+std::optional<pid_t> find_lock_holder(const LockLocation& location);
+
+// Takes a shared lock, which needs no write access. It lasts until this process closes any
+// descriptor of the file.
+Result<ScopedDescriptor> become_lock_holder(const LockLocation& location);
+
+// Refers to one lock holder, never to a later process with the same pid. Uses no pidfd, which
+// needs Linux 5.3.
 class ProcessHandle {
  public:
-  // Fails with kNotFound if no process holds `lock_file`.
-  static Result<ProcessHandle> open_lock_holder(const std::filesystem::path& lock_file);
+  // Fails with kNotFound if no process holds the lock.
+  static Result<ProcessHandle> open_lock_holder(const LockLocation& location);
 
   // Succeeds if the process has exited meanwhile.
   Status send_signal(int signal_number) const;
   bool wait_for_exit(std::chrono::steady_clock::time_point deadline) const;
 
  private:
-  explicit ProcessHandle(ScopedDescriptor pidfd) : pidfd_(std::move(pidfd)) {}
+  ProcessHandle(pid_t pid, ScopedDescriptor status_file)
+      : pid_(pid), status_file_(std::move(status_file)) {}
 
-  ScopedDescriptor pidfd_;
+  bool has_exited() const;
+
+  pid_t pid_;
+  ScopedDescriptor status_file_;  // /proc/PID/status, which stays bound to the original process.
 };
 
 struct SpawnRequest {

@@ -24,16 +24,16 @@ class ProcessTest : public ::testing::Test {
 TEST_F(ProcessTest, LockNamesTheLiveProcessAndExcludesASecond) {
   ProcessSpawner spawner(true);
   ASSERT_EQ(spawner.spawn_process(request_).to_string(), "ok");
-  const auto pid = find_lock_holder(request_.lock_file);
+  const auto pid = find_lock_holder({request_.lock_file});
   ASSERT_TRUE(pid.has_value());
   EXPECT_EQ(spawner.spawn_process(request_).code(), ErrorCode::kAlreadyExists);
-  EXPECT_EQ(find_lock_holder(request_.lock_file), pid);
+  EXPECT_EQ(find_lock_holder({request_.lock_file}), pid);
 
-  const auto process = ProcessHandle::open_lock_holder(request_.lock_file);
+  const auto process = ProcessHandle::open_lock_holder({request_.lock_file});
   ASSERT_TRUE(process->send_signal(SIGKILL).is_ok());
   ASSERT_TRUE(wait_for_exit(*process));
   spawner.reap_exited_children();
-  EXPECT_EQ(ProcessHandle::open_lock_holder(request_.lock_file).status().code(),
+  EXPECT_EQ(ProcessHandle::open_lock_holder({request_.lock_file}).status().code(),
             ErrorCode::kNotFound);
   EXPECT_TRUE(spawner.spawn_process(request_).is_ok());
 }
@@ -41,7 +41,7 @@ TEST_F(ProcessTest, LockNamesTheLiveProcessAndExcludesASecond) {
 TEST_F(ProcessTest, ChildOutlivesTheCallingThreadButNotTheSpawner) {
   auto spawner = std::make_unique<ProcessSpawner>(true);
   std::thread([&] { EXPECT_TRUE(spawner->spawn_process(request_).is_ok()); }).join();
-  const auto process = ProcessHandle::open_lock_holder(request_.lock_file);
+  const auto process = ProcessHandle::open_lock_holder({request_.lock_file});
   EXPECT_FALSE(
       process->wait_for_exit(std::chrono::steady_clock::now() + std::chrono::milliseconds(50)));
   spawner.reset();
@@ -50,7 +50,7 @@ TEST_F(ProcessTest, ChildOutlivesTheCallingThreadButNotTheSpawner) {
 
 TEST_F(ProcessTest, DetachedChildOutlivesTheSpawnerAndReceivesSignals) {
   ASSERT_TRUE(ProcessSpawner(false).spawn_process(request_).is_ok());
-  const auto process = ProcessHandle::open_lock_holder(request_.lock_file);
+  const auto process = ProcessHandle::open_lock_holder({request_.lock_file});
   ASSERT_TRUE(process.is_ok());
   ASSERT_TRUE(process->send_signal(SIGTERM).is_ok());
   EXPECT_TRUE(wait_for_exit(*process));

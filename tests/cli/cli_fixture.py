@@ -46,10 +46,12 @@ class CliTestCase(unittest.TestCase):
         self.addCleanup(temporary_directory.cleanup)
         self.directory = Path(temporary_directory.name).resolve()
         self.environment = dict(os.environ, EPOCHSTORE_CONFIG="cluster/cluster.toml")
+        self.command_prefix = []
 
     def start_command(self, *arguments):
         process = subprocess.Popen(
-            [EXECUTABLE, *(item if isinstance(item, bytes) else str(item) for item in arguments)],
+            [*self.command_prefix, EXECUTABLE]
+            + [item if isinstance(item, bytes) else str(item) for item in arguments],
             cwd=self.directory,
             env=self.environment,
             stdin=subprocess.PIPE,
