@@ -40,6 +40,17 @@ epochstore_status epochstore_connect(const char* config_path,
 
 void epochstore_close_client(epochstore_client* client) { delete client; }
 
+epochstore_status epochstore_get_agent_pid(const epochstore_client* client, int32_t* pid) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(client);
+    RETURN_IF_NULL(pid);
+    auto metrics = client->client.get_metrics();
+    RETURN_IF_ERROR(metrics);
+    *pid = static_cast<int32_t>((*metrics)["client_agent_pid"]);
+    return {};
+  });
+}
+
 epochstore_status epochstore_create_container(const epochstore_client* client, const char* name,
                                               const epochstore_container_options* options,
                                               epochstore_container** container) {

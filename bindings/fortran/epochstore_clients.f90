@@ -17,7 +17,7 @@ module epochstore_clients
   type, public :: epochstore_client
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: connect, create_container, open_container, delete_container
+    procedure :: connect, create_container, open_container, delete_container, get_agent_pid
     procedure :: close => close_client
   end type
 
@@ -115,6 +115,15 @@ contains
     else
       call finish_call(c_delete_container(self%handle, to_c_string(name)), status)
     end if
+  end subroutine
+
+  !> `pid` is 0 if the client connects to the servers directly.
+  subroutine get_agent_pid(self, pid, status)
+    class(epochstore_client), intent(in) :: self
+    integer(c_int32_t), intent(out) :: pid
+    integer, intent(out), optional :: status
+    pid = 0
+    call finish_call(c_get_agent_pid(self%handle, pid), status)
   end subroutine
 
   subroutine close_client(self)

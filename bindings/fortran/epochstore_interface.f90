@@ -140,6 +140,13 @@ module epochstore_interface
       type(c_ptr), intent(inout) :: container
     end function
 
+    integer(c_int32_t) function c_get_agent_pid(client, pid) &
+        bind(c, name='epochstore_get_agent_pid')
+      import
+      type(c_ptr), value :: client
+      integer(c_int32_t), intent(inout) :: pid
+    end function
+
     integer(c_int32_t) function c_delete_container(client, name) &
         bind(c, name='epochstore_delete_container')
       import

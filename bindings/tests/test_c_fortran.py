@@ -1,5 +1,6 @@
 """The C and Fortran APIs, compiled against the result of `cmake --install`."""
 
+import os
 import re
 import uuid
 from pathlib import Path
@@ -34,6 +35,13 @@ def test_c_mpi_helper(container, install_prefix, output_directory):
     program = compile_program("mpicc.mpich", source, "epochstore", install_prefix, output_directory)
     run_command("mpiexec.mpich", "-n", 3, program, container.name)
     assert list(container.acquire_snapshot().open_key_value("ranks")) == ["0", "1", "2"]
+
+
+def test_c_program_sees_its_agent(client, install_prefix, output_directory):
+    source = TEST_DIRECTORY / "agent_pid_check.c"
+    program = compile_program("gcc", source, "epochstore", install_prefix, output_directory)
+    for mode, expected in ("on", "epochstore-agen\n"), ("off", "none"):
+        assert run_command(program, env=os.environ | {"EPOCHSTORE_AGENT": mode}) == expected
 
 
 def test_shared_library_exports_exactly_the_public_api(install_prefix):

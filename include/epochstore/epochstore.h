@@ -186,6 +186,10 @@ epochstore_status epochstore_connect(const char* config_path,
                                      epochstore_client** client);
 void epochstore_close_client(epochstore_client* client);
 
+// The process id of the host agent that `client` uses now, or 0 if it connects to the servers
+// directly.
+epochstore_status epochstore_get_agent_pid(const epochstore_client* client, int32_t* pid);
+
 epochstore_status epochstore_create_container(const epochstore_client* client, const char* name,
                                               const epochstore_container_options* options,
                                               epochstore_container** container);
