@@ -5,6 +5,7 @@ option(EPOCHSTORE_BUILD_TESTS "Build the tests" ON)
 option(EPOCHSTORE_BUILD_FUZZERS "Link each *_fuzzer.cc with libFuzzer" OFF)
 option(EPOCHSTORE_CLIENT_ONLY "Build only the client libraries" OFF)
 option(EPOCHSTORE_BUILD_FORTRAN "Build the Fortran module if there is a Fortran compiler" ON)
+option(EPOCHSTORE_PYTHON_STABLE_ABI "Build one Python module for Python 3.12 and later" OFF)
 set(EPOCHSTORE_PYTHON "" CACHE FILEPATH "Interpreter to build the Python module for, or empty")
 set(EPOCHSTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty")
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing dependencies on Debian 12 or 13.
-# Usage: install_dependencies.sh [build|test|compare]    Each set includes the build set.
+# Usage: install_dependencies.sh [build|test|portable|compare]    Each set includes the build set.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,7 +17,19 @@ readonly build_packages=(
 readonly test_packages=(
   ccache clang-format-19 clang-tidy-19 gcc iproute2 llvm-19 nftables python3 shellcheck spin
   libclang-rt-19-dev libgmock-dev libgtest-dev librapidcheck-dev
-  dpkg-dev ferret-datasets file gfortran git libmpich-dev mpich pkg-config
+  dpkg-dev ferret-datasets file gfortran git libmpich-dev lintian mpich pkg-config
+  libdbus-1-3 libhwloc15 libjson-c5 liblua5.1-0 libmunge2 libnuma1 libreadline8 libyaml-0-2
+)
+# Unpacked instead of installed, because their installation starts daemons. The last line of
+# test_packages has their libraries.
+readonly slurm_packages=(munge slurm-client slurm-wlm-basic-plugins slurmctld slurmd)
+# The C and C++ runtimes of RHEL 8's age, from conda-forge.
+readonly sysroot_packages=(
+  sysroot_linux-64=2.28 libgcc-devel_linux-64=12 libstdcxx-devel_linux-64=12
+)
+# What the product includes from /usr/include, apart from the C and C++ runtimes.
+readonly library_headers=(
+  CLI absl boost fmt google liburing liburing.h lz4.h nlohmann sodium sodium.h toml++ xxhash.h
 )
 readonly compare_packages=(
   ceph-common ceph-mgr ceph-mon ceph-osd iproute2 libblosc-dev libradospp-dev python3
@@ -117,14 +129,49 @@ build_protobuf() (
   mv build/libprotobuf.a "$1"
 )
 
+unpack_slurm() (
+  echo "Unpacking Slurm into $dependency_directory/slurm"
+  prepare_download "$dependency_directory" deb "$codename"
+  apt-get "${options[@]}" download "${slurm_packages[@]}"
+  for package in *.deb; do dpkg-deb --extract "$package" root; done
+  # These links are otherwise made by the packages' installation scripts.
+  for program in root/usr/sbin/*-wlm; do ln -s "${program##*/}" "${program%-wlm}"; done
+  mv root "$dependency_directory/slurm"
+)
+
+# Creates the sysroot of cmake/portable_toolchain.cmake in the directory $1.
+create_sysroot() {
+  local manager
+  manager=$(command -v micromamba || command -v mamba || command -v conda) ||
+    exit_with_error "the portable build needs micromamba, mamba or conda for its sysroot"
+  echo "Creating the glibc 2.28 sysroot $1"
+  rm -rf "$1"
+  "$manager" create --quiet --yes --prefix "$1" --override-channels --channel conda-forge \
+    "${sysroot_packages[@]}"
+  touch "$1/.complete"
+}
+
+install_sysroot() {
+  local directory=$dependency_directory/portable
+  [[ -f $directory/.complete ]] || create_sysroot "$directory"
+  ln -sf "${library_headers[@]/#//usr/include/}" "$directory"/*-linux-gnu/sysroot/usr/include
+}
+
 command -v apt-get >/dev/null ||
   exit_with_error "apt-get is missing; install the equivalents of: ${build_packages[*]}"
 case ${1:-build} in
   build) install_missing_packages "${build_packages[@]}" ;;
   venv) install_missing_packages python3-dev python3-venv ;;
-  test) install_missing_packages "${build_packages[@]}" "${test_packages[@]}" ;;
+  test)
+    install_missing_packages "${build_packages[@]}" "${test_packages[@]}"
+    [[ -d $dependency_directory/slurm ]] || unpack_slurm
+    ;;
+  portable)
+    install_missing_packages "${build_packages[@]}" gfortran
+    install_sysroot
+    ;;
   compare) install_missing_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
-  *) exit_with_error "unknown dependency set '$1'; expected build, test or compare" ;;
+  *) exit_with_error "unknown dependency set '$1'; expected build, test, portable or compare" ;;
 esac
 [[ -f $dependency_directory/usr/include/raft.h ]] || install_raft
 protobuf_version=$(/usr/bin/protoc --version)

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs a Python interpreter that has the epochstore package and its test dependencies.
 # Usage: python.sh [PYTHON_ARGUMENT...]
+#        python.sh --print-executable    Prints the path of the interpreter, and builds nothing.
 # The environment is created on first use, under EPOCHSTORE_CACHE_DIRECTORY (default
 # ~/.cache/epochstore), and is shared by all checkouts that have the same package list.
 set -euo pipefail
@@ -61,6 +62,10 @@ if [[ ! -f $environment/.complete ]]; then
     flock 9
     [[ -f $environment/.complete ]] || create_environment
   ) 9>"$environment.lock" </dev/null >&2
+fi
+if [[ ${1:-} == --print-executable ]]; then
+  echo "$python"
+  exit
 fi
 if [[ ! "${1:-} ${2:-}" =~ ^-m\ (ruff|mypy)$ ]]; then
   (

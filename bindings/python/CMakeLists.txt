@@ -2,13 +2,21 @@ if(EPOCHSTORE_PYTHON)
   # FindPython keeps the results for a previous interpreter unless this is a cache entry.
   set(Python_EXECUTABLE ${EPOCHSTORE_PYTHON} CACHE FILEPATH "" FORCE)
 endif()
-find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+if(EPOCHSTORE_PYTHON_STABLE_ABI)
+  find_package(Python 3.12 REQUIRED COMPONENTS Interpreter Development.Module)
+  # nanobind needs this target, which FindPython defines only from CMake 3.26.
+  add_library(Python::SABIModule INTERFACE IMPORTED)
+  set(Python_SOSABI abi3)
+  set(abi_option STABLE_ABI)
+else()
+  find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+endif()
 execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir
   OUTPUT_VARIABLE nanobind_directory OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 set(nanobind_DIR ${nanobind_directory} CACHE PATH "" FORCE)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE
+nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
                     native/basic_index.cc native/blocking_call.cc native/module.cc ../c/allocation.cc)
 target_link_libraries(python_core PRIVATE epochstore_shared)
 # Loading the system's libstdc++ would break packages imported later that need a newer one.
@@ -17,10 +25,12 @@ target_link_options(python_core PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
 set_target_properties(python_core PROPERTIES OUTPUT_NAME _core INSTALL_RPATH $ORIGIN)
 
+# The compiled part of a wheel.
+set(destination DESTINATION epochstore COMPONENT python EXCLUDE_FROM_ALL)
+install(TARGETS python_core LIBRARY ${destination})
+install(TARGETS epochstore_shared LIBRARY ${destination} NAMELINK_SKIP)
+install(TARGETS epochstore-agent RUNTIME ${destination})
 if(SKBUILD)
-  install(TARGETS python_core LIBRARY DESTINATION epochstore COMPONENT python)
-  install(TARGETS epochstore_shared LIBRARY DESTINATION epochstore COMPONENT python NAMELINK_SKIP)
-  install(TARGETS epochstore-agent RUNTIME DESTINATION epochstore COMPONENT python)
   return()
 endif()
 

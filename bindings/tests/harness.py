@@ -102,6 +102,5 @@ def compile_program(compiler, source, package, prefix, output_directory, *option
     environment = dict(os.environ, PKG_CONFIG_PATH=str(pkg_config_file.parent))
     flags = run_command("pkg-config", "--cflags", "--libs", package, env=environment).split()
     program = output_directory / source.stem
-    run_path = f"-Wl,-rpath,{pkg_config_file.parents[1]}"
-    run_command(compiler, *options, source, *flags, run_path, "-o", program, cwd=output_directory)
+    run_command(compiler, *options, source, *flags, "-o", program, cwd=output_directory)
     return program

@@ -27,10 +27,7 @@ def test_guides(client, install_prefix, output_directory):
     container = client.create_container("ocean")
     (output_directory / "checkpoint.f90").write_text(read_examples("modellers.md", "fortran"))
     library_directory = next(install_prefix.rglob("libepochstore.so")).parent
-    environment = os.environ | {
-        "PKG_CONFIG_PATH": str(library_directory / "pkgconfig"),
-        "LD_LIBRARY_PATH": str(library_directory),
-    }
+    environment = os.environ | {"PKG_CONFIG_PATH": str(library_directory / "pkgconfig")}
     # The suffix selects MPICH where Debian's default is another MPI.
     commands = re.sub(r"\b(mpifort|mpiexec)\b", r"\1.mpich", read_examples("modellers.md", "sh"))
     run_command("bash", "-ec", commands, cwd=output_directory, env=environment)

@@ -66,14 +66,25 @@ def test_pip_install_from_a_git_url(container, output_directory):
     check_python_package(container, output_directory / "site")
 
 
+def check_units(prefix, expected_executable):
+    assert (prefix / "lib/sysusers.d/epochstore.conf").is_file()
+    for name in "coordinator@", "metrics", "server@":
+        unit = (prefix / f"lib/systemd/system/epochstore-{name}.service").read_text()
+        assert f'\nExecStart="{expected_executable}" ' in unit
+
+
+def test_units_name_the_installation_prefix(install_prefix):
+    check_units(install_prefix, install_prefix / "bin/epochstore")
+
+
 def test_debian_package(output_directory):
     run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", output_directory)
     (package,) = output_directory.glob("*.deb")
     assert "libprotobuf" not in run_command("dpkg-deb", "--field", package, "Depends")
+    run_command("lintian", "--fail-on", "error", package)
     run_command("dpkg-deb", "--extract", package, output_directory / "root")
     prefix = output_directory / "root/usr"
-    for path in "lib/systemd/system/epochstore-server@.service", "lib/sysusers.d/epochstore.conf":
-        assert (prefix / path).is_file()
+    check_units(prefix, "/usr/bin/epochstore")
     assert (prefix / "share/epochstore/deploy/prometheus/alerts.yml").is_file()
 
     source = prefix / "share/epochstore/examples/c/checkpoint.c"

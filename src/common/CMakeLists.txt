@@ -12,7 +12,8 @@ add_custom_command(OUTPUT ${version_source}
           -DOUTPUT=${version_source} -P ${version_script}
   DEPENDS ${format_files} ${version_script} VERBATIM)
 
-epochstore_add_module(common DEPENDS Threads::Threads GENERATED_SOURCES ${version_source})
+epochstore_add_module(common DEPENDS Threads::Threads ${CMAKE_DL_LIBS}
+                      GENERATED_SOURCES ${version_source})
 target_include_directories(epochstore_common PUBLIC
   ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_BINARY_DIR}/src)
 # Debian ships no static fmt.

@@ -1,6 +1,7 @@
 #include "basic_index.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <span>
 
 namespace epochstore::python {
@@ -81,8 +82,11 @@ class IndexBuilder {
 std::optional<BasicIndex> BasicIndex::parse(nb::handle key, const Shape& array_shape) {
   PyObject* key_object = key.ptr();
   std::span<PyObject*> items(&key_object, 1);
+  // The stable ABI has no access to a tuple's own array.
+  boost::container::small_vector<PyObject*, 8> tuple_items;
   if (PyTuple_Check(key.ptr())) {
-    items = {PySequence_Fast_ITEMS(key.ptr()), static_cast<size_t>(PyTuple_GET_SIZE(key.ptr()))};
+    for (const nb::handle item : nb::borrow<nb::tuple>(key)) tuple_items.push_back(item.ptr());
+    items = {tuple_items.data(), tuple_items.size()};
   }
   const auto used_axis_count = static_cast<size_t>(std::ranges::count_if(
       items, [](PyObject* item) { return PySlice_Check(item) || PyLong_CheckExact(item); }));
