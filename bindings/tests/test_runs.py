@@ -278,4 +278,4 @@ def test_job_restarts_from_the_last_intact_epoch_after_a_loss(output_directory):
         wait_until(lambda: '"state"' in run_cli("loss", "show", "ocean", "--json"))
         run_cli("loss", "accept", "ocean")
         assert "restarting from epoch 1, because epoch 2 has lost data" in run_job(1, 0, [1])
-        assert run_job(3, 1, []) == ""
+        assert run_job(4, 1, []) == ""  # Epoch 3 is the copy of epoch 1.

@@ -32,7 +32,9 @@ struct ClientOptions {
 
 struct Takeover {
   // The epoch to restart from: the highest committed one, and no epoch of an earlier run follows
-  // it. If that has lost data, it is the last intact one, and the next epoch must be independent.
+  // it. If that has lost data, it is the newest intact one; the takeover has then committed a copy
+  // of it, and the next epoch must be independent. The next takeover ends this snapshot's pin,
+  // unless release_ownership() precedes it.
   Snapshot snapshot;
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;  // For EpochOptions.

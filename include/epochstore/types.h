@@ -112,12 +112,35 @@ struct Page {
   std::optional<std::string> next_start_key;  // Empty on the last page.
 };
 
+// Retains the first epoch that commits in each `interval`, for `duration`.
+struct AgeRule {
+  std::chrono::milliseconds interval{};
+  std::chrono::milliseconds duration{};
+
+  bool operator==(const AgeRule&) const = default;
+};
+
+struct RetainedEpoch {
+  EpochNumber epoch = 0;
+  // Empty if it committed before an upgrade to 0.4.0 or a rebuild of the coordinators' log.
+  std::optional<std::chrono::system_clock::time_point> commit_time;
+};
+
+struct NamedSnapshot {
+  std::string name;
+  EpochNumber epoch = 0;
+
+  bool operator==(const NamedSnapshot&) const = default;
+};
+
 // An empty field keeps the default or the current value.
 struct ContainerOptions {
   std::optional<uint32_t> retain_count;                     // Default 2.
   std::optional<std::chrono::milliseconds> writer_timeout;  // Default 30 s.
   std::optional<std::chrono::milliseconds> stall_timeout;   // Default 2 min.
   std::optional<std::chrono::milliseconds> epoch_timeout;   // Default 10 min.
+  // Retains these epochs besides the newest `retain_count`. Default: no rules.
+  std::optional<std::vector<AgeRule>> retain_by_age;
 };
 
 struct EpochOptions {
@@ -143,6 +166,9 @@ struct EpochOptions {
 struct TakeoverOptions {
   std::string run_id;
   bool force = false;  // Also fences an owner that is alive.
+  // The run's first epoch replaces all contents, as an import does. After a loss, the takeover then
+  // neither looks for an intact epoch nor restores one.
+  bool replaces_contents = false;
 };
 
 struct CommitResult {

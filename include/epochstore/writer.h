@@ -87,6 +87,7 @@ class Epoch {
 
   struct State;
   explicit Epoch(std::shared_ptr<State> state);
+  const State& get_state() const { return *state_; }
 
  private:
   std::shared_ptr<State> state_;

@@ -25,38 +25,49 @@ Json describe_losses(const wire::ContainerInfo& container, const GroupLosses& lo
           {"objects", survey.describe_objects()}};
 }
 
-// The newest retained epoch that precedes every loss.
-std::optional<uint64_t> find_last_intact_epoch(const wire::ContainerInfo& container,
-                                               const GroupLosses& losses) {
-  std::set<uint64_t> epochs(container.retained_epochs().begin(), container.retained_epochs().end());
-  epochs.erase(0);
+// The losses that first appear after one retained epoch, and before or at the next.
+struct LaterLosses {
+  uint64_t last_epoch = 0;
+  bool has_lost_names = false;
+};
+
+// An epoch can be intact again once lost data is overwritten, so the newest intact epoch is either
+// the highest committed one or directly precedes a loss. Returns the latter by retained epoch, with
+// the key 0 for losses that none precedes.
+std::map<uint64_t, LaterLosses> find_epochs_before_losses(const wire::ContainerInfo& container,
+                                                          const GroupLosses& losses,
+                                                          const LossSurvey& survey) {
+  const auto& retained_epochs = container.retained_epochs();
+  std::map<uint64_t, LaterLosses> epochs;
   for (const auto& [group, loss] : losses) {
-    for (const auto& extent : loss.report.extents())
-      epochs.erase(epochs.lower_bound(extent.epoch()), epochs.end());
+    for (const auto& extent : loss.report.extents()) {
+      const auto next = std::ranges::lower_bound(retained_epochs, extent.epoch());
+      LaterLosses& later = epochs[next == retained_epochs.begin() ? 0 : *std::prev(next)];
+      later.last_epoch = std::max(later.last_epoch, extent.epoch());
+      later.has_lost_names |= survey.can_hide_names(group, extent);
+    }
   }
-  return epochs.empty() ? std::nullopt : std::optional(*epochs.rbegin());
+  return epochs;
 }
 
-// Later epochs would release the only epoch from which the affected objects can be restored.
+// Later epochs would release the epoch from which the affected objects can be restored.
 Result<std::string> keep_epoch(Session& session, const wire::ContainerInfo& container,
-                               uint64_t epoch, const GroupLosses& losses) {
+                               uint64_t epoch, const LaterLosses& losses) {
   const std::string name = fmt::format("before-loss-{}", epoch);
   wire::Message request;
   auto& body = *request.mutable_create_named_snapshot();
   body.set_container(container.id());
   body.set_name(name);
   body.set_epoch(epoch);
-  for (const auto& [group, loss] : losses) {
-    for (const auto& extent : loss.report.extents()) {
-      body.set_last_lost_epoch(std::max(body.last_lost_epoch(), extent.epoch()));
-    }
-  }
+  body.set_last_lost_epoch(losses.last_epoch);
+  body.set_has_lost_names(losses.has_lost_names);
   body.set_token(session.generate_token());
   const Status status = session.call_leader(std::move(request)).status();
   if (status.is_ok() || status.code() == ErrorCode::kAlreadyExists) return name;
-  return make_error(status.code(),
-                    "cannot keep the last intact epoch as snapshot {} (--no-snapshot omits it): {}",
-                    name, status.message());
+  return make_error(
+      status.code(),
+      "cannot keep the epoch before a loss as snapshot {} (--no-snapshot omits it): {}", name,
+      status.message());
 }
 
 // Repeats the acceptance, which a server forgets at a restart, until no server reports a loss.
@@ -101,8 +112,9 @@ Status run_command(Session& session, const LossArguments& arguments, bool should
   const auto survey = LossSurvey::create(session, *container, *losses);
   RETURN_IF_ERROR(survey);
   Json record = describe_losses(*container, *losses, *survey);
-  const std::optional<uint64_t> intact_epoch = find_last_intact_epoch(*container, *losses);
-  if (intact_epoch && !losses->empty()) record["last_intact_epoch"] = *intact_epoch;
+  auto earlier_epochs = find_epochs_before_losses(*container, *losses, *survey);
+  const bool has_intact_epoch = earlier_epochs.erase(0) == 0 && !earlier_epochs.empty();
+  if (has_intact_epoch) record["last_intact_epoch"] = earlier_epochs.begin()->first;
   if (should_accept) {
     if (losses->empty()) {
       return {ErrorCode::kNotFound,
@@ -116,10 +128,15 @@ Status run_command(Session& session, const LossArguments& arguments, bool should
                         "reported as lost; follow `cluster status`, and try again",
                         groups.size(), *groups.begin());
     }
-    if (intact_epoch && !arguments.skip_snapshot) {
-      const Result<std::string> name = keep_epoch(session, *container, *intact_epoch, *losses);
+    if (arguments.skip_snapshot) earlier_epochs.clear();
+    for (const auto& [epoch, later_losses] : earlier_epochs) {
+      const Result<std::string> name = keep_epoch(session, *container, epoch, later_losses);
       RETURN_IF_ERROR(name);
-      record["snapshot"] = *name;
+      if (record["last_intact_epoch"] == epoch) {
+        record["snapshot"] = *name;
+      } else {
+        record["later_snapshots"].push_back(*name);
+      }
     }
     RETURN_IF_ERROR(accept_losses(session, *container, *losses, *survey));
   }
@@ -147,7 +164,7 @@ void add_loss_commands(CommandTable& table) {
     command.parser.add_option("container", command.options.container, "Container name")->required();
   }
   accept.parser.add_flag("--no-snapshot", accept.options.skip_snapshot,
-                         "Do not keep the last intact epoch as a named snapshot");
+                         "Do not keep the epoch before each loss as a named snapshot");
 }
 
 }  // namespace epochstore::cli

@@ -144,6 +144,13 @@ std::vector<std::string> LossSurvey::list_object_ids(uint32_t group) const {
   return ids;
 }
 
+bool LossSurvey::can_hide_names(uint32_t group, const wire::LossReport::Extent& extent) const {
+  return extent.is_key_range() && std::ranges::any_of(parts_.at(group), [&](const auto& entry) {
+           const auto& [id, part] = entry;
+           return part.name.empty() && extent.first_object() <= id && id <= extent.last_object();
+         });
+}
+
 Json LossSurvey::describe_objects() const {
   struct Total {
     std::set<uint32_t> groups;

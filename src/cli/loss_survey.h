@@ -29,6 +29,9 @@ class LossSurvey {
   Json describe_objects() const;
   // The big-endian ids of the objects that can have data in `group`.
   std::vector<std::string> list_object_ids(uint32_t group) const;
+  // Whether `extent` of `group` can have created objects or container attributes that no listing of
+  // a later epoch shows.
+  bool can_hide_names(uint32_t group, const wire::LossReport::Extent& extent) const;
   // Groups without a reported loss whose part of the catalog no server could list.
   const std::set<uint32_t>& get_unlisted_groups() const { return unlisted_groups_; }
 

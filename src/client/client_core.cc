@@ -7,6 +7,7 @@
 #include "client/context.h"
 #include "client/session/pin_pruning.h"
 #include "client/session/validation.h"
+#include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -81,7 +82,7 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
   std::shared_ptr<ContainerState>& state = context.containers[ContainerId(info.id())];
   if (!state) {
     state = std::make_shared<ContainerState>(ContainerId(info.id()), info.name(),
-                                             info.last_legacy_epoch());
+                                             info.last_legacy_epoch(), get_rebuild_id(info));
   }
   state->observe_epoch(info.highest_committed_epoch());
   co_await prune_listed_pins(context, info);

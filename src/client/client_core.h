@@ -26,6 +26,8 @@ struct Takeover {
   std::shared_ptr<SnapshotReader> snapshot;
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;
+  EpochNumber highest_committed_epoch = 0;
+  std::vector<EpochNumber> restart_candidates;  // See wire::TakeOverResponse.
 };
 
 // A copyable handle.
@@ -37,7 +39,12 @@ class ContainerClient {
   const std::string& get_name() const;
   ContainerId get_id() const;
 
+  // Neither examines nor restores an epoch after a loss; see api/restart.h.
   Task<Result<Takeover>> take_over(TakeoverOptions options) const;
+  // Takes the container over again, and pins `epoch` instead. Fails with kConflict if another
+  // takeover has followed that of `owner_generation`.
+  Task<Result<Takeover>> change_restart_epoch(std::string run_id, uint64_t owner_generation,
+                                              EpochNumber epoch) const;
   Task<Status> release_ownership(std::string run_id, uint64_t owner_generation) const;
   // Starts release_ownership() in the background, for a destructor.
   void abandon_ownership(std::string run_id, uint64_t owner_generation) const;

@@ -31,6 +31,13 @@ struct WritableObject {
   bool has_records = false;
 };
 
+// What an epoch must delete or replace so that nothing of earlier epochs remains.
+struct ContainerContents {
+  std::vector<ObjectInfo> objects;             // Ascending by name.
+  std::vector<std::string> lost_object_names;  // Of further objects, whose definitions are lost.
+  std::vector<std::string> attribute_names;    // Of the container, also if their values are lost.
+};
+
 // One rank in one epoch; see Epoch, ArrayWriter and KeyValueWriter. It runs one task at a time.
 // Destroying it before finish(), or cancelling a task that has written part of its records, aborts
 // the epoch.
@@ -50,6 +57,8 @@ class RankWriter {
   Task<Result<Object>> open_array(std::string_view name);
   Task<Status> delete_object(std::string_view name);
   Task<Result<std::vector<ObjectInfo>>> list_objects();
+  // Returns the contents of the highest committed epoch. Lost data is no error.
+  Task<Result<ContainerContents>> list_committed_contents();
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);

@@ -1,8 +1,10 @@
-// How a rank lists the objects that exist if its epoch commits.
+// How a rank lists the objects that exist before its epoch, or if that commits.
 #include <absl/cleanup/cleanup.h>
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
+#include "client/legacy/legacy_view.h"
+#include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "protocol/data/catalog.h"
@@ -11,19 +13,54 @@
 namespace epochstore::client {
 namespace {
 
-// Returns the objects of a committed epoch that is at least `min_epoch`.
-Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession& session,
-                                                  EpochNumber min_epoch) {
-  ObjectStates states;
-  if (min_epoch == 0) co_return states;
+// Returns the entries of `object` at a committed epoch that is at least `min_epoch`.
+Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, EpochSession& session,
+                                                            EpochNumber min_epoch, ObjectId object,
+                                                            std::vector<GroupId> groups,
+                                                            bool may_omit_lost_keys) {
+  if (min_epoch == 0) co_return std::vector<KeyValuePair>();
   ++session.server_wait_count;
   const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
   const ReadTarget target{.container = session.container->id,
                           .epoch = min_epoch,
                           .is_lower_bound = true,
-                          .object = kCatalogObject};
+                          .object = object,
+                          .may_omit_lost_keys = may_omit_lost_keys};
+  co_return co_await context.dispatcher.call(list_all_keys(context, target, std::move(groups)));
+}
+
+// The result may also have names of deleted attributes.
+Task<Result<std::vector<std::string>>> list_container_attributes(Context& context,
+                                                                 EpochSession& session,
+                                                                 EpochNumber min_epoch) {
+  std::vector<std::string> names;
+  const ContainerState& container = *session.container;
+  if (container.is_upgraded() && min_epoch == container.last_legacy_epoch) {
+    LegacyView view(context, container.id, min_epoch);
+    auto attributes =
+        co_await context.dispatcher.call(view.read_attributes("", /*may_omit_lost_keys=*/true));
+    CO_RETURN_IF_ERROR(attributes);
+    for (LegacyAttribute& attribute : *attributes) names.push_back(std::move(attribute.name));
+    co_return names;
+  }
+  const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
+  const auto records =
+      co_await list_committed_keys(context, session, min_epoch, get_attribute_object_id(""), groups,
+                                   /*may_omit_lost_keys=*/true);
+  CO_RETURN_IF_ERROR(records);
+  for (const auto& [key, value] : *records) {
+    names.push_back(
+        key.substr(key.starts_with(kMigratedKeyPrefix) ? kMigratedKeyPrefix.size() : 0));
+  }
+  co_return names;
+}
+
+Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession& session,
+                                                  EpochNumber min_epoch) {
+  ObjectStates states;
   const auto entries =
-      co_await context.dispatcher.call(list_all_keys(context, target, list_all_groups(context)));
+      co_await list_committed_keys(context, session, min_epoch, kCatalogObject,
+                                   list_all_groups(context), /*may_omit_lost_keys=*/false);
   CO_RETURN_IF_ERROR(entries);
   for (const auto& [name, value] : *entries) {
     auto spec = decode_catalog_entry(name, value);
@@ -54,6 +91,28 @@ Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
     if (state.exists) objects.push_back({name, std::move(state.array)});
   }
   co_return objects;
+}
+
+Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
+  EpochSession& session = *session_->epoch;
+  const EpochNumber min_epoch = session.container->observed_epoch;
+  const auto entries =
+      co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
+                                   list_all_groups(context_), /*may_omit_lost_keys=*/true);
+  CO_RETURN_IF_ERROR(entries);
+  auto attribute_names = co_await list_container_attributes(context_, session, min_epoch);
+  CO_RETURN_IF_ERROR(attribute_names);
+  ContainerContents contents{.attribute_names = *std::move(attribute_names)};
+  for (const auto& [name, value] : *entries) {
+    if (value.empty()) {
+      contents.lost_object_names.push_back(name);
+      continue;
+    }
+    auto spec = decode_catalog_entry(name, value);
+    CO_RETURN_IF_ERROR(spec);
+    contents.objects.push_back({name, *std::move(spec)});
+  }
+  co_return contents;
 }
 
 }  // namespace epochstore::client

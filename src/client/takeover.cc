@@ -41,20 +41,19 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
   container.record_snapshot(takeover.restart_epoch());
   context.epochs.start_run(container.id, takeover.writer_timeout_ms());
   call->on_result(
-      Takeover{std::move(snapshot), takeover.next_epoch(), takeover.owner_generation()});
+      Takeover{std::move(snapshot),
+               takeover.next_epoch(),
+               takeover.owner_generation(),
+               takeover.highest_committed_epoch(),
+               {takeover.restart_candidates().begin(), takeover.restart_candidates().end()}});
 }
 
+// `request` has the run_id and what the takeover depends on.
 Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<ContainerState> container,
-                                        TakeoverOptions options) {
-  wire::Message request;
-  request.mutable_get_container()->set_container(container->id.value);
-  const Response info = co_await context.monitor.call(request, wire::Message::kContainerInfo);
-  CO_RETURN_IF_ERROR(info);
+                                        wire::Message request) {
   wire::TakeOverRequest& body = *request.mutable_take_over();
   body.set_container(container->id.value);
-  body.set_run_id(std::move(options.run_id));
-  body.set_expected_generation(info->message.container_info().owner_generation());
-  body.set_force(options.force);
+  body.set_rebuild_id(container->rebuild_id);
   body.set_pin(context.runtime.generate_random() | 1);
   *body.mutable_process() = context.options.process;
 
@@ -64,6 +63,20 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   const absl::Cleanup stop_waiting = [&] { call->is_abandoned = true; };
   context.cleanup.spawn(run_takeover(context, call, std::move(request)));
   co_return co_await completion;
+}
+
+Task<Result<Takeover>> replace_current_owner(Context& context,
+                                             std::shared_ptr<ContainerState> container,
+                                             TakeoverOptions options) {
+  wire::Message request;
+  request.mutable_get_container()->set_container(container->id.value);
+  const Response info = co_await context.monitor.call(request, wire::Message::kContainerInfo);
+  CO_RETURN_IF_ERROR(info);
+  wire::TakeOverRequest& body = *request.mutable_take_over();
+  body.set_run_id(std::move(options.run_id));
+  body.set_expected_generation(info->message.container_info().owner_generation());
+  body.set_force(options.force);
+  co_return co_await request_takeover(context, std::move(container), std::move(request));
 }
 
 Task<> end_abandoned_run(Context& context, ContainerId container, std::string run_id,
@@ -77,7 +90,20 @@ Task<> end_abandoned_run(Context& context, ContainerId container, std::string ru
 Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
   co_return co_await context_->dispatcher.call(
-      request_takeover(*context_, state_, std::move(options)));
+      replace_current_owner(*context_, state_, std::move(options)));
+}
+
+Task<Result<Takeover>> ContainerClient::change_restart_epoch(std::string run_id,
+                                                             uint64_t owner_generation,
+                                                             EpochNumber epoch) const {
+  wire::Message request;
+  wire::TakeOverRequest& body = *request.mutable_take_over();
+  body.set_run_id(std::move(run_id));
+  body.set_expected_generation(owner_generation);
+  body.set_force(true);
+  body.set_restart_epoch(epoch);
+  co_return co_await context_->dispatcher.call(
+      request_takeover(*context_, state_, std::move(request)));
 }
 
 Task<Status> ContainerClient::release_ownership(std::string run_id,

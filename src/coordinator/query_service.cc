@@ -15,6 +15,12 @@ constexpr size_t kMaxHeldRequestCount = 1 << 16;  // Per connection.
 constexpr size_t kListedDecisionCount = 256;
 constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
 
+std::optional<wire::EpochInfo> describe_lost_epoch(const Container& container,
+                                                   const wire::GetEpochRequest& query) {
+  if (!query.has_origin()) return std::nullopt;
+  return container.describe_lost_epoch(query.epoch(), query.origin());
+}
+
 }  // namespace
 
 bool QueryService::HeldRequests::add_request(EpochId id, const Requester& requester) {
@@ -48,7 +54,8 @@ void QueryService::handle_request(const Requester& requester, Message request) {
     const Container* container = find_or_null(context_.state.get_containers(), query.container());
     if (container &&
         (container->get_outcomes().get_state(query.epoch()) != wire::EpochInfo::UNKNOWN ||
-         (query.wait_for_decision() && container->get_open_epochs().contains(query.epoch())))) {
+         (query.wait_for_decision() && container->get_open_epochs().contains(query.epoch()))) &&
+        !describe_lost_epoch(*container, query)) {
       answer_request(requester, request);
       return;
     }
@@ -89,6 +96,10 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
                                                    const Message& request) {
   Message response;
   if (request.has_get_epoch()) {
+    if (auto lost = describe_lost_epoch(container, request.get_epoch())) {
+      *response.mutable_epoch_info() = *std::move(lost);
+      return response;
+    }
     const EpochNumber epoch = request.get_epoch().epoch();
     if (request.get_epoch().wait_for_decision() && container.get_open_epochs().contains(epoch)) {
       hold_request(decision_requests_, {container.get_id(), epoch}, requester);

@@ -29,6 +29,10 @@ bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& 
   });
 }
 
+uint64_t get_rebuild_id(const wire::ContainerInfo& info) {
+  return info.rebuilds().empty() ? 0 : info.rebuilds().rbegin()->id();
+}
+
 void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history) {
   int drop_count = 0;
   for (const wire::GroupHistory::Commit& commit : history.digests()) {

@@ -9,6 +9,8 @@ namespace epochstore {
 
 bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& ranges,
                     EpochNumber epoch);
+// Returns the id of the container's last wire::LogRebuild, or 0.
+uint64_t get_rebuild_id(const wire::ContainerInfo& info);
 
 // Moves the digests of `epoch` and of lower epochs below the floor.
 void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history);

@@ -82,7 +82,8 @@ class DiskFailureTest(CliTestCase):
         self.run_command(*rollback, "--snapshot", "before-loss-1")
         self.assertEqual(self.read_array(0, len(data)), bytes(len(data)))
 
-    def test_checkpoints_continue_after_a_whole_group_is_lost(self):
+    def lose_whole_group(self):
+        """Commits `state` in epochs 1 and 2, and accepts the loss of all of epoch 2."""
         directories = self.create_container(3, 1)
         self.run_command("put", "ocean", "state", stdin=encode_bytes(b"1111"))
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
@@ -106,6 +107,22 @@ class DiskFailureTest(CliTestCase):
         parts = {loss["part"] for loss in objects if loss["object"] == "state"}
         self.assertEqual(parts, {"data", "definition", "attributes"})
 
+    def test_rollback_replaces_lost_definitions(self):
+        self.lose_whole_group()
+        self.run_command("container", "rollback", "ocean", "--snapshot", "before-loss-1")
+        self.assertEqual(self.read_array(0, 4), b"1111")
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.run_command("verify", "ocean")
+
+    def test_clone_deletes_lost_definitions(self):
+        self.lose_whole_group()
+        self.run_command("container", "create", "backup")
+        self.run_command("put", "backup", "table", "key", "value")
+        self.run_command("container", "rollback", "backup", "--target", "ocean")
+        self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["table"])
+
+    def test_checkpoints_continue_after_a_whole_group_is_lost(self):
+        self.lose_whole_group()
         self.assertIn("data_lost", self.read_array(0, 4, exit_code=6))
         self.assertIn("data_lost", self.run_command("ls", "ocean", exit_code=6))
         self.run_command("put", "ocean", "state", stdin=encode_bytes(b"3333"))

@@ -27,13 +27,15 @@ class RunsTest : public ClientFaultsTest {
   void read_snapshot() { ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok()); }
 
   // As `epochstore loss accept` does.
-  void record_loss(EpochNumber intact_epoch, EpochNumber last_lost_epoch) {
+  void record_loss(EpochNumber intact_epoch, EpochNumber last_lost_epoch,
+                   bool has_lost_names = false) {
     wire::Message request;
     auto& body = *request.mutable_create_named_snapshot();
     body.set_container(container_->get_id().value);
     body.set_name(fmt::format("before-loss-{}", intact_epoch));
     body.set_epoch(intact_epoch);
     body.set_last_lost_epoch(last_lost_epoch);
+    body.set_has_lost_names(has_lost_names);
     LeaderChannel channel(client_node_, cluster_);
     Completion<Response> completion;
     channel.call(request, {}, completion.make_callback());
@@ -105,6 +107,20 @@ TEST_F(RunsTest, TakeoverRestartsBeforeALossUntilAFullCheckpoint) {
   EXPECT_EQ(take_over("fourth"), 1);
   ASSERT_TRUE(run(container_->delete_named_snapshot("before-loss-1")).is_ok());
   EXPECT_EQ(take_over("fifth"), 5);
+}
+
+TEST_F(RunsTest, NoEpochAboveLostNamesIsARestartCandidate) {
+  const auto list_candidates = [&] {
+    return run(container_->take_over({"first", /*force=*/true}))->restart_candidates;
+  };
+  EXPECT_THAT(list_candidates(), testing::IsEmpty());
+  ASSERT_EQ(commit_element(*container_, "state", {.run_id = "first", .independent = true}), "ok");
+  record_loss(/*intact_epoch=*/1, /*last_lost_epoch=*/2);
+  for (int step = 0; step < 3; ++step)
+    ASSERT_EQ(commit_element(*container_, "state", {"first"}), "ok");
+  EXPECT_THAT(list_candidates(), testing::ElementsAre(4, 3, 1));
+  record_loss(/*intact_epoch=*/3, /*last_lost_epoch=*/4, /*has_lost_names=*/true);
+  EXPECT_THAT(list_candidates(), testing::ElementsAre(3, 1));
 }
 
 TEST_F(RunsTest, TimeoutNamesEachRankOnce) {

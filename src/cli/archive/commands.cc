@@ -46,8 +46,8 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
          .creates_container = true,
          .takes_over = true,
          .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
-         .write_share = [&](const auto& container, auto ranks, const auto& share) {
-           return replace_contents(ranks, container, *plan, source, share);
+         .write_share = [&](const auto&, auto ranks, const auto& share) {
+           return replace_contents(ranks, *plan, source, share);
          }});
   });
 }
@@ -56,16 +56,15 @@ Status run_import(Session& session, const UploadArguments& arguments) {
   const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
   RETURN_IF_ERROR(reader);
   const archive::Manifest& manifest = reader->get_manifest();
-  return commit_shared_epoch(
-      session, arguments.write,
-      {.command = "import",
-       .container = arguments.container,
-       .creates_container = true,
-       .takes_over = true,
-       .input_fingerprint = manifest.checksum,
-       .write_share = [&](const auto& container, auto ranks, const auto& share) {
-         return replace_contents(ranks, container, manifest.plan, *reader, share);
-       }});
+  return commit_shared_epoch(session, arguments.write,
+                             {.command = "import",
+                              .container = arguments.container,
+                              .creates_container = true,
+                              .takes_over = true,
+                              .input_fingerprint = manifest.checksum,
+                              .write_share = [&](const auto&, auto ranks, const auto& share) {
+                                return replace_contents(ranks, manifest.plan, *reader, share);
+                              }});
 }
 
 // Holds a pin and shows progress while `download` runs.

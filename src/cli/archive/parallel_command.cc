@@ -69,7 +69,8 @@ Result<Join> choose_epoch(Session& session, const Container& container, const Ru
   }
   if (!write.takes_over) return make_join(info->next_epoch(), name.get_run_id(), 0);
   if (!force) RETURN_IF_ERROR(add_remedy(check_no_live_writer(container, *info, name), write));
-  auto takeover = container.take_over({name.get_run_id(), force});
+  auto takeover =
+      container.take_over({.run_id = name.get_run_id(), .force = force, .replaces_contents = true});
   RETURN_IF_ERROR(takeover);
   RETURN_IF_ERROR(takeover->snapshot.release());
   return make_join(takeover->next_epoch, name.get_run_id(), takeover->owner_generation);

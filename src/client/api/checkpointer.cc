@@ -2,11 +2,12 @@
 #include "epochstore/checkpointer.h"
 
 #include <array>
-#include <cstdio>
 #include <random>
 
 #include "client/api/collective.h"
 #include "client/api/library_thread.h"
+#include "client/api/restart.h"
+#include "client/api/warning.h"
 #include "client/session/sessions.h"
 #include "client/session/validation.h"
 #include "common/error.h"
@@ -14,6 +15,7 @@
 namespace epochstore {
 namespace {
 
+using client::print_warning;
 using client::reduce_status;
 using client::share_error;
 
@@ -23,10 +25,6 @@ constexpr int kMaxJoinAttemptCount = 4;
 bool is_retryable_join(const Status& status) {
   return status.code() == ErrorCode::kEpochAborted || status.code() == ErrorCode::kEpochClosed ||
          status.code() == ErrorCode::kConflict;
-}
-
-void print_warning(const std::string& text) {
-  static_cast<void>(std::fputs(fmt::format("epochstore: {}\n", text).c_str(), stderr));
 }
 
 Result<std::string> generate_run_id(const Communicator& communicator) {
@@ -71,27 +69,12 @@ struct Checkpointer::State {
 };
 
 Status Checkpointer::State::take_over(bool force) {
-  Status status;
-  std::array<int64_t, 2> values{};
-  if (communicator.rank == 0) {
-    const Result<Takeover> takeover = container.take_over({options.run_id, force});
-    status = takeover.status();
-    if (status.is_ok()) {
-      is_owner = true;
-      restart_pin = takeover->snapshot;
-      if (const Result<EpochNumber> newest = container.get_committed_epoch();
-          newest.is_ok() && *newest > restart_pin->get_epoch()) {
-        print_warning(fmt::format("restarting from epoch {}, because epoch {} has lost data",
-                                  restart_pin->get_epoch(), *newest));
-      }
-      options.owner_generation = takeover->owner_generation;
-      values = {static_cast<int64_t>(takeover->owner_generation),
-                static_cast<int64_t>(takeover->snapshot.get_epoch())};
-    }
-  }
-  RETURN_IF_ERROR(share_error(communicator, status, values));
-  options.owner_generation = static_cast<uint64_t>(values[0]);
-  restart_epoch = static_cast<EpochNumber>(values[1]);
+  Result<client::Restart> restart = client::start_run(core, {options.run_id, force}, communicator);
+  RETURN_IF_ERROR(restart);
+  is_owner = communicator.rank == 0;
+  restart_pin = std::move(restart->pin);
+  options.owner_generation = restart->owner_generation;
+  restart_epoch = restart->epoch;
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "client/api/library_thread.h"
+#include "client/api/restart.h"
 
 namespace epochstore {
 namespace {
@@ -29,10 +30,9 @@ std::string Container::get_identity() const {
 }
 
 Result<Takeover> Container::take_over(const TakeoverOptions& options) const {
-  const auto takeover = state_->client->run(state_->container.take_over(options));
-  RETURN_IF_ERROR(takeover);
-  return Takeover{*wrap_snapshot(state_->client, takeover->snapshot), takeover->next_epoch,
-                  takeover->owner_generation};
+  const Result<client::Restart> restart = client::start_run(state_, options, {});
+  RETURN_IF_ERROR(restart);
+  return Takeover{restart->pin.value(), restart->next_epoch, restart->owner_generation};
 }
 
 Status Container::release_ownership(std::string_view run_id, uint64_t owner_generation) const {

@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "client/api/collective.h"
-#include "client/copy/copy.h"
+#include "client/api/collective_copy.h"
 #include "common/error.h"
 
 namespace epochstore {
@@ -31,20 +31,12 @@ Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicato
 
 std::string make_run_id(int64_t token) { return fmt::format("rollback-{:016x}", token); }
 
-// A commit that any rank has seen is the outcome. An abort is the result of another rank's error.
-uint8_t get_priority(const Status& status) {
-  if (status.is_ok()) return 2;
-  return status.code() == ErrorCode::kEpochAborted ? 0 : 1;
-}
-
 }  // namespace
 
 Result<CommitResult> rollback(const Container& container, const Snapshot& source,
                               const Communicator& communicator, const RollbackOptions& options) {
   RETURN_IF_ERROR(client::validate_communicator(communicator));
-  const client::WorkShare share{
-      communicator.rank, communicator.size,
-      options.thread_count.value_or(communicator.size == 1 ? client::kDefaultThreadCount : 1)};
+  const client::WorkShare share = client::make_work_share(communicator, options.thread_count);
   const auto plan = plan_rollback(source, communicator, share.thread_count);
   RETURN_IF_ERROR(plan);
 
@@ -54,7 +46,8 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
   if (communicator.rank == 0) {
     std::random_device device;
     token = std::uniform_int_distribution<int64_t>()(device);
-    const Result<Takeover> takeover = container.take_over({make_run_id(token), options.force});
+    const Result<Takeover> takeover = container.take_over(
+        {.run_id = make_run_id(token), .force = options.force, .replaces_contents = true});
     status = takeover.status();
     if (status.is_ok()) {
       owner_generation = static_cast<int64_t>(takeover->owner_generation);
@@ -63,26 +56,14 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
   }
   RETURN_IF_ERROR(client::share_error(communicator, status, shared_values));
 
-  const EpochOptions join{.run_id = make_run_id(token),
-                          .independent = true,
-                          .owner_generation = static_cast<uint64_t>(owner_generation)};
-  auto ranks = client::open_thread_ranks(container, static_cast<EpochNumber>(epoch), join, share);
-  status = client::share_error(communicator, ranks.status());
-  if (status.is_ok()) {
-    status = replace_contents(*ranks, container, *plan, client::SnapshotSource(source), share);
-  }
-  const Result<CommitResult> commit =
-      ranks.is_ok() ? client::finish_thread_ranks(*ranks, status) : status;
-
+  const auto generation = static_cast<uint64_t>(owner_generation);
+  Result<CommitResult> result =
+      client::commit_copy(container, static_cast<EpochNumber>(epoch), make_run_id(token),
+                          generation, source, *plan, communicator, share);
   // After a failure here, the ownership still ends with this process.
   if (communicator.rank == 0) {
-    std::ignore = container.release_ownership(join.run_id, join.owner_generation);
+    std::ignore = container.release_ownership(make_run_id(token), generation);
   }
-  CommitResult result = commit.is_ok() ? *commit : CommitResult{static_cast<EpochNumber>(epoch)};
-  int64_t copy_count = result.min_copy_count;
-  RETURN_IF_ERROR(client::reduce_status(communicator, commit.status(),
-                                        get_priority(commit.status()), {&copy_count, 1}));
-  result.min_copy_count = static_cast<uint32_t>(copy_count);
   return result;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/api/library_thread.h"
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -23,18 +24,17 @@ Status set_attributes(Epoch& rank, std::string_view object_name, const Attribute
   return {};
 }
 
-Status replace_container_attributes(Epoch& rank, const Container& container,
-                                    const Attributes& attributes) {
-  const auto committed_epoch = container.get_committed_epoch();
-  RETURN_IF_ERROR(committed_epoch);
-  const auto snapshot = container.borrow_snapshot(*committed_epoch);
-  RETURN_IF_ERROR(snapshot);
-  const auto previous_attributes = snapshot->get_attributes("");
-  RETURN_IF_ERROR(previous_attributes);
-  for (const auto& [name, value] : *previous_attributes) {
-    if (!attributes.contains(name)) RETURN_IF_ERROR(rank.delete_attribute("", name));
+// Deletes the objects and container attributes that `plan` lacks.
+Status delete_other_contents(Epoch& rank, const ContainerContents& previous, const CopyPlan& plan) {
+  for (const std::string& name : previous.attribute_names) {
+    if (!plan.attributes.contains(name)) RETURN_IF_ERROR(rank.delete_attribute("", name));
   }
-  return set_attributes(rank, "", attributes);
+  std::vector<std::string> names = previous.lost_object_names;
+  for (const ObjectInfo& object : previous.objects) names.push_back(object.name);
+  for (const std::string& name : names) {
+    if (find_object(plan.objects, name) == nullptr) RETURN_IF_ERROR(rank.delete_object(name));
+  }
+  return {};
 }
 
 Status copy_part(Epoch& rank, const CopyTask& task, const ObjectInfo* previous,
@@ -46,8 +46,8 @@ Status copy_part(Epoch& rank, const CopyTask& task, const ObjectInfo* previous,
       (task.part_index == 0 || previous->array != object.array)) {
     RETURN_IF_ERROR(rank.delete_object(object.name));
   }
-  // After the loss of a catalog group, a name that is not listed may still have had data, and its
-  // unwritten parts would read as lost. For such a name, open_array() always fails.
+  // After the loss of a catalog group, a name without a definition may still have had data, and
+  // its unwritten parts would read as lost. For such a name, open_array() always fails.
   if (previous == nullptr && is_first_use &&
       rank.open_array(object.name).status().code() == ErrorCode::kDataLost) {
     RETURN_IF_ERROR(rank.delete_object(object.name));
@@ -98,17 +98,15 @@ Status SnapshotSource::read_pairs(const CopyTask& task, const PairVisitor& visit
                     remaining_count);
 }
 
-Status replace_contents(std::span<Epoch> ranks, const Container& container, const CopyPlan& plan,
-                        const CopySource& source, const WorkShare& share) {
+Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const CopySource& source,
+                        const WorkShare& share) {
   EPOCHSTORE_CHECK(ranks.size() == share.thread_count);
-  const auto previous_objects = ranks.front().list_objects();
-  RETURN_IF_ERROR(previous_objects);
+  const Epoch::State& first_rank = ranks.front().get_state();
+  const auto previous = first_rank.client->run(first_rank.object->list_committed_contents());
+  RETURN_IF_ERROR(previous);
   if (share.rank == 0) {
-    RETURN_IF_ERROR(replace_container_attributes(ranks.front(), container, plan.attributes));
-    for (const ObjectInfo& object : *previous_objects) {
-      if (find_object(plan.objects, object.name) != nullptr) continue;
-      RETURN_IF_ERROR(ranks.front().delete_object(object.name));
-    }
+    RETURN_IF_ERROR(delete_other_contents(ranks.front(), *previous, plan));
+    RETURN_IF_ERROR(set_attributes(ranks.front(), "", plan.attributes));
   }
   std::vector<Block> blocks(ranks.size());
   std::vector<const PlannedObject*> current_objects(ranks.size());
@@ -118,7 +116,7 @@ Status replace_contents(std::span<Epoch> ranks, const Container& container, cons
     const bool is_first_use =
         std::exchange(current_objects[thread_index], &task.object) != &task.object;
     return add_object_name(
-        copy_part(ranks[thread_index], task, find_object(*previous_objects, name), source,
+        copy_part(ranks[thread_index], task, find_object(previous->objects, name), source,
                   is_first_use, blocks[thread_index]),
         name);
   });

@@ -36,7 +36,7 @@ class SnapshotSource : public CopySource {
 
 // Writes this process's share of `plan`, and deletes whatever else the container holds. `ranks` is
 // the result of open_thread_ranks(). No other epoch of the container may be undecided.
-Status replace_contents(std::span<Epoch> ranks, const Container& container, const CopyPlan& plan,
-                        const CopySource& source, const WorkShare& share);
+Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const CopySource& source,
+                        const WorkShare& share);
 
 }  // namespace epochstore::client

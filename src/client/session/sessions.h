@@ -27,6 +27,7 @@ struct ContainerState {
   const ContainerId id;
   const std::string name;
   const EpochNumber last_legacy_epoch;  // See wire::ContainerInfo.
+  const uint64_t rebuild_id;            // See wire::JoinEpochRequest.
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
@@ -74,6 +75,7 @@ struct EpochSession : BatchEpoch {
   std::atomic<size_t> server_wait_count = 0;
 
   // The remaining fields belong to the loop.
+  wire::EpochOrigin origin;
   Duration writer_timeout{};
   size_t unfinished_rank_count = 0;
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;

@@ -111,12 +111,14 @@ Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks)
   return error;
 }
 
-wire::Message make_abort_request(ContainerId container, EpochNumber epoch, uint32_t rank,
-                                 uint64_t session, std::string reason) {
+wire::Message make_abort_request(ContainerId container, EpochNumber epoch,
+                                 const wire::EpochOrigin& origin, uint32_t rank, uint64_t session,
+                                 std::string reason) {
   wire::Message request;
   wire::AbortEpochRequest& abort = *request.mutable_abort_epoch();
   abort.set_container(container.value);
   abort.set_epoch(epoch);
+  *abort.mutable_origin() = origin;
   abort.set_rank(rank);
   abort.set_session(session);
   reason.resize(std::min(reason.size(), kMaxReasonBytes));
@@ -131,6 +133,7 @@ struct EpochTracker::Join {
   EpochNumber epoch = 0;
   Ranks ranks;
   Callback<Status> on_result;
+  wire::EpochOrigin origin;
   bool is_base_explicit = false;
   bool is_abandoned = false;  // The caller has stopped waiting.
 };
@@ -175,6 +178,8 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   wire::JoinEpochRequest& body = *request.mutable_join_epoch();
   body.set_container(join.container->id.value);
   body.set_epoch(join.epoch);
+  body.set_rebuild_id(join.container->rebuild_id);
+  join.origin.set_rebuild_id(join.container->rebuild_id);
   body.set_run_id(options.front().run_id);
   body.set_writer_count(options.front().writer_count);
   if (const auto& timeout = options.front().writer_timeout) {
@@ -193,10 +198,12 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
     entry.set_session(rank->id);
     if (const EpochNumber base = rank_options.base_epoch.value_or(0); base != 0) {
       entry.add_dependencies(base);
+      entry.add_dependency_open_unix_ms(0);
     }
     for (const auto& earlier : prune_history(join.container->id, rank->rank)) {
       if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
       entry.add_dependencies(earlier->epoch->epoch);
+      entry.add_dependency_open_unix_ms(earlier->epoch->origin.open_unix_ms());
       rank->dependencies.push_back(earlier->epoch);
     }
     join.ranks.push_back(rank);
@@ -210,6 +217,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
   const bool may_have_joined = response.is_ok() || response.status().code() == ErrorCode::kTimeout;
   if (response.is_ok() && !join->is_abandoned) {
     const wire::JoinEpochResponse& body = response->message.join_epoch_response();
+    join->origin.set_open_unix_ms(body.open_unix_ms());
     join->container->observe_epoch(body.highest_committed_epoch());
     if (body.has_catalog_epoch()) {
       join->container->catalog.set_unchanged_range(body.catalog_epoch(),
@@ -240,7 +248,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
   runtime_.get_metrics().increment("client_abandoned_joins_total");
   const RankSession& rank = *join->ranks.front();
   static_cast<void>(co_await monitor_.call(
-      make_abort_request(join->container->id, join->epoch, rank.rank, rank.id,
+      make_abort_request(join->container->id, join->epoch, join->origin, rank.rank, rank.id,
                          "open_epoch() was interrupted or timed out"),
       wire::Message::kEpochInfo, std::nullopt));
 }
@@ -249,10 +257,12 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   std::shared_ptr<EpochSession>& session = open_epochs_[{join.container->id, join.epoch}].session;
   if (session) return session;
   session = std::make_shared<EpochSession>(join.container, join.epoch);
+  session->origin = join.origin;
   // Waiting from the start tells writers of an abort before they have sent everything.
   wire::Message request;
   request.mutable_get_epoch()->set_container(join.container->id.value);
   request.mutable_get_epoch()->set_epoch(join.epoch);
+  *request.mutable_get_epoch()->mutable_origin() = join.origin;
   request.mutable_get_epoch()->set_wait_for_decision(true);
   tasks_.spawn(request_decision(session, std::move(request)));
   monitor_.request_refresh();
@@ -332,8 +342,8 @@ Task<> EpochTracker::send_finishes(std::shared_ptr<EpochSession> session) {
   const Response response = co_await send_finish_request(std::move(request));
   if (response.is_ok() || session->outcome) co_return;
   co_await request_decision(
-      session, make_abort_request(session->container->id, session->epoch, finishes.front().rank(),
-                                  finishes.front().session(),
+      session, make_abort_request(session->container->id, session->epoch, session->origin,
+                                  finishes.front().rank(), finishes.front().session(),
                                   "the finish was refused: " + response.status().to_string()));
 }
 
@@ -344,9 +354,9 @@ void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
     buffer_.wake_waiters();
   }
   if (session->outcome || std::exchange(session->is_abort_requested, true)) return;
-  cleanup_.spawn(
-      request_decision(session, make_abort_request(session->container->id, session->epoch,
-                                                   rank.rank, rank.id, std::move(reason))));
+  cleanup_.spawn(request_decision(
+      session, make_abort_request(session->container->id, session->epoch, session->origin,
+                                  rank.rank, rank.id, std::move(reason))));
 }
 
 Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,

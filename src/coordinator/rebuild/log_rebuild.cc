@@ -15,7 +15,8 @@
 namespace epochstore::coordinator {
 namespace {
 
-// The lost log may have assigned ids and map versions that no inventory has recorded.
+// The lost log may have assigned ids, epoch numbers and map versions that no inventory has
+// recorded.
 constexpr uint64_t kSkippedIdCount = 100'000;
 // Each rebuilt log starts its revisions and indexes at the next multiple of this.
 constexpr uint64_t kIndexesPerLog = 100'000'000'000;
@@ -127,6 +128,17 @@ void report_missing_members(const Inventories& inventories, const wire::ClusterM
                   group_count, fmt::join(needed_servers, ", ")));
 }
 
+// Keeps the launches of earlier logs apart from those of the rebuilt one.
+void fence_earlier_launches(const wire::LogRevision& revision, stored::Container& container) {
+  container.mutable_ownership()->mutable_takeover()->set_owner_generation(revision.number());
+  wire::ContainerInfo& info = *container.mutable_info();
+  info.set_next_epoch(
+      std::max(info.next_epoch(), std::min(info.next_epoch() + kSkippedIdCount, kMaxEpoch)));
+  wire::LogRebuild& rebuild = *info.add_rebuilds();
+  rebuild.set_id(revision.leadership());
+  rebuild.set_highest_committed_epoch(info.highest_committed_epoch());
+}
+
 Status rebuild_containers(const Inventories& inventories, const GroupSources& sources,
                           ConfirmedCommits commits, RebuiltLog& log) {
   std::map<uint64_t, ContainerInventory> containers;
@@ -153,10 +165,8 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
       RETURN_IF_ERROR(add_confirmed_commit(epoch, containers.at(record.container()), record));
     }
     commits.erase(record.info().name());
-    stored::Container& container = *log.snapshot.add_containers() =
+    *log.snapshot.add_containers() =
         rebuild_container(record, containers.at(record.container()), sources, log.undecided);
-    // Fences every launch that took the container over under an earlier log.
-    container.mutable_ownership()->mutable_takeover()->set_owner_generation(log.log_index);
   }
   uint64_t next_container = newest.cluster().next_container();
   for (auto entry = containers.lower_bound(next_container); entry != containers.end(); ++entry) {
@@ -236,6 +246,9 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   revision.set_log_id(lineage.log_id());
   revision.set_number(log.log_index);
   revision.set_leadership(leadership);
+  for (stored::Container& container : *snapshot.mutable_containers()) {
+    fence_earlier_launches(revision, container);
+  }
   return log;
 }
 

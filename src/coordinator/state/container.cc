@@ -157,6 +157,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   wire::JoinEpochResponse response;
   response.set_highest_committed_epoch(get_committed_epoch());
   response.set_map_version(epoch.get_open_map_version());
+  response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
   response.set_writer_timeout_ms(
       epoch.join_ranks(request, timeout_ms, context.principal.credential_id));
   RETURN_IF_ERROR(add_dependencies(request, context));
@@ -173,7 +174,17 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
 Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context) {
   OpenEpoch& epoch = open_epochs_.at(request.epoch());
   for (const auto& claim : request.ranks()) {
-    for (const EpochNumber dependency : claim.dependencies()) {
+    for (int index = 0; index < claim.dependencies_size(); ++index) {
+      const EpochNumber dependency = claim.dependencies(index);
+      if (index < claim.dependency_open_unix_ms_size() &&
+          claim.dependency_open_unix_ms(index) != 0) {
+        wire::EpochOrigin origin;
+        origin.set_rebuild_id(request.rebuild_id());
+        origin.set_open_unix_ms(claim.dependency_open_unix_ms(index));
+        if (describe_lost_epoch(dependency, origin)) {
+          return abort_for_dependency(request.epoch(), dependency, context);
+        }
+      }
       const auto state = outcomes_.get_state(dependency);
       if (state == wire::EpochInfo::COMMITTED) {
         // The base rule exempts it.
@@ -224,6 +235,9 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
 
 Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& request,
                                                ApplyContext& context) {
+  if (request.has_origin()) {
+    if (auto lost = describe_lost_epoch(request.epoch(), request.origin())) return *std::move(lost);
+  }
   if (const OpenEpoch* epoch = find_or_null(open_epochs_, request.epoch())) {
     wire::EpochInfo info = epoch->describe_epoch();
     std::string detail = "an operator aborted it";

@@ -33,6 +33,7 @@ struct Changes {
 };
 
 struct ApplyContext {
+  uint32_t format_version = 0;  // Of the log entry, which must apply as it did in its release.
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;  // See stored::LogEntry.
   Principal principal;
@@ -87,6 +88,10 @@ class Container {
   Status check_deletion(bool force) const;
   wire::ContainerInfo describe_container() const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+  // Returns an abort if this log has lost the epoch that a client joined, and otherwise nothing.
+  // The state must be current, since a follower may not have applied the join yet.
+  std::optional<wire::EpochInfo> describe_lost_epoch(EpochNumber epoch,
+                                                     const wire::EpochOrigin& origin) const;
 
   uint64_t get_id() const { return info_.id(); }
   const std::string& get_name() const { return info_.name(); }
@@ -111,7 +116,11 @@ class Container {
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.
   void record_writes(const OpenEpoch& epoch, wire::EpochInfo& info);
-  EpochNumber find_restart_epoch() const;
+  // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
+  Status check_rebuild_id(uint64_t rebuild_id) const;
+  // See wire::TakeOverResponse.
+  std::vector<EpochNumber> list_restart_candidates() const;
+  Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
   Status make_aborted_error(EpochNumber epoch) const;
   Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);

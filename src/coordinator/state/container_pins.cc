@@ -116,6 +116,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
   snapshot.set_last_lost_epoch(
       std::max(request.last_lost_epoch(), existing ? existing->last_lost_epoch() : 0));
+  snapshot.set_has_lost_names(request.has_lost_names() || (existing && existing->has_lost_names()));
   retention_.add_named_snapshot(snapshot);
   context.changes.containers.insert(get_id());
   context.changes.snapshot_containers.insert(get_id());

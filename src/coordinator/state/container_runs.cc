@@ -1,13 +1,49 @@
-// How a container keeps runs apart: the base rule and the takeover.
+// How a container keeps runs apart: the base rule, the takeover, and the identity of an epoch.
+#include <algorithm>
+
 #include "common/error.h"
+#include "common/lookup.h"
 #include "coordinator/state/container.h"
 #include "coordinator/state/validation.h"
+#include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
 
+Status Container::check_rebuild_id(uint64_t rebuild_id) const {
+  if (rebuild_id == get_rebuild_id(info_)) return {};
+  return make_error(ErrorCode::kFenced,
+                    "the coordinators' log was rebuilt after this client opened container {}: "
+                    "restart the job, or connect again",
+                    quote_text(get_name()));
+}
+
+std::optional<wire::EpochInfo> Container::describe_lost_epoch(
+    EpochNumber epoch, const wire::EpochOrigin& origin) const {
+  // The first rebuild after the join has kept only the epochs up to its highest committed one.
+  uint64_t previous_id = 0;
+  bool is_lost = origin.rebuild_id() != get_rebuild_id(info_);
+  for (const wire::LogRebuild& rebuild : info_.rebuilds()) {
+    if (std::exchange(previous_id, rebuild.id()) != origin.rebuild_id()) continue;
+    is_lost = epoch > rebuild.highest_committed_epoch();
+  }
+  // A backup can lack the join, since servers do not record joins.
+  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
+  const wire::EpochInfo current = open ? open->describe_epoch() : outcomes_.describe_epoch(epoch);
+  is_lost |= current.state() == wire::EpochInfo::UNKNOWN && epoch > get_committed_epoch();
+  is_lost |= current.open_unix_ms() != 0 && origin.open_unix_ms() != 0 &&
+             current.open_unix_ms() != origin.open_unix_ms();
+  if (!is_lost) return std::nullopt;
+  wire::EpochInfo info;
+  info.set_epoch(epoch);
+  info.set_state(wire::EpochInfo::ABORTED);
+  info.set_detail("the coordinators lost their log before it committed");
+  return info;
+}
+
 Status Container::check_join(const wire::JoinEpochRequest& request) const {
   RETURN_IF_ERROR(validate_join(request));
+  RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   RETURN_IF_ERROR(ownership_.check_not_fenced(request));
   RETURN_IF_ERROR(check_epoch_is_joinable(request));
   return open_epochs_.contains(request.epoch()) ? Status() : ownership_.check_new_epoch(request);
@@ -52,31 +88,47 @@ void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch) {
   if (epoch.get_writes()) ownership_.record_lost_epoch(epoch.get_run_id(), number);
 }
 
-// Lost data affects every epoch until the next full checkpoint. If no owner has written one, later
+// A full checkpoint replaces what the job needs of lost data. If no owner has written one, later
 // epochs may have replaced the data, and an error is better than discarding them unnoticed.
-EpochNumber Container::find_restart_epoch() const {
+std::vector<EpochNumber> Container::list_restart_candidates() const {
   const EpochNumber full_epoch =
       info_.last_full_epoch() != 0 ? info_.last_full_epoch() : get_committed_epoch();
-  EpochNumber restart_epoch = get_committed_epoch();
+  EpochNumber oldest = get_committed_epoch();
+  EpochNumber newest = get_committed_epoch();
   for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
     if (snapshot.last_lost_epoch() < full_epoch) continue;
-    restart_epoch = std::min(restart_epoch, snapshot.epoch());
+    oldest = std::min(oldest, snapshot.epoch());
+    if (snapshot.has_lost_names()) newest = std::min(newest, snapshot.epoch());
   }
-  return restart_epoch;
+  if (oldest == get_committed_epoch()) return {};
+  std::vector<EpochNumber> epochs = retention_.list_retained_epochs();
+  std::erase_if(epochs, [&](EpochNumber epoch) { return epoch < oldest || epoch > newest; });
+  std::ranges::reverse(epochs);
+  return epochs;
 }
 
-Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
-                                                    ApplyContext& context) {
+Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
+  const std::vector<EpochNumber> candidates = list_restart_candidates();
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
-  pin.set_epoch(find_restart_epoch());
+  pin.set_epoch(candidates.empty() ? get_committed_epoch() : candidates.back());
+  if (request.has_restart_epoch()) pin.set_epoch(request.restart_epoch());
   *pin.mutable_holder() = request.process();
   RETURN_IF_ERROR(validate_name("run_id", request.run_id()));
   RETURN_IF_ERROR(validate_acquire(pin));
-  if (ownership_.is_applied(request)) return ownership_.get_state().takeover();
+  RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
+  if (ownership_.is_applied(request)) return {};
   RETURN_IF_ERROR(ownership_.check_takeover(request));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
+  // A launch that was killed during its restart cannot release this pin.
+  const uint64_t fenced_pin = ownership_.get_owner_pin();
+  if (context.format_version >= 4 && fenced_pin != request.pin() &&
+      retention_.get_pins().contains(fenced_pin)) {
+    const size_t retained_count = retention_.get_retained_count();
+    retention_.release_pin(fenced_pin);
+    note_retention_change(retained_count, context);
+  }
   while (!open_epochs_.empty()) {
     wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
     ownership_.fence_run(info.run_id());
@@ -91,6 +143,15 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   response.set_next_epoch(info_.next_epoch());
   response.set_writer_timeout_ms(get_settings().writer_timeout_ms());
   ownership_.record_takeover(request, response, context.principal.credential_id);
+  return {};
+}
+
+Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
+                                                    ApplyContext& context) {
+  RETURN_IF_ERROR(apply_takeover(request, context));
+  wire::TakeOverResponse response = ownership_.get_state().takeover();
+  response.set_highest_committed_epoch(get_committed_epoch());
+  for (const EpochNumber epoch : list_restart_candidates()) response.add_restart_candidates(epoch);
   return response;
 }
 

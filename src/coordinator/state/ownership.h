@@ -37,6 +37,10 @@ class Ownership {
   void end_run(const wire::EndRunRequest& request);
 
   uint64_t get_generation() const { return state_.takeover().owner_generation(); }
+  // The restart pin of the current owner, which may have released it. 0 if there is no owner.
+  uint64_t get_owner_pin() const {
+    return state_.owner_run_id().empty() ? 0 : state_.takeover_pin();
+  }
   uint64_t get_active_client() const { return state_.active_run().process().client_id(); }
   void describe_ownership(wire::ContainerInfo& info) const;
 

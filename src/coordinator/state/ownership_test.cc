@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "coordinator/state/state_machine.h"
 #include "coordinator/test_messages.h"
 
@@ -48,6 +50,37 @@ TEST_F(OwnershipTest, TakeoverAbortsFencesAndPins) {
   EXPECT_TRUE(get_container().describe_epoch(5).is_fenced());
   EXPECT_EQ(get_container().get_retention().get_pins().size(), 1);
   EXPECT_THAT(join_epoch(1, 6, make_verdict(2, false)), has_code(kFenced));
+}
+
+TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences) {
+  const auto list_pins = [&] {
+    const auto pins = std::views::keys(get_container().get_retention().get_pins());
+    return std::vector(pins.begin(), pins.end());
+  };
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  ASSERT_THAT(apply_request(parse_text("acquire_pin <container: 1 pin: 7 holder <client_id: 1>>")),
+              is_ok());
+  ASSERT_THAT(take_over(2, 1, make_verdict(1, true)), has_code(kConflict));
+  EXPECT_THAT(list_pins(), testing::ElementsAre(7, 10));
+  ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
+  ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
+  EXPECT_THAT(list_pins(), testing::ElementsAre(7, 21));
+  // A run that has released its ownership is an ordinary reader.
+  ASSERT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '2' owner_generation: 2>")),
+              is_ok());
+  ASSERT_THAT(take_over(3, 2), is_ok());
+  EXPECT_THAT(list_pins(), testing::ElementsAre(7, 21, 32));
+}
+
+TEST_F(OwnershipTest, TakeoverInAnEntryOfFormatVersion3KeepsThePin) {
+  Changes changes;
+  state_.begin_entry(3, 1000, changes);
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
+  EXPECT_EQ(get_container().get_retention().get_pins().size(), 2);
+  state_.begin_entry(kFormatVersion, 1000, changes);
+  ASSERT_THAT(take_over(3, 2, "force: true"), is_ok());
+  EXPECT_FALSE(get_container().get_retention().get_pins().contains(21));
 }
 
 TEST_F(OwnershipTest, DuplicateOfATakeoverChangesNothing) {

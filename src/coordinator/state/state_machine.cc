@@ -144,8 +144,11 @@ void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
                                   Changes& changes) {
-  ApplyContext context{
-      .unix_ms = unix_ms, .uptime_ms = uptime_ms_, .membership = membership_, .changes = changes};
+  ApplyContext context{.format_version = format_version_,
+                       .unix_ms = unix_ms,
+                       .uptime_ms = uptime_ms_,
+                       .membership = membership_,
+                       .changes = changes};
   if (command.has_request()) return apply_request(command.request(), context);
   return make_reply(apply_leader_command(command, context));
 }

@@ -1,0 +1,136 @@
+"""Restarts and rollbacks after `loss accept`. Each test damages a cluster of its own."""
+
+import json
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, list_pins, run_command, start_cluster, wait_until
+
+import epochstore
+
+MPIEXEC = Path(sys.executable).with_name("mpiexec")
+
+
+def make_block(step):
+    return np.random.default_rng(step).integers(0, 256, 40_000, np.uint8)
+
+
+@pytest.fixture
+def ocean(output_directory, monkeypatch):
+    with start_cluster(output_directory / "cluster") as config_path:
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        yield epochstore.connect(config_path).create_container("ocean", retain_count=8)
+
+
+def lose_blocks(directory, epochs_by_step):
+    """Damages every replica of each step's block, and returns the report of `loss accept`."""
+    for epoch in set(epochs_by_step.values()):
+        run_command(EXECUTABLE, "verify", "ocean", "--epoch", epoch)
+    run_command(EXECUTABLE, "cluster", "down")
+    for path in directory.rglob("*.segment"):
+        contents = path.read_bytes()
+        for step in epochs_by_step:
+            contents = contents.replace(make_block(step)[:16].tobytes(), bytes(16))
+        path.write_bytes(contents)
+    run_command(EXECUTABLE, "cluster", "up")
+    for epoch in epochs_by_step.values():
+        command = [EXECUTABLE, "verify", "ocean", "--epoch", str(epoch)]
+        subprocess.run(command, capture_output=True, check=False)
+
+    def are_all_losses_listed():
+        report = json.loads(run_command(EXECUTABLE, "loss", "show", "ocean", "--json"))
+        return {loss["first_epoch"] for loss in report["objects"]} == set(epochs_by_step.values())
+
+    wait_until(are_all_losses_listed)
+    return json.loads(run_command(EXECUTABLE, "loss", "accept", "ocean", "--json"))
+
+
+def write_state(checkpointer, step):
+    with checkpointer.open_checkpoint(incremental=True) as epoch:
+        epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
+    assert not checkpointer.wait_for_checkpoint().is_aborted
+
+
+def describe_contents(container):
+    with container.acquire_snapshot() as snapshot:
+        names = [entry.name for entry in snapshot.list_objects()]
+        series = snapshot.open_array("series")[...].tolist()
+        return names, dict(snapshot.open_key_value("log").items()), dict(snapshot.attrs), series
+
+
+RELAUNCHES = {
+    "checkpointer": """
+        from mpi4py import MPI
+        with container.start_checkpointer(MPI.COMM_WORLD) as checkpointer:
+            assert checkpointer.restart_epoch == 2
+            with checkpointer.open_checkpoint() as epoch:
+                epoch.require_key_value("log")["step3"] = b"second"
+    """,
+    "takeover": """
+        takeover = container.take_over()
+        assert takeover.snapshot.epoch == 2
+        with container.open_epoch(takeover.next_epoch, independent=True) as epoch:
+            epoch.require_key_value("log")["step3"] = b"second"
+    """,
+}
+
+
+@pytest.mark.parametrize("relaunch", RELAUNCHES)
+def test_next_checkpoint_has_nothing_of_the_abandoned_epochs(ocean, output_directory, relaunch):
+    with ocean.start_checkpointer() as checkpointer:
+        for step in range(1, 6):
+            with checkpointer.open_checkpoint(incremental=True) as epoch:
+                epoch.require_array(f"mean{step}", (40_000,), np.uint8)[...] = make_block(step)
+                epoch.require_array("series", (5,), np.int64)[step - 1] = step
+                epoch.require_key_value("log")[f"step{step}"] = b"first"
+                epoch.attrs[f"step{step}"] = step
+                if step == 4:
+                    epoch.delete_object("mean1")
+    assert lose_blocks(output_directory, {3: 3})["snapshot"] == "before-loss-2"
+
+    source = "import epochstore\ncontainer = epochstore.connect().open_container('ocean')\n"
+    launcher = [MPIEXEC, "-n", 3] if relaunch == "checkpointer" else []
+    run_command(*launcher, sys.executable, "-c", source + textwrap.dedent(RELAUNCHES[relaunch]))
+    assert describe_contents(ocean) == (
+        ["log", "mean1", "mean2", "series"],
+        {"step1": b"first", "step2": b"first", "step3": b"second"},
+        {"step1": 1, "step2": 2},
+        [1, 2, 0, 0, 0],
+    )
+
+
+def test_restart_uses_the_newest_epoch_if_the_lost_data_was_overwritten(ocean, output_directory):
+    with ocean.start_checkpointer() as checkpointer:
+        for step in range(1, 6):
+            write_state(checkpointer, step)
+    assert lose_blocks(output_directory, {3: 3})["snapshot"] == "before-loss-2"
+    with ocean.start_checkpointer() as checkpointer:
+        assert checkpointer.restart_epoch == ocean.get_committed_epoch() == 5
+        assert [pin["epoch"] for pin in list_pins(ocean) if pin.get("pin")] == [5]
+
+
+def test_restart_finds_an_intact_epoch_between_two_losses(ocean, output_directory):
+    with ocean.start_checkpointer() as checkpointer:
+        for step in range(1, 6):
+            write_state(checkpointer, step)
+    assert lose_blocks(output_directory, {1: 1, 5: 5})["later_snapshots"] == ["before-loss-4"]
+    with ocean.start_checkpointer() as checkpointer, checkpointer.open_restart() as snapshot:
+        assert snapshot.epoch == 4
+        assert (snapshot.open_array("state")[...] == make_block(4)).all()
+
+
+def test_rollback_replaces_and_deletes_lost_attributes(ocean, output_directory):
+    with ocean.open_epoch(1) as epoch:
+        epoch.attrs["history"] = "first"
+    with ocean.open_epoch(2) as epoch:
+        epoch.attrs.update({"history": make_block(1)[:200], "comment": make_block(2)[:200]})
+    lose_blocks(output_directory, {1: 2, 2: 2})
+    with ocean.acquire_snapshot() as snapshot, pytest.raises(epochstore.DataLostError):
+        dict(snapshot.attrs)
+    ocean.rollback(name="before-loss-1")
+    with ocean.acquire_snapshot() as snapshot:
+        assert dict(snapshot.attrs) == {"history": "first"}

@@ -1,0 +1,149 @@
+#include "client/api/restart.h"
+
+#include <array>
+#include <atomic>
+
+#include "client/api/collective.h"
+#include "client/api/collective_copy.h"
+#include "client/api/library_thread.h"
+#include "client/api/warning.h"
+#include "common/error.h"
+
+namespace epochstore::client {
+namespace {
+
+Status read_part(const SnapshotSource& source, const CopyTask& task, Block& block) {
+  if (!task.object.array) return source.read_pairs(task, [](auto) { return Status(); });
+  block.select_block(*task.object.array, task.object.block_shape, task.part_index);
+  return source.read_block(task, block);
+}
+
+// All methods are collective.
+class RunStarter {
+ public:
+  RunStarter(std::shared_ptr<Container::State> core, const TakeoverOptions& options,
+             const Communicator& communicator)
+      : core_(std::move(core)), options_(options), communicator_(communicator) {}
+
+  Result<Restart> start_run() {
+    RETURN_IF_ERROR(request_takeover(core_->container.take_over(options_)));
+    if (options_.replaces_contents || candidates_.empty()) return restart_;
+    const Status status = recover_from_loss();
+    if (status.is_ok()) return restart_;
+    if (communicator_.rank == 0) {
+      core_->container.abandon_ownership(options_.run_id, restart_.owner_generation);
+    }
+    return make_error(status.code(), "the restart after a loss failed: {}", status.message());
+  }
+
+ private:
+  // Only rank 0 runs `request`.
+  Status request_takeover(Task<Result<Takeover>> request) {
+    Status status;
+    std::array<int64_t, 5> values{};
+    if (communicator_.rank == 0) {
+      Result<Takeover> takeover = core_->client->run(std::move(request));
+      status = takeover.status();
+      if (status.is_ok()) {
+        restart_.pin.emplace(std::make_shared<Snapshot::State>(core_->client, takeover->snapshot));
+        candidates_ = std::move(takeover->restart_candidates);
+        values = {static_cast<int64_t>(restart_.pin->get_epoch()),
+                  static_cast<int64_t>(takeover->next_epoch),
+                  static_cast<int64_t>(takeover->owner_generation),
+                  static_cast<int64_t>(takeover->highest_committed_epoch), std::ssize(candidates_)};
+      }
+    }
+    RETURN_IF_ERROR(share_error(communicator_, status, values));
+    restart_.epoch = static_cast<EpochNumber>(values[0]);
+    restart_.next_epoch = static_cast<EpochNumber>(values[1]);
+    restart_.owner_generation = static_cast<uint64_t>(values[2]);
+    committed_epoch_ = static_cast<EpochNumber>(values[3]);
+    candidates_.resize(static_cast<size_t>(values[4]));
+    return {};
+  }
+
+  Status recover_from_loss() {
+    const Result<EpochNumber> epoch = find_intact_epoch();
+    RETURN_IF_ERROR(epoch);
+    if (*epoch != restart_.epoch) {
+      RETURN_IF_ERROR(request_takeover(core_->container.change_restart_epoch(
+          options_.run_id, restart_.owner_generation, *epoch)));
+    }
+    if (*epoch == committed_epoch_) return {};
+    if (communicator_.rank == 0) {
+      print_warning(fmt::format(
+          "restarting from epoch {}, because epoch {} has lost data; epoch {} becomes a copy of it",
+          *epoch, committed_epoch_, restart_.next_epoch));
+    }
+    const Result<Source> source = open_source(*epoch);
+    RETURN_IF_ERROR(source);
+    return commit_copy(container_, restart_.next_epoch++, options_.run_id,
+                       restart_.owner_generation, source->snapshot, source->plan, communicator_,
+                       share_)
+        .status();
+  }
+
+  // If no candidate is intact, the job may still find all that it needs in the newest epoch.
+  Result<EpochNumber> find_intact_epoch() {
+    for (const EpochNumber own_value : candidates_) {
+      auto candidate = static_cast<int64_t>(own_value);
+      RETURN_IF_ERROR(share_error(communicator_, {}, {&candidate, 1}));
+      const Status status = read_epoch(static_cast<EpochNumber>(candidate));
+      if (status.is_ok()) return static_cast<EpochNumber>(candidate);
+      // A reader's pin may have been all that retained the candidate.
+      if (status.code() != ErrorCode::kDataLost && status.code() != ErrorCode::kSnapshotReleased) {
+        return status;
+      }
+    }
+    return committed_epoch_;
+  }
+
+  struct Source {
+    Snapshot snapshot;
+    CopyPlan plan;
+  };
+
+  Result<Source> open_source(EpochNumber epoch) const {
+    const Result<Snapshot> snapshot = container_.borrow_snapshot(epoch);
+    Result<CopyPlan> plan =
+        snapshot.is_ok() ? plan_copy(*snapshot, share_.thread_count) : snapshot.status();
+    RETURN_IF_ERROR(share_error(communicator_, plan.status()));
+    return Source{*snapshot, *std::move(plan)};
+  }
+
+  Status read_epoch(EpochNumber epoch) {
+    const Result<Source> source = open_source(epoch);
+    RETURN_IF_ERROR(source);
+    const SnapshotSource reader(source->snapshot);
+    std::vector<Block> blocks(share_.thread_count);
+    const auto run_task = [&](uint32_t thread_index, uint64_t task_index) {
+      Status status = read_part(reader, source->plan.get_task(task_index), blocks[thread_index]);
+      if (!status.is_ok()) failed_task_index_ = task_index;
+      return status;
+    };
+    // Consecutive epochs mostly lack the same data, which spares reading all of each.
+    const bool has_failed_task = failed_task_index_ < source->plan.task_count;
+    RETURN_IF_ERROR(
+        share_error(communicator_, has_failed_task ? run_task(0, failed_task_index_) : Status()));
+    return share_error(communicator_, run_tasks(share_, source->plan.task_count, run_task));
+  }
+
+  const std::shared_ptr<Container::State> core_;
+  const Container container_{core_};
+  const TakeoverOptions& options_;
+  const Communicator& communicator_;
+  const WorkShare share_ = make_work_share(communicator_);
+  Restart restart_;
+  EpochNumber committed_epoch_ = 0;
+  std::vector<EpochNumber> candidates_;  // Ranks other than 0 have one zero for each.
+  std::atomic<uint64_t> failed_task_index_ = kMaxCopyTaskCount;
+};
+
+}  // namespace
+
+Result<Restart> start_run(const std::shared_ptr<Container::State>& container,
+                          const TakeoverOptions& options, const Communicator& communicator) {
+  return RunStarter(container, options, communicator).start_run();
+}
+
+}  // namespace epochstore::client

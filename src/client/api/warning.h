@@ -1,0 +1,14 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <string_view>
+
+namespace epochstore::client {
+
+inline void print_warning(std::string_view text) {
+  static_cast<void>(std::fputs(fmt::format("epochstore: {}\n", text).c_str(), stderr));
+}
+
+}  // namespace epochstore::client
