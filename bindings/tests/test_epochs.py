@@ -81,7 +81,7 @@ def test_block_may_commit_or_abort_explicitly(container):
 def test_asynchronous_commit_outlives_its_handles(container):
     def start_commit():
         epoch = epochstore.connect().open_container(container.name).open_epoch(1)
-        epoch.require_array("array", 10**6)[:] = 1
+        epoch.require_array("array", 10**6)[:] = np.random.default_rng(1).random(10**6)
         return epoch.commit_async()
 
     assert start_commit().result().epoch == 1

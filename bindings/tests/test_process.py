@@ -96,8 +96,9 @@ def test_exit_releases_pins_and_aborts_open_epochs(container):
 
 def test_exit_waits_for_an_asynchronous_commit(container):
     source = """
+        import numpy
         epoch = container.open_epoch(1)
-        epoch.require_array("array", 10**6)[:] = 1
+        epoch.require_array("array", 10**6)[:] = numpy.random.default_rng(1).random(10**6)
         epoch.commit_async()
     """
     run_command(*make_python_command(container, source))

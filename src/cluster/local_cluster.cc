@@ -153,11 +153,6 @@ class ProcessCluster final : public LocalCluster {
     return end_nodes(nodes, SIGTERM);
   }
 
-  Status restart_node(NodeId node) override {
-    RETURN_IF_ERROR(stop_node(node));
-    return start_node(node);
-  }
-
   Result<NodeId> add_server(NodeConfig server) override {
     const auto lock = lock_and_reload_config();
     RETURN_IF_ERROR(lock);

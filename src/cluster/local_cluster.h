@@ -77,8 +77,6 @@ class LocalCluster {
   virtual Status kill_node(NodeId node) = 0;
   virtual Status stop_node(NodeId node) = 0;
   virtual Status stop() = 0;
-  // stop_node(), then start_node().
-  virtual Status restart_node(NodeId node) = 0;
 
   // Adds a server to the cluster map and to the config. The defaults are a free loopback port, a
   // data directory under `directory`, and as failure domain the given host or else the node name.

@@ -133,8 +133,7 @@ TEST(SettingTableTest, CoversEveryFieldOnce) {
     ASSERT_TRUE(apply_setting_assignment(settings, fmt::format("{}={}", name, value)).is_ok());
     EXPECT_EQ(list_settings(settings), expected);
   }
-  EXPECT_TRUE(apply_setting_assignment(settings, "recycle_segments=1").is_ok());
-  EXPECT_TRUE(apply_setting_assignment(settings, "spare_segment_retention_ms=3000").is_ok());
+  EXPECT_FALSE(apply_setting_assignment(settings, "recycle_segments=1").is_ok());
   EXPECT_FALSE(apply_setting_assignment(settings, "rebuild_delay_ms=5s").is_ok());
   EXPECT_FALSE(apply_setting_assignment(settings, "rebuild_delay_ms").is_ok());
 }

@@ -39,9 +39,6 @@ constexpr auto kFields = std::to_array<SettingField>({
     {"segment_bytes", &Settings::segment_bytes, 4096},
     {"relay_writes", &Settings::should_relay_writes, 0},
 });
-// Configurations of earlier versions can contain these, which have no effect.
-constexpr std::array<std::string_view, 2> kRetiredNames = {"recycle_segments",
-                                                           "spare_segment_retention_ms"};
 
 int64_t get_number(Milliseconds value) { return value.count(); }
 int64_t get_number(uint64_t value) { return static_cast<int64_t>(value); }
@@ -63,7 +60,6 @@ std::vector<std::pair<std::string_view, int64_t>> list_settings(const Settings& 
 }
 
 Status set_setting(Settings& settings, std::string_view name, int64_t value) {
-  if (std::ranges::count(kRetiredNames, name) != 0) return {};
   std::vector<std::string_view> known_names;
   for (const SettingField& field : kFields) {
     known_names.push_back(field.name);

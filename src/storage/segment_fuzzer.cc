@@ -14,13 +14,17 @@ namespace {
 
 constexpr ReplicaId kReplica{ContainerId(1), GroupId(0)};
 constexpr EpochNumber kEpoch = 100;
+// Mostly dead, so that the segment is compacted. It is too small for a hole.
+constexpr size_t kPayloadBytes = 2048;
 
 StoreOptions make_options() { return {.memory_bytes = 1 << 20, .segment_bytes = 1 << 20}; }
 
-// An entry with a zero object and an empty key lets the input's entries share a valid key prefix.
+// A live entry with a zero object and an empty key lets the input's entries share a valid key
+// prefix.
 std::string make_block(std::string_view input) {
   IndexBuilder builder;
-  builder.add_record(make_sort_key(kReplica.group, {}), {.kind = RecordKind::kDeleteKey}, 0);
+  builder.add_record(make_sort_key(kReplica.group, {}), {.kind = RecordKind::kPut, .order = {1}},
+                     0);
   disk::SegmentInfo info;
   std::string block = builder.encode_index(0, info);
   block.resize(info.directory_offset());
@@ -41,10 +45,10 @@ void prepare_disk(simulation::Simulation& simulation, simulation::SimulatedNode&
   disk::SegmentInfo& info = *manifest.add_segments()->mutable_info();
   info.set_id(1);
   info.set_container(kReplica.container.value);
-  info.set_directory_offset(block.size());
+  info.set_index_offset(kPayloadBytes);
+  info.set_directory_offset(kPayloadBytes + block.size());
   info.set_directory_size(encoded_directory.size());
   info.set_directory_checksum(compute_hash64(encoded_directory));
-  info.set_cost_bytes(1 << 20);  // Makes the segment look sparse, so that it is compacted.
   info.set_has_object_range_tombstones(true);
   disk::Manifest::Replica& replica = *manifest.add_replicas();
   replica.set_container(kReplica.container.value);
@@ -52,7 +56,8 @@ void prepare_disk(simulation::Simulation& simulation, simulation::SimulatedNode&
   replica.add_segments(1);
 
   node.get_disk().restore_image(
-      {{"1-1-0.segment", block + encoded_directory}, {"2-1-101.segment", std::string(input)}});
+      {{"1-1-0.segment", std::string(kPayloadBytes, 'p') + block + encoded_directory},
+       {"2-1-101.segment", std::string(input)}});
   StoreContext context{node, node.get_disk(), make_options()};
   ManifestFile file(context);
   EPOCHSTORE_CHECK(simulation.run_task(file.load_manifest({})).is_ok());
@@ -75,7 +80,8 @@ Task<> use_store(Store& store, std::string_view input) {
   std::ignore = co_await target->install();
 }
 
-void run_input(std::string_view input) {
+// Returns whether the store compacted a segment.
+bool run_input(std::string_view input) {
   std::ignore = decode_batch_table(input, kEpoch);
   for (BlockDecoder decoder(input, {}); decoder.read_next();) continue;
 
@@ -86,10 +92,16 @@ void run_input(std::string_view input) {
   (*store)->set_retained_epochs(kReplica.container, kEpoch, {kEpoch / 2, kEpoch});
   simulation.run_task(use_store(**store, input));
   simulation.run_for(std::chrono::milliseconds(200));
+  return node.get_metrics().get_series("storage_compactions_total") != 0;
 }
 
 }  // namespace
 }  // namespace epochstore::storage
+
+extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** /*arguments*/) {
+  EPOCHSTORE_CHECK(epochstore::storage::run_input({}));
+  return 0;
+}
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   epochstore::storage::run_input({reinterpret_cast<const char*>(data), size});

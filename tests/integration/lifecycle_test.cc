@@ -2,8 +2,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <random>
 #include <thread>
 
 #include "integration/cluster_fixture.h"
@@ -176,7 +178,9 @@ TEST_F(LifecycleTest, ThreadsShareOneSmallWriteBuffer) {
   const auto run_rank = [&](uint32_t rank) {
     for (uint32_t number = 1; number <= 3; ++number) {
       Epoch epoch = *container.open_epoch(number, {"run", rank, kThreadCount});
-      const std::vector<uint32_t> row(kRowLength, 100 * number + rank);
+      // A row exceeds the buffer only if it does not compress.
+      std::vector<uint32_t> row(kRowLength);
+      std::ranges::generate(row, std::mt19937(100 * number + rank));
       const Hyperslab slab{{rank, 0}, {1, kRowLength}};
       ASSERT_OK(epoch.require_array("rows", {DataType::kUint32, {kThreadCount, kRowLength}})
                     ->write(slab, make_view(row)));

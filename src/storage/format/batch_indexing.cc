@@ -105,7 +105,6 @@ std::string encode_trailer(uint64_t offset, IndexEncoder& index, BatchTable& tab
   const std::string_view encoded_table = std::string_view(trailer).substr(index_bytes);
   info.set_batch_table_size(encoded_table.size());
   info.set_batch_table_checksum(compute_hash64(encoded_table));
-  info.set_cost_bytes(info.cost_bytes() + encoded_table.size());
   const std::string encoded_info = info.SerializeAsString();
   append_fixed(trailer.append(encoded_info), static_cast<uint32_t>(encoded_info.size()));
   return trailer;

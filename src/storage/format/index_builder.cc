@@ -157,7 +157,6 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
           end, compute_piece_checksum(payload.substr(blocks.get_block_offset(index),
                                                      blocks.get_stored_block_bytes(index))));
     }
-    external_payload_bytes_ += payload.size();
   }
   Slot& slot = slots_.emplace_back();
   slot.data = data;
@@ -166,7 +165,6 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   slot.prefix_index = prefixes_.intern_value({group, record.object});
   last_buffer_used_bytes_ += static_cast<size_t>(end - data);
   entry_bytes_ += static_cast<size_t>(end - data);
-  cost_bytes_ += get_entry_cost(record.key.size(), payload.size());
   saved_bytes_ += blocks.get_decoded_bytes() - payload.size();
   has_object_range_tombstones_ |= erases_object(record.kind);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
@@ -283,7 +281,6 @@ std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info)
   info.set_max_epoch(builder_.max_epoch_);
   info.set_entry_count(builder_.slots_.size());
   info.set_entry_memory_bytes(builder_.get_memory_bytes());
-  info.set_cost_bytes(builder_.cost_bytes_ + index_offset - builder_.external_payload_bytes_);
   info.set_saved_bytes(builder_.saved_bytes_);
   info.set_group_count(group_count_);
   return blocks_->finish(index_offset, info);

@@ -72,8 +72,6 @@ class IndexBuilder {
   std::vector<Slot> slots_;
   Interner<Prefix> prefixes_;
   size_t entry_bytes_ = 0;
-  uint64_t external_payload_bytes_ = 0;
-  uint64_t cost_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
   bool has_object_range_tombstones_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};

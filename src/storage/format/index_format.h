@@ -123,12 +123,9 @@ inline bool updates_key(RecordKind kind) {
          kind == RecordKind::kLostValue;
 }
 
-// The space that a version is taken to occupy, for deciding what to compact.
-inline uint64_t get_entry_cost(size_t key_bytes, uint64_t payload_bytes) {
-  return key_bytes + 16 + payload_bytes;
-}
+// The space that a version is taken to occupy, for pacing writes.
 inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes) {
-  return get_entry_cost(sort_key.size() - kObjectPrefixBytes, payload_bytes);
+  return sort_key.size() - kObjectPrefixBytes + 16 + payload_bytes;
 }
 
 inline uint64_t get_checksum_bytes(uint64_t decoded_bytes) {
