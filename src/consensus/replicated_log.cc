@@ -108,6 +108,8 @@ class RaftLog final : public ReplicatedLog {
     return core_ ? core_->get_leader() : std::nullopt;
   }
 
+  uint64_t get_term() const override { return state_.term; }
+
   std::optional<std::string> describe_recovery() const override {
     if (!recovery_) return std::nullopt;
     if (const auto& required = recovery_->get_required_position(); required && has_new_term_) {

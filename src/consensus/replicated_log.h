@@ -60,6 +60,7 @@ class ReplicatedLog {
   virtual Status install_first_snapshot(uint64_t index, std::string snapshot) = 0;
 
   virtual std::optional<uint32_t> get_leader() const = 0;
+  virtual uint64_t get_term() const = 0;
   // Empty once recovery has ended; before that, what it waits for.
   virtual std::optional<std::string> describe_recovery() const = 0;
 };

@@ -8,8 +8,6 @@ namespace {
 
 constexpr size_t kMaxQueuedResponseBytes = 2 * kMaxFrameHeaderBytes;
 constexpr size_t kMaxRequestBytes = size_t{16} << 20;
-// In suspect_timeouts: the longest that a client waits before it leaves a silent gateway.
-constexpr int kMaxRelayInterruptionFactor = 8;
 
 std::string encode_response(const Result<wire::Message>& response) {
   Status error = response.status();
@@ -116,8 +114,8 @@ bool ConnectionTable::is_relay_interrupted() const {
              [this](const auto& entry) {
                const RelayLink& link = entry.second;
                const Duration silence = link.channel.get_caller_silence();
-               return !link.connections.empty() && silence > 2 * settings_.heartbeat_interval &&
-                      silence < kMaxRelayInterruptionFactor * settings_.suspect_timeout;
+               return !link.connections.empty() && silence > timeouts_.isolation &&
+                      silence < timeouts_.max_relay_interruption;
              });
 }
 

@@ -7,6 +7,7 @@
 
 #include "coordinator/gateway/response_batcher.h"
 #include "protocol/rpc/channel.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::coordinator {
 
@@ -89,6 +90,7 @@ class ConnectionTable {
 
   Runtime& runtime_;
   const Settings& settings_;
+  const Timeouts timeouts_{settings_};
   Handlers handlers_;
   // Every rank of an open epoch pings all the time. 10,000 pings a second saturated coordinators
   // with two cores (journal/flow-control.md).

@@ -7,6 +7,7 @@
 #include "coordinator/gateway/gateway.h"
 #include "coordinator/gateway/loopback_connection.h"
 #include "coordinator/leader.h"
+#include "coordinator/leader_announcer.h"
 #include "coordinator/peer_links.h"
 #include "coordinator/rebuild/log_installer.h"
 
@@ -37,6 +38,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                           [this](ConnectionId connection) {
                             if (leader_) leader_->handle_close(connection);
                             gateway_.handle_close(connection);
+                            announcer_.handle_close(connection);
                           }}),
         gateway_(runtime, options_.cluster.settings, connections_,
                  [this](uint32_t index) { return connect_coordinator(index); }) {}
@@ -65,7 +67,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
     const bool is_local = message.has_consensus() || message.has_replace_coordinators() ||
-                          message.has_install_log() || message.has_get_node_status();
+                          message.has_install_log() || message.has_get_node_status() ||
+                          message.has_watch_leader();
     const bool requires_leader = message.requires_leader() || message.has_relay_requests();
     message.clear_requires_leader();
     if (!is_local && !requires_leader) {
@@ -86,6 +89,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       connections_.send_response(requester, install_log(message.install_log()));
     } else if (message.has_get_node_status()) {
       connections_.send_response(requester, describe_node());
+    } else if (message.has_watch_leader()) {
+      announcer_.add_watcher(requester);
     } else {
       leader_->handle_request(requester, std::move(message));
     }
@@ -102,8 +107,15 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (address_table_.merge_replacements(message.sender_replacements()).is_ok() &&
         address_table_.may_receive_consensus(message.sender_replacements())) {
       log_->receive_message(message.consensus());
-      if (const auto leader = log_->get_leader()) gateway_.set_leader(*leader);
+      // A new leader announces itself once it serves requests.
+      const std::optional<uint32_t> leader = log_->get_leader();
+      if (leader && leader != options_.index) announce_leader(*leader);
     }
+  }
+
+  void announce_leader(uint32_t leader) {
+    gateway_.set_leader(leader);
+    announcer_.set_leader(leader, log_->get_term());
   }
 
   Reply replace_coordinators(const wire::CoordinatorReplacements& replacements) {
@@ -204,7 +216,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                  applied_index_);
     if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
     if (!is_leader || has_failed_) return;
-    gateway_.set_leader(options_.index);
+    announce_leader(options_.index);
     leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
                                        connections_, *log_);
   }
@@ -231,6 +243,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   PeerLinks peers_;
   ConnectionTable connections_;
   Gateway gateway_;
+  LeaderAnnouncer announcer_{connections_};
   std::unique_ptr<consensus::ReplicatedLog> log_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Listener> listener_;

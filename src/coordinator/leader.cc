@@ -28,13 +28,9 @@ wire::Message make_empty_response() {
 Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
                const uint64_t& applied_index, ConnectionTable& connections,
                consensus::ReplicatedLog& log)
-    : context_{runtime,
-               cluster.settings,
-               state,
-               applied_index,
-               connections,
-               Proposer(runtime, log, [this] { return context_.get_uptime_ms(); }),
-               ActiveClock(runtime, Duration(cluster.settings.heartbeat_interval) / 2)},
+    : context_{runtime,     cluster.settings,
+               state,       applied_index,
+               connections, Proposer(runtime, log, [this] { return context_.get_uptime_ms(); })},
       map_version_(state.get_membership().get_map().version()),
       monitor_(context_),
       sessions_(
@@ -44,10 +40,9 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
           }),
       commits_(context_, monitor_, sessions_),
       pruner_(context_, monitor_),
-      leases_(context_),
       pins_(context_),
       membership_(context_, monitor_),
-      queries_(context_, monitor_, sessions_, commits_, leases_, pins_) {
+      queries_(context_, monitor_, sessions_, commits_, contacts_, pins_) {
   if (map_version_ == 0) propose_format(cluster);
   handle_tick();
 }
@@ -66,6 +61,7 @@ void Leader::propose_format(const ClusterDefinition& cluster) {
 void Leader::handle_request(const Requester& requester, wire::Message request) {
   if (request.has_server_report()) {
     handle_report(requester.connection, *request.mutable_server_report());
+    context_.connections.send_response(requester, make_empty_response());
   } else if (request.has_relay_requests()) {
     receive_relayed_batch(requester, request.relay_requests());
   } else if (request.has_heartbeat()) {
@@ -153,10 +149,12 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     return;
   }
   EpochId id{get_request_traits(request)->container.value_or(0)};
-  std::optional<uint64_t> joining_client;
+  std::optional<uint64_t> writing_client;  // A lease or an active run starts with the response.
   if (request.has_join_epoch()) {
     id.epoch = request.join_epoch().epoch();
-    joining_client = request.join_epoch().process().client_id();
+    writing_client = request.join_epoch().process().client_id();
+  } else if (request.has_take_over()) {
+    writing_client = request.take_over().process().client_id();
   } else if (request.has_finish_epoch()) {
     id.epoch = request.finish_epoch().epoch();
     commits_.anticipate_finish(request.finish_epoch());
@@ -165,13 +163,10 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
-      std::move(command), [this, requester, id, joining_client](Reply reply) {
+      std::move(command), [this, requester, id, writing_client](Reply reply) {
         if (reply.is_ok()) {
-          if (joining_client) leases_.record_contact(requester.principal, *joining_client);
+          if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
           if (id.epoch != 0) leases_.record_progress(id);
-          if (reply->has_take_over_response() || reply->join_epoch_response().is_active_process()) {
-            active_runs_.record_activation(id.container);
-          }
           if (reply->has_join_epoch_response()) {
             wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
             join.set_catalog_epoch(
@@ -186,8 +181,8 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
 }
 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
+  contacts_.record_contact(requester.principal, heartbeat.client_id());
   leases_.record_heartbeat(requester.principal, heartbeat);
-  active_runs_.record_heartbeat(requester.principal, heartbeat.client_id());
   wire::Message message;
   wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();
   response.set_map_version(map_version_);
@@ -327,8 +322,9 @@ void Leader::step_down(const Status& error) {
 void Leader::handle_tick() {
   context_.clock.handle_tick();
   monitor_.handle_tick();
-  leases_.handle_tick(monitor_.is_every_server_silent() ||
-                      context_.connections.is_relay_interrupted());
+  contacts_.handle_tick(monitor_.is_every_server_silent() ||
+                        context_.connections.is_relay_interrupted());
+  leases_.handle_tick();
   verifier_.handle_tick();
   release_held_requests();
   if (map_version_ != 0 && !verifier_.is_log_stale()) membership_.handle_tick();

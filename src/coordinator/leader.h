@@ -67,9 +67,10 @@ class Leader {
   ServerSessions sessions_;
   CommitDriver commits_;
   DigestPruner pruner_;
-  LeaseMonitor leases_;
+  ContactTable contacts_{context_};
+  LeaseMonitor leases_{context_, contacts_};
   TimerRecorder timer_recorder_{context_};
-  ActiveRunMonitor active_runs_{context_};
+  ActiveRunMonitor active_runs_{context_, contacts_};
   CatalogMonitor catalogs_{context_.state};
   PinMonitor pins_;
   MembershipDriver membership_;

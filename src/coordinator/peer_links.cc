@@ -1,37 +1,33 @@
 #include "coordinator/peer_links.h"
 
-#include <algorithm>
-
 namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
-constexpr int kMaxSilenceMultiplier = 8;
-constexpr int kConnectAttemptsPerElectionTimeout = 10;
 
 }  // namespace
 
 PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
                      CoordinatorAddressTable& address_table)
     : runtime_(runtime),
-      cluster_(cluster),
+      settings_(cluster.settings),
       address_table_(address_table),
       links_(cluster.coordinator_addresses.size()) {
-  check_links();
-}
-
-void PeerLinks::send_message(uint32_t peer, const wire::Message& message) {
-  Link& link = links_[peer];
-  if (link.address != address_table_.get_address(peer)) link.channel.reset();
-  if ((!link.channel || link.channel->is_closed()) && runtime_.get_time() >= link.retry_time) {
-    connect_link(peer);
+  const Timeouts timeouts(settings_);
+  for (uint32_t peer = 0; peer < links_.size(); ++peer) {
+    const auto connect = [this, peer] {
+      links_[peer].address = address_table_.get_address(peer);
+      return runtime_.get_network().connect(links_[peer].address);
+    };
+    // A replaced coordinator learns of its replacement only here, since no peer connects to it.
+    const auto merge_replacements = [this](const Envelope& envelope) {
+      std::ignore = address_table_.merge_replacements(envelope.message.coordinator_replacements());
+    };
+    links_[peer].connection = std::make_unique<PeerConnection>(
+        runtime, settings_, timeouts.between_coordinators,
+        PeerConnection::Handlers{.connect = connect, .on_message = merge_replacements});
   }
-  if (!link.channel || link.channel->is_closed() ||
-      link.channel->get_queued_bytes() > kMaxQueuedBytes) {
-    runtime_.get_metrics().increment("dropped_consensus_messages_total");
-    return;
-  }
-  link.channel->send(message);
+  ping_peers();
 }
 
 void PeerLinks::send_consensus(uint32_t peer, std::string bytes) {
@@ -39,43 +35,21 @@ void PeerLinks::send_consensus(uint32_t peer, std::string bytes) {
   wire::Message message;
   message.set_consensus(std::move(bytes));
   *message.mutable_sender_replacements() = address_table_.get_stored_replacements();
-  send_message(peer, message);
-}
-
-void PeerLinks::connect_link(uint32_t peer) {
-  Link& link = links_[peer];
-  link.address = address_table_.get_address(peer);
-  // A replaced coordinator learns of its replacement only here, since no peer connects to it.
-  const auto merge_replacements = [this](const Envelope& envelope) {
-    std::ignore = address_table_.merge_replacements(envelope.message.coordinator_replacements());
-  };
-  link.channel = std::make_unique<Channel>(runtime_, runtime_.get_network().connect(link.address),
-                                           cluster_.settings,
-                                           Channel::Handlers{.on_message = merge_replacements});
-  link.is_ping_outstanding = false;
-  link.retry_time = runtime_.get_time() + Duration(cluster_.settings.election_timeout) /
-                                              kConnectAttemptsPerElectionTimeout;
+  PeerConnection& connection = *links_[peer].connection;
+  if (links_[peer].address != address_table_.get_address(peer)) connection.disconnect();
+  if (connection.get_queued_bytes() > kMaxQueuedBytes || !connection.send(message))
+    runtime_.get_metrics().increment("dropped_consensus_messages_total");
 }
 
 // Answers arrive on the peer's own link, so only pings show whether this one works.
-void PeerLinks::check_links() {
-  for (Link& link : links_) {
-    if (!link.channel || link.channel->is_closed()) continue;
-    if (link.channel->get_silence() >=
-        cluster_.settings.suspect_timeout * link.silence_multiplier) {
-      runtime_.get_metrics().increment("silent_peer_links_total");
-      link.silence_multiplier = std::min(2 * link.silence_multiplier, kMaxSilenceMultiplier);
-      link.channel.reset();
-    } else if (!std::exchange(link.is_ping_outstanding, true)) {
-      wire::Message ping;
-      ping.mutable_ping();
-      link.channel->call(std::move(ping), {}, [&link](const Response& response) {
-        link.is_ping_outstanding = false;
-        if (response.is_ok()) link.silence_multiplier = 1;
-      });
-    }
+void PeerLinks::ping_peers() {
+  for (const Link& link : links_) {
+    if (!link.connection->is_connected() || link.connection->has_calls()) continue;
+    wire::Message ping;
+    ping.mutable_ping();
+    link.connection->call(std::move(ping), {}, [](const Response& /*response*/) {});
   }
-  timer_ = runtime_.start_timer(cluster_.settings.heartbeat_interval, [this] { check_links(); });
+  timer_ = runtime_.start_timer(Duration(settings_.suspect_timeout) / 2, [this] { ping_peers(); });
 }
 
 }  // namespace epochstore::coordinator

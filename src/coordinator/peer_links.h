@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "coordinator/address_table.h"
-#include "protocol/rpc/channel.h"
+#include "protocol/rpc/peer_connection.h"
 
 namespace epochstore::coordinator {
 
@@ -16,24 +16,18 @@ class PeerLinks {
   PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
             CoordinatorAddressTable& address_table);
 
-  void send_message(uint32_t peer, const wire::Message& message);
   void send_consensus(uint32_t peer, std::string bytes);
 
  private:
   struct Link {
-    std::unique_ptr<Channel> channel;
-    std::string address;
-    Time retry_time = Time::min();
-    bool is_ping_outstanding = false;
-    // Grows with each silent connection, so that a large message on a slow link gets through.
-    int silence_multiplier = 1;
+    std::unique_ptr<PeerConnection> connection;
+    std::string address;  // Of the last connection.
   };
 
-  void connect_link(uint32_t peer);
-  void check_links();
+  void ping_peers();
 
   Runtime& runtime_;
-  const ClusterDefinition& cluster_;
+  const Settings& settings_;
   CoordinatorAddressTable& address_table_;
   std::vector<Link> links_;
   std::unique_ptr<Timer> timer_;

@@ -241,7 +241,8 @@ wire::PinList QueryService::list_pins(const Principal& principal, const Containe
        next != pins.end() && add_entry(next->second.info()); ++next) {
     const stored::Pin& pin = next->second;
     wire::PinInfo& info = *list.mutable_pins()->rbegin();
-    info.set_last_contact_unix_ms(leases_.get_last_contact_unix_ms(pin));
+    const auto contact = contacts_.get_contact({pin.credential(), info.holder().client_id()});
+    info.set_last_contact_unix_ms(std::max(info.acquire_unix_ms(), contact.unix_ms));
     info.set_can_prune(can_prune_pin(principal, pin));
     // Holders that share a credential tell their pins apart by client_id.
     if (principal.access != Access::kCluster) info.mutable_holder()->clear_client_id();

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "coordinator/commit/commit_driver.h"
-#include "coordinator/leader/lease_monitor.h"
+#include "coordinator/leader/contact_table.h"
 #include "coordinator/leader/pin_monitor.h"
 
 namespace epochstore::coordinator {
@@ -13,12 +13,12 @@ namespace epochstore::coordinator {
 class QueryService {
  public:
   QueryService(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
-               const CommitDriver& commits, const LeaseMonitor& leases, PinMonitor& pins)
+               const CommitDriver& commits, const ContactTable& contacts, PinMonitor& pins)
       : context_(context),
         monitor_(monitor),
         sessions_(sessions),
         commits_(commits),
-        leases_(leases),
+        contacts_(contacts),
         pins_(pins) {}
 
   void handle_request(const Requester& requester, wire::Message request);
@@ -57,7 +57,7 @@ class QueryService {
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
   const CommitDriver& commits_;
-  const LeaseMonitor& leases_;
+  const ContactTable& contacts_;
   PinMonitor& pins_;
   HeldRequests decision_requests_;
   HeldRequests commit_requests_;

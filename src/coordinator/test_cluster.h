@@ -2,6 +2,7 @@
 
 #include "coordinator/coordinator.h"
 #include "coordinator/test_server.h"
+#include "protocol/rpc/leader_channel.h"
 
 namespace epochstore::coordinator {
 
@@ -69,10 +70,14 @@ class ClusterTest : public ::testing::Test {
         cluster_.settings, Channel::Handlers{});
   }
 
-  Response call_coordinator(Channel& channel, wire::Message request) {
+  static Completion<Response> start_call(Channel& channel, wire::Message request) {
     Completion<Response> completion;
     channel.call(std::move(request), {}, completion.make_callback());
-    return simulation_.run_task(std::move(completion));
+    return completion;
+  }
+
+  Response call_coordinator(Channel& channel, wire::Message request) {
+    return simulation_.run_task(start_call(channel, std::move(request)));
   }
 
   uint32_t find_leader() {

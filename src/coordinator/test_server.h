@@ -9,7 +9,7 @@
 #include "coordinator/test_messages.h"
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
-#include "protocol/rpc/leader_channel.h"
+#include "protocol/rpc/leader_search.h"
 #include "simulated_runtime/simulation.h"
 
 namespace epochstore::coordinator {
@@ -45,39 +45,35 @@ class TestServer {
 
   void stop_process() {
     node_.crash(simulation::CrashKind::kProcess);
-    channel_.reset();
+    leader_.reset();
     timer_.reset();
   }
 
   void start_process() {
     if (!node_.is_alive()) node_.restart();
     nonce_ = node_.generate_random();
-    is_registered_ = false;
-    channel_ = std::make_unique<LeaderChannel>(
+    leader_ = std::make_unique<LeaderSearch>(
         node_, cluster_,
-        LeaderChannel::Handlers{
+        LeaderSearch::Handlers{
+            .on_move = [this] { register_server(); },
             .on_message = [this](const Envelope& envelope) { apply_directive(envelope); },
-            .on_disconnect =
-                [this] {
-                  if (std::exchange(is_registered_, false)) register_server();
-                }},
-        LeaderChannel::Route::kPreferLeader);
+            .on_refusal = [](const Status& refusal) { FAIL() << refusal.to_string(); }});
     register_server();
     send_heartbeat();
   }
 
  private:
   void register_server() {
-    channel_->call(parse_text("register_server <server: {} start_nonce: {}>", id_, nonce_), {},
-                   [this](const Response& response) {
-                     is_registered_ = response.is_ok();
-                     if (is_registered_) apply_directive(*response);
-                   });
+    is_registered_ = false;
+    leader_->call(parse_text("register_server <server: {} start_nonce: {}>", id_, nonce_),
+                  [this](const Response& response) {
+                    is_registered_ = response.is_ok();
+                    if (is_registered_) apply_directive(*response);
+                  });
   }
 
   void apply_directive(const Envelope& envelope) {
     const wire::Directive& directive = envelope.message.directive();
-    silent_count_ = 0;
     if (directive.has_map()) map = unpack_map(directive.map());
     if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
     if (!directive.containers().empty()) container = directive.containers(0);
@@ -86,12 +82,8 @@ class TestServer {
   }
 
   void send_heartbeat() {
-    const Settings& settings = cluster_.settings;
-    if (is_registered_) {
-      channel_->report_silence(silent_count_++ * settings.heartbeat_interval);
-      send_report(true);
-    }
-    timer_ = node_.start_timer(settings.heartbeat_interval, [this] { send_heartbeat(); });
+    if (is_registered_) send_report(true);
+    timer_ = node_.start_timer(cluster_.settings.heartbeat_interval, [this] { send_heartbeat(); });
   }
 
   bool is_reachable() const { return node_.is_alive() && !node_.is_paused(); }
@@ -183,7 +175,11 @@ class TestServer {
     report.set_capacity_bytes(capacity_bytes);
     report.set_available_bytes(capacity_bytes);
     if (capacity_bytes != 0) report_space(progress);
-    channel_->send(message);
+    if (is_heartbeat) {
+      leader_->call(std::move(message), [](const Response&) {});
+    } else {
+      leader_->send(std::move(message));
+    }
   }
 
   simulation::SimulatedNode& node_;
@@ -192,10 +188,9 @@ class TestServer {
   const Servers& peers_;
   uint64_t nonce_ = 0;
   bool is_registered_ = false;
-  int silent_count_ = 0;
   uint64_t progress_counter_ = 0;
   std::map<uint32_t, EpochNumber> previously_installed_;
-  std::unique_ptr<LeaderChannel> channel_;
+  std::unique_ptr<LeaderSearch> leader_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -19,7 +19,7 @@ inline constexpr size_t kWriteCreditBytes = 2 * kWriteFrameBytes;
 struct Settings {
   using Milliseconds = std::chrono::milliseconds;
 
-  // Between server reports, and between pings to a peer that owes a response.
+  // Between pings to a peer that owes a response. Other intervals derive from it; see Timeouts.
   Milliseconds heartbeat_interval{100};
   // A peer that is silent for this long is bypassed until it is heard again.
   Milliseconds suspect_timeout{600};
@@ -46,6 +46,9 @@ struct Settings {
   // and writes take another hop. Turn it on if client links limit the write rate. See
   // journal/relayed-writes.md.
   bool should_relay_writes = false;
+
+  // For the simulator only. Unless 0, it draws each value of Timeouts from its permitted range.
+  uint64_t timeout_seed = 0;
 };
 
 struct ServerLocation {

@@ -6,6 +6,7 @@
 #include "protocol/rpc/delivery_window.h"
 #include "protocol/schema/replication_service.pb.h"
 #include "protocol/settings.h"
+#include "protocol/timeouts.h"
 #include "runtime/runtime.h"
 #include "server/cluster_state.h"
 #include "server/state_recorder.h"
@@ -21,7 +22,7 @@ struct Limits {
         read_bytes(std::max<size_t>(settings.server_memory_bytes / 8, 4096)),
         part_bytes(std::clamp<size_t>(settings.server_memory_bytes / 256, 4096, size_t{4} << 20)),
         page_range_count(part_bytes / 2048),
-        peer_timeout(6 * std::max(settings.lag_timeout, settings.suspect_timeout)) {}
+        peer_timeout(Timeouts(settings).peer_call) {}
 
   size_t store_bytes;       // Indexes and caches.
   size_t write_bytes;       // Unused credit plus bytes not yet on disk; bounds the flush at seal.

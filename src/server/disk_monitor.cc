@@ -8,7 +8,6 @@ namespace epochstore::server {
 namespace {
 
 constexpr auto kProbeInterval = std::chrono::minutes(1);
-constexpr int kOperationTimeoutFactor = 6;  // Times the recovery timeout.
 constexpr auto kProbeFileName = "PROBE";
 
 int64_t to_milliseconds(Duration duration) { return duration / std::chrono::milliseconds(1); }
@@ -18,10 +17,9 @@ int64_t to_milliseconds(Duration duration) { return duration / std::chrono::mill
 DiskMonitor::DiskMonitor(Runtime& runtime, Disk& disk, const Settings& settings)
     : runtime_(runtime),
       disk_(disk),
-      tick_interval_(settings.heartbeat_interval),
+      clock_(runtime, settings.heartbeat_interval),
       error_timeout_(settings.suspect_timeout),
-      recovery_timeout_(std::max(settings.lag_timeout, settings.suspect_timeout)),
-      operation_timeout_(kOperationTimeoutFactor * recovery_timeout_) {}
+      timeouts_(settings) {}
 
 template <typename T>
 Task<T> DiskMonitor::await_operation(Completion<T> operation, CountedErrors counted) {
@@ -55,17 +53,18 @@ void DiskMonitor::record_error(const Status& error) {
 }
 
 std::string DiskMonitor::describe_failure() const {
-  if (!running_counts_.empty() && time_ - running_counts_.begin()->first > operation_timeout_) {
+  if (!running_counts_.empty() &&
+      time_ - running_counts_.begin()->first > timeouts_.disk_operation) {
     return fmt::format("an operation has not completed in {} ms",
-                       to_milliseconds(operation_timeout_));
+                       to_milliseconds(timeouts_.disk_operation));
   }
   if (last_error_.is_ok() || last_error_time_ - first_error_time_ < error_timeout_) return {};
   return last_error_.message();
 }
 
 void DiskMonitor::handle_tick() {
-  time_ += tick_interval_;
-  if (last_passed_probe_time_ - last_error_time_ >= recovery_timeout_) last_error_ = {};
+  time_ += clock_.handle_tick();
+  if (last_passed_probe_time_ - last_error_time_ >= timeouts_.disk_recovery) last_error_ = {};
   const bool had_failed = !std::exchange(failure_, describe_failure()).empty();
   if (!had_failed && !failure_.empty()) {
     runtime_.get_metrics().increment("disk_failures_total");

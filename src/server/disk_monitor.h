@@ -2,7 +2,8 @@
 
 #include <map>
 
-#include "protocol/settings.h"
+#include "protocol/timeouts.h"
+#include "runtime/active_clock.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
@@ -10,8 +11,7 @@ namespace epochstore::server {
 
 // Forwards operations to a disk, and detects that the disk has failed while the process runs on:
 // its errors keep recurring, or an operation does not complete. A probe file tests the disk after
-// any error, and once a minute. Time advances only in handle_tick(), so a pause of the process is
-// not taken for a hung disk.
+// any error, and once a minute. A pause of the process is not taken for a hung disk.
 //
 // A caller that an operation's completion has resumed must not destroy the monitor.
 class DiskMonitor final : public Disk {
@@ -57,11 +57,10 @@ class DiskMonitor final : public Disk {
 
   Runtime& runtime_;
   Disk& disk_;
-  const Duration tick_interval_;
-  const Duration error_timeout_;     // Errors that recur for this long are persistent.
-  const Duration recovery_timeout_;  // The time without an error that ends a failure.
-  const Duration operation_timeout_;
-  Duration time_{};
+  ActiveClock clock_;
+  const Duration error_timeout_;  // Errors that recur for this long are persistent.
+  const Timeouts timeouts_;
+  Duration time_{};  // Of the last tick, so that its operations share one entry below.
   std::map<Duration, size_t> running_counts_;  // Of operations, by start time.
   Status last_error_;                          // Ok once the disk has recovered.
   Duration first_error_time_{};

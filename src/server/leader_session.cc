@@ -15,10 +15,6 @@ bool unpack_directive_map(wire::Directive& directive) {
   return true;
 }
 
-}  // namespace
-
-namespace {
-
 // Empty if the config does not list this server; the cluster map then keeps its entry.
 ServerLocation find_location(const ServerOptions& options) {
   const std::vector<ServerLocation>& servers = options.cluster.initial_servers;
@@ -34,10 +30,10 @@ LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& option
       start_nonce_(context.runtime.generate_random() | 1),
       pid_(options.identity.pid()),
       location_(find_location(options)),
-      channel_(context.runtime, options.cluster,
-               {.on_message = [this](Envelope envelope) { handle_message(envelope); },
-                .on_disconnect = [this] { handle_disconnect(); }},
-               LeaderChannel::Route::kPreferLeader) {
+      leader_(context.runtime, options.cluster,
+              {.on_move = [this] { handle_move(); },
+               .on_message = [this](Envelope envelope) { handle_message(envelope); },
+               .on_refusal = [this](const Status& refusal) { fail_registration(refusal); }}) {
   register_server();
 }
 
@@ -49,7 +45,6 @@ void LeaderSession::schedule_report() {
 void LeaderSession::handle_tick() {
   if (phase_ == Phase::kDisconnected) register_server();
   if (phase_ != Phase::kRegistered) return;
-  channel_.report_silence(silent_tick_count_++ * context_.settings.heartbeat_interval);
   send_report(true);
 }
 
@@ -79,8 +74,7 @@ void LeaderSession::register_server() {
   *request.mutable_revision() = context_.recorder.get_revision();
   request.set_has_state(context_.recorder.has_state());
   request.set_refused_log_id(refused_log_id_);
-  channel_.call(std::move(message), std::nullopt,
-                [this](Response response) { handle_registration(response); });
+  leader_.call(std::move(message), [this](Response response) { handle_registration(response); });
 }
 
 void LeaderSession::handle_registration(Response& response) {
@@ -122,13 +116,13 @@ void LeaderSession::handle_registration(Response& response) {
                        directive.incarnation(), directive.log_index());
   phase_ = Phase::kRegistered;
   incarnation_ = directive.incarnation();
-  silent_tick_count_ = 0;
   is_first_report_ = true;
   handlers_.on_directive(directive);
   schedule_report();
 }
 
 void LeaderSession::fail_registration(const Status& error) {
+  if (phase_ == Phase::kReplaced) return;
   if (error.code() != registration_status_.code()) {
     context_.runtime.log(LogLevel::kWarning, "registration failed: {}", error.to_string());
   }
@@ -147,19 +141,17 @@ void LeaderSession::handle_message(Envelope& envelope) {
     abandon_stale_session();
     return;
   }
-  silent_tick_count_ = 0;
   handlers_.on_directive(directive);
 }
 
-void LeaderSession::handle_disconnect() {
-  // The channel itself repeats a registration that is outstanding.
-  if (phase_ == Phase::kRegistered) register_server();
+void LeaderSession::handle_move() {
+  if (phase_ == Phase::kRegistering || phase_ == Phase::kRegistered) register_server();
 }
 
 void LeaderSession::abandon_stale_session() {
   context_.increment_metric("stale_leader_sessions_total");
   phase_ = Phase::kDisconnected;
-  channel_.reconnect();
+  leader_.leave_stale_leader();
 }
 
 void LeaderSession::send_report(bool is_heartbeat) {
@@ -170,8 +162,10 @@ void LeaderSession::send_report(bool is_heartbeat) {
   const bool is_first = std::exchange(is_first_report_, false);
   handlers_.fill_report(is_first, report);
   report.set_is_heartbeat(is_heartbeat);
-  if (is_heartbeat || is_first || !report.seals().empty() || !report.containers().empty()) {
-    channel_.send(message);
+  if (is_heartbeat) {
+    leader_.call(std::move(message), [](const Response& /*response*/) {});
+  } else if (is_first || !report.seals().empty() || !report.containers().empty()) {
+    leader_.send(std::move(message));
   }
 }
 

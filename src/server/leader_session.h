@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/rpc/leader_channel.h"
+#include "protocol/rpc/leader_search.h"
 #include "server/context.h"
 #include "server/server.h"
 
@@ -36,7 +36,7 @@ class LeaderSession {
   void handle_registration(Response& response);
   void fail_registration(const Status& error);
   void handle_message(Envelope& envelope);
-  void handle_disconnect();
+  void handle_move();
   void abandon_stale_session();
   void send_report(bool is_heartbeat);
 
@@ -50,10 +50,8 @@ class LeaderSession {
   uint64_t incarnation_ = 0;
   uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;
-  // Counted in ticks, so that a stall of this process does not count as the leader's silence.
-  int64_t silent_tick_count_ = 0;
   std::unique_ptr<Timer> report_timer_;
-  LeaderChannel channel_;
+  LeaderSearch leader_;
 };
 
 }  // namespace epochstore::server

@@ -18,10 +18,10 @@ Completion<Response> PeerClient::call_peer(ServerId server, wire::Message reques
   const Duration timeout = policy == FailurePolicy::kSkipIfLagging ? context_.settings.lag_timeout
                                                                    : context_.limits.peer_timeout;
   peer.calls[call_id] = {policy, peer.last_call_time + timeout, completion.make_callback()};
-  peer.channel->call(std::move(request), std::move(payload),
-                     [this, server, call_id](Response response) {
-                       finish_call(server, call_id, std::move(response));
-                     });
+  peer.connection->call(std::move(request), std::move(payload),
+                        [this, server, call_id](Response response) {
+                          finish_call(server, call_id, std::move(response));
+                        });
   return completion;
 }
 
@@ -30,10 +30,8 @@ void PeerClient::check_timeouts() {
   std::vector<Callback<Response>> expired_calls;
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [server, peer] = *entry;
-    const Duration silence = peer.channel->get_silence();
-    const bool is_silent = silence >= context_.settings.suspect_timeout;
-    const bool has_failed = is_silent && (silence >= context_.settings.lag_timeout ||
-                                          context_.cluster.is_suspected(server));
+    const bool is_silent = peer.connection->get_health() >= PeerHealth::kSilent;
+    const bool has_failed = is_silent && context_.cluster.is_suspected(server);
     for (auto call = peer.calls.begin(); call != peer.calls.end();) {
       // A relay does not start for a suspected peer. One that started just before the suspicion
       // would otherwise cost its writer a second suspect_timeout.
@@ -58,11 +56,15 @@ void PeerClient::check_timeouts() {
 
 PeerClient::Peer& PeerClient::connect_peer(ServerId server) {
   Peer& peer = peers_[server];
-  if (peer.channel) return peer;
-  const auto& entry = context_.cluster.get_map().servers(static_cast<int>(server.value));
-  peer.channel = std::make_unique<Channel>(
-      context_.runtime, context_.runtime.get_network().connect(entry.address()), context_.settings,
-      Channel::Handlers{
+  if (peer.connection) return peer;
+  const auto connect = [this, server] {
+    const auto& entry = context_.cluster.get_map().servers(static_cast<int>(server.value));
+    return context_.runtime.get_network().connect(entry.address());
+  };
+  peer.connection = std::make_unique<PeerConnection>(
+      context_.runtime, context_.settings, Timeouts(context_.settings).server_to_server,
+      PeerConnection::Handlers{
+          .connect = connect,
           .on_close = [this, server](const Status& reason) { close_peer(server, reason); }});
   return peer;
 }

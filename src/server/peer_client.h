@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "protocol/rpc/channel.h"
+#include "protocol/rpc/peer_connection.h"
 #include "server/context.h"
 
 namespace epochstore::server {
@@ -35,7 +35,7 @@ class PeerClient {
     Callback<Response> on_response;
   };
   struct Peer {
-    std::unique_ptr<Channel> channel;
+    std::unique_ptr<PeerConnection> connection;
     std::map<uint64_t, Call> calls;
     Time last_call_time;
   };

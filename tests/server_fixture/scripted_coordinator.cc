@@ -58,6 +58,7 @@ void ScriptedCoordinator::handle_message(Session& session, const wire::Message& 
   for (const auto& container : report.containers()) record.container = container;
   if (!report.is_heartbeat()) return;
   ++record.heartbeat_count;
+  session.channel->respond(message.request_id(), {});
   response.mutable_directive()->set_log_index(session.log_index);
   response.mutable_directive()->set_incarnation(state.incarnation());
   *response.mutable_directive()->mutable_suspected_servers() = state.suspected_servers();

@@ -24,6 +24,7 @@ Settings generate_settings(Random& random) {
   settings.server_memory_bytes = random.pick_value({64 * kKibibyte, kMebibyte, 512 * kMebibyte});
   settings.segment_bytes = random.pick_value({8 * kKibibyte, 64 * kKibibyte, 256 * kMebibyte});
   settings.should_relay_writes = random.pick_value({false, false, true});
+  settings.timeout_seed = random.generate_bool() ? random.generate() : 0;
   return settings;
 }
 

@@ -40,21 +40,19 @@ TEST_F(CommitTest, HealthyClusterCommitsThreeCopiesAndDropsDigests) {
 }
 
 TEST_F(CommitTest, SealsWhileTheLastFinishIsBeingLogged) {
-  // A paused follower relays nothing.
-  client_ = std::make_unique<LeaderChannel>(operator_node_, cluster_, LeaderChannel::Handlers{},
-                                            LeaderChannel::Route::kPreferLeader);
   for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
   expect_success(make_finish(1, 0));
   const uint32_t leader = find_leader();
+  const auto channel = connect_coordinator(leader);  // A paused follower relays nothing.
   for (simulation::SimulatedNode* node : nodes_) {
     if (node != nodes_[leader]) node->pause();
   }
   wire::Message forged = make_finish(1, 1);
   forged.mutable_finish_epoch()->mutable_ranks(0)->set_session(999);
-  const auto refused = start_call(*client_, forged);
+  const auto refused = start_call(*channel, forged);
   simulation_.run_for(20ms);
   EXPECT_EQ(servers_[0]->container.seals_size(), 0);
-  const auto finish = start_call(*client_, make_finish(1, 1));
+  const auto finish = start_call(*channel, make_finish(1, 1));
   simulation_.run_for(20ms);
   EXPECT_EQ(servers_[0]->container.seals_size(), 1);
   EXPECT_FALSE(finish.await_ready());

@@ -16,8 +16,6 @@ constexpr size_t kMaxTotalRequestBytes = size_t{256} << 20;
 constexpr size_t kSessionReserveBytes = size_t{16} << 10;
 // Each refused client connects to another coordinator, so this bounds the rate of handshakes.
 constexpr Duration kRefusalSpacing = std::chrono::microseconds(200);
-// In suspect_timeouts. By then waiting clients have left a silent coordinator.
-constexpr int kMaxStallFactor = 4;
 
 }  // namespace
 
@@ -190,7 +188,7 @@ void Gateway::refuse_session_without_leader(ConnectionId connection, const Sessi
 // What clients sent before or during a long stall of this process they have since repeated
 // elsewhere. Relaying it now could undo their later requests.
 void Gateway::close_sessions_after_stall() {
-  if (runtime_.get_time() - tick_time_ < kMaxStallFactor * settings_.suspect_timeout) return;
+  if (runtime_.get_time() - tick_time_ < timeouts_.max_gateway_stall) return;
   tick_time_ = runtime_.get_time();
   for (const auto& [connection, session] : sessions_) connections_.close_connection(connection);
 }

@@ -53,6 +53,7 @@ class Gateway {
 
   Runtime& runtime_;
   const Settings& settings_;
+  const Timeouts timeouts_{settings_};
   ConnectionTable& connections_;
   ResponsePacer responses_;
   LeaderLink link_;

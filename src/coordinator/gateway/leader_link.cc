@@ -10,42 +10,42 @@ constexpr size_t kMaxUnacknowledgedCount = 2;
 constexpr size_t kMaxQueuedBytes = 2 * kMaxFrameHeaderBytes;
 // Leaves room in the frame for one more urgent message and for the queued requests.
 constexpr size_t kMaxUrgentBatchBytes = kMaxFrameHeaderBytes / 4;
-constexpr int kMaxTimeoutFactor = 4;
-// After this many silence timeouts, the connection may be half-open, and is replaced.
-constexpr int kMaxSilenceFactor = 3;
-// Raft names a new leader a moment before that leader serves requests.
-constexpr int kConnectAttemptsPerElectionTimeout = 20;
 
 }  // namespace
 
 LeaderLink::LeaderLink(Runtime& runtime, const Settings& settings, Connector connect,
                        Handlers handlers)
     : runtime_(runtime),
-      settings_(settings),
-      connect_(std::move(connect)),
       handlers_(std::move(handlers)),
-      silence_timeout_(settings.suspect_timeout + settings.election_timeout, kMaxTimeoutFactor) {}
+      connection_(runtime, settings, Timeouts(settings).gateway_to_leader,
+                  {.connect =
+                       [this, connect = std::move(connect)]() mutable {
+                         EPOCHSTORE_CHECK(leader_.has_value());
+                         return connect(*leader_);
+                       },
+                   .on_message =
+                       [this](Envelope envelope) {
+                         handle_responses(*envelope.message.mutable_relay_responses());
+                       },
+                   .on_close = [this](const Status& /*reason*/) { reset_link(); },
+                   .on_retry = [this] { send_batch(/*is_heartbeat=*/true); }}),
+      clock_(runtime, settings.heartbeat_interval) {}
 
 void LeaderLink::set_leader(uint32_t coordinator) {
-  if (std::exchange(leader_, coordinator) != coordinator) drop_link({});
+  if (std::exchange(leader_, coordinator) == coordinator) return;
+  connection_.disconnect();
+  reset_link();
+  send_batch(/*is_heartbeat=*/true);
 }
 
 void LeaderLink::handle_tick() {
-  silence_ = is_established_ ? channel_->get_silence() : silence_ + settings_.heartbeat_interval;
-  if (!channel_) return;
-  // The limit grows, since a new connection can wait behind those of many clients.
-  const int factor = kMaxSilenceFactor << std::min(silent_connection_count_, 2);
-  if (channel_->get_silence() >= factor * silence_timeout_.get_timeout()) {
-    ++silent_connection_count_;
-    drop_link({});
-  } else if (unacknowledged_count_ == 0) {
-    send_batch(/*is_heartbeat=*/true);
-  }
+  const Duration elapsed = clock_.handle_tick();
+  silence_ = is_established_ ? connection_.get_silence() : silence_ + elapsed;
+  if (is_established_ && unacknowledged_count_ == 0) send_batch(/*is_heartbeat=*/true);
 }
 
 bool LeaderLink::is_congested() const {
-  return batch_bytes_ > kMaxUrgentBatchBytes ||
-         (channel_ && channel_->get_queued_bytes() > kMaxQueuedBytes);
+  return batch_bytes_ > kMaxUrgentBatchBytes || connection_.get_queued_bytes() > kMaxQueuedBytes;
 }
 
 void LeaderLink::add_entry(wire::RelayRequests::Entry entry) {
@@ -60,26 +60,11 @@ void LeaderLink::request_batch() {
   batch_timer_ = runtime_.start_timer({}, [this] { send_batch(/*is_heartbeat=*/false); });
 }
 
-void LeaderLink::connect_link() {
-  EPOCHSTORE_CHECK(leader_.has_value());
-  channel_ = std::make_unique<Channel>(
-      runtime_, connect_(*leader_), settings_,
-      Channel::Handlers{
-          .on_message =
-              [this](Envelope envelope) {
-                handle_responses(*envelope.message.mutable_relay_responses());
-              },
-          .on_close = [this](const Status& reason) { handle_acknowledgement(reason); }});
-  send_batch(/*is_heartbeat=*/true);
-}
-
-void LeaderLink::drop_link(Duration reconnect_delay) {
-  channel_.reset();
+void LeaderLink::reset_link() {
   batch_timer_.reset();
   batch_.Clear();
   cached_message_.reset();
   batch_bytes_ = unacknowledged_count_ = sent_sequence_ = received_sequence_ = 0;
-  connect_timer_ = runtime_.start_timer(reconnect_delay, [this] { connect_link(); });
   if (std::exchange(is_established_, false)) handlers_.on_loss();
 }
 
@@ -96,24 +81,22 @@ void LeaderLink::send_batch(bool is_heartbeat) {
   wire::Message message;
   message.mutable_relay_requests()->Swap(&batch_);
   if (!needs_acknowledgement) {
-    channel_->send(message);
+    connection_.send(message);
     return;
   }
   ++unacknowledged_count_;
-  channel_->call(std::move(message), {},
-                 [this](const Response& response) { handle_acknowledgement(response); });
+  connection_.call(std::move(message), {},
+                   [this](const Response& response) { handle_acknowledgement(response); });
 }
 
 void LeaderLink::handle_acknowledgement(const Response& response) {
   if (!response.is_ok()) {
-    drop_link(Duration(settings_.election_timeout) / kConnectAttemptsPerElectionTimeout);
+    connection_.close(response.status());
     return;
   }
   --unacknowledged_count_;
-  if (std::exchange(is_established_, true))
-    silence_timeout_.record_silence(silence_, runtime_.get_time().time_since_epoch());
+  is_established_ = true;
   silence_ = {};
-  silent_connection_count_ = 0;
   request_batch();
 }
 

@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "coordinator/gateway/response_pacer.h"
-#include "protocol/rpc/adaptive_timeout.h"
-#include "protocol/rpc/channel.h"
+#include "protocol/rpc/peer_connection.h"
+#include "runtime/active_clock.h"
 
 namespace epochstore::coordinator {
 
@@ -35,7 +35,7 @@ class LeaderLink {
   // So much is unsent that the caller must add no further message.
   bool is_congested() const;
   // No leader was heard for longer than an election or a recent stall of the leader lasts.
-  bool is_leader_lost() const { return silence_ >= silence_timeout_.get_timeout(); }
+  bool is_leader_lost() const { return silence_ >= connection_.get_silence_timeout(); }
 
   // The link is established. The entry is sent at the end of the loop iteration.
   void add_entry(wire::RelayRequests::Entry entry);
@@ -43,24 +43,20 @@ class LeaderLink {
   void request_batch();
 
  private:
-  void connect_link();
-  void drop_link(Duration reconnect_delay);
+  void reset_link();
   void send_batch(bool is_heartbeat);
   void handle_acknowledgement(const Response& response);
   void handle_responses(wire::RelayResponses& batch);
 
   Runtime& runtime_;
-  const Settings& settings_;
-  Connector connect_;
   Handlers handlers_;
   std::optional<uint32_t> leader_;
-  // Counted in ticks, so a stall of this process is left out. At first, no leader was ever heard.
+  PeerConnection connection_;
+  ActiveClock clock_;
+  // Of all connections since a leader was last heard. At first, none ever was.
   Duration silence_ = std::chrono::days(365);
-  AdaptiveTimeout silence_timeout_;
-  int silent_connection_count_ = 0;  // In a row.
 
   // These belong to one connection.
-  std::unique_ptr<Channel> channel_;
   bool is_established_ = false;
   wire::RelayRequests batch_;
   size_t batch_bytes_ = 0;
@@ -68,9 +64,7 @@ class LeaderLink {
   uint64_t sent_sequence_ = 0;
   uint64_t received_sequence_ = 0;
   ResponsePacer::EncodedMessage cached_message_;
-
   std::unique_ptr<Timer> batch_timer_;
-  std::unique_ptr<Timer> connect_timer_;
 };
 
 }  // namespace epochstore::coordinator

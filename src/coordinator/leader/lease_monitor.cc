@@ -10,7 +10,6 @@ namespace {
 using std::chrono::milliseconds;
 using stored::Timers;
 
-constexpr size_t kMinCleanupEntryCount = 1024;
 constexpr int kMaxAbsentRankCount = 1 << 16;  // In one abort.
 // A live process sends five heartbeats per lease, so a shorter silence is not logged.
 constexpr int kLoggedSilencesPerLease = 4;
@@ -24,18 +23,6 @@ stored::AbortEpoch make_abort(std::string reason) {
 
 }  // namespace
 
-LeaseMonitor::LeaseMonitor(LeaderContext& context) : context_(context) {
-  for (const Timers::Timer& timer : context.state.get_timers().timers()) {
-    if (timer.kind() != Timers::CLIENT_SILENCE) continue;
-    contacts_[{timer.scope(), timer.id()}].time = -milliseconds(timer.elapsed_ms());
-  }
-}
-
-void LeaseMonitor::record_contact(const Principal& principal, uint64_t client_id) {
-  const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
-  contacts_[{credential, client_id}] = {get_time(), context_.runtime.get_unix_milliseconds()};
-}
-
 LeaseMonitor::Watch& LeaseMonitor::get_watch(EpochId id) {
   if (Watch* watch = find_or_null(watches_, id)) return *watch;
   const auto get_start_time = [&](Timers::Kind kind) {
@@ -43,11 +30,6 @@ LeaseMonitor::Watch& LeaseMonitor::get_watch(EpochId id) {
   };
   return watches_[id] = {get_start_time(Timers::EPOCH_AGE), get_start_time(Timers::EPOCH_IDLE),
                          get_start_time(Timers::EPOCH_STALL)};
-}
-
-Duration LeaseMonitor::get_contact_time(const ClientKey& client) const {
-  const Contact* contact = find_or_null(contacts_, client);
-  return contact ? contact->time : Duration::zero();
 }
 
 bool LeaseMonitor::has_expired(Duration start_time, Duration timeout) const {
@@ -63,7 +45,6 @@ void LeaseMonitor::record_progress(EpochId id) {
 
 void LeaseMonitor::record_heartbeat(const Principal& principal,
                                     const wire::HeartbeatRequest& heartbeat) {
-  record_contact(principal, heartbeat.client_id());
   for (const auto& entry : heartbeat.epochs()) {
     const bool may_write =
         principal.access == Access::kCluster ||
@@ -80,11 +61,8 @@ void LeaseMonitor::handle_changes(const Changes& changes) {
   for (const EpochId& id : changes.decided_epochs) watches_.erase(id);
 }
 
-void LeaseMonitor::handle_tick(bool is_isolated) {
-  const Duration previous_tick_time = std::exchange(tick_time_, context_.get_time());
-  if (is_isolated) isolated_duration_ += tick_time_ - previous_tick_time;
+void LeaseMonitor::handle_tick() {
   for (const auto& [id, container] : context_.state.get_containers()) check_epochs(container);
-  if (contacts_.size() > cleanup_entry_count_) erase_unused_entries();
 }
 
 void LeaseMonitor::collect_timers(TimerSet& timers) const {
@@ -96,7 +74,7 @@ void LeaseMonitor::collect_timers(TimerSet& timers) const {
     timers.set_elapsed({Timers::EPOCH_IDLE, id.container, id.epoch}, now - watch.progress_time);
     timers.set_elapsed({Timers::EPOCH_STALL, id.container, id.epoch}, now - watch.stall_start_time);
     for (const Lease& lease : list_leases(id)) {
-      const Duration contact_time = get_contact_time(lease.client);
+      const Duration contact_time = contacts_.get_contact(lease.client).time;
       const bool was_heard_in_this_term = contact_time > Duration::zero();
       if (was_heard_in_this_term && now - contact_time < lease.timeout / kLoggedSilencesPerLease)
         continue;
@@ -171,7 +149,7 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(EpochId id,
   if (now < watch.lease_check_time) return std::nullopt;
   watch.lease_check_time = Duration::max();
   const auto get_start_time = [&](const Lease& lease) {
-    return std::max(watch.start_time, get_contact_time(lease.client));
+    return std::max(watch.start_time, contacts_.get_contact(lease.client).time);
   };
   const std::vector<Lease> leases = list_leases(id);
   const Lease* expired = nullptr;
@@ -216,38 +194,6 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_timeout(
       "epoch_timeout of {} ms passed {}", timeout.count(),
       waiting_epoch ? fmt::format("with unfinished ranks while epoch {} waits", *waiting_epoch)
                     : "without write progress"));
-}
-
-// Runs when the entry count has doubled, so its cost per entry is constant.
-void LeaseMonitor::erase_unused_entries() {
-  auto previous_contacts = std::exchange(contacts_, {});
-  size_t visited_count = 0;
-  for (const auto& [id, container] : context_.state.get_containers()) {
-    for (const auto& [pin_id, pin] : container.get_retention().get_pins()) {
-      contacts_.insert(
-          previous_contacts.extract({pin.credential(), pin.info().holder().client_id()}));
-      ++visited_count;
-    }
-    for (const auto& [number, epoch] : container.get_open_epochs()) {
-      for (const auto& [client_id, process] : epoch.get_processes()) {
-        contacts_.insert(previous_contacts.extract({process.record.credential(), client_id}));
-        ++visited_count;
-      }
-    }
-  }
-  for (const RunDirectory::Run& run : context_.state.get_run_directory().get_runs()) {
-    for (const auto& [number, rank] : run.ranks) {
-      contacts_.insert(previous_contacts.extract({rank.credential(), rank.client_id()}));
-      ++visited_count;
-    }
-  }
-  cleanup_entry_count_ = 4 * visited_count + kMinCleanupEntryCount;
-}
-
-uint64_t LeaseMonitor::get_last_contact_unix_ms(const stored::Pin& pin) const {
-  const Contact* contact =
-      find_or_null(contacts_, ClientKey{pin.credential(), pin.info().holder().client_id()});
-  return std::max(pin.info().acquire_unix_ms(), contact ? contact->unix_ms : 0);
 }
 
 }  // namespace epochstore::coordinator

@@ -163,7 +163,7 @@ bool ServerMonitor::is_suspected(uint32_t id) const {
   const Duration silence = context_.get_time() - server.contact_time;
   if (server.session) return silence >= server.suspect_timeout.get_timeout();
   // A server needs up to suspect_timeout to notice that the previous leader is gone.
-  return server.was_seen || silence >= 2 * context_.settings.suspect_timeout;
+  return server.was_seen || silence >= context_.timeouts.server_registration;
 }
 
 bool ServerMonitor::is_up(uint32_t server) const {

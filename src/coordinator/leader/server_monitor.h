@@ -58,7 +58,7 @@ class ServerMonitor {
     return context_.get_time() < widespread_suspicion_end_time_;
   }
   bool is_every_server_silent() const {
-    return context_.get_time() - report_time_ > 2 * context_.settings.heartbeat_interval;
+    return context_.get_time() - report_time_ > context_.timeouts.isolation;
   }
   Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
   bool has_reported_incarnation(uint32_t server) const;

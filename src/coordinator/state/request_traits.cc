@@ -19,6 +19,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kGetNodeStatus:
     case Message::kRegisterServer:
     case Message::kServerReport:
+    case Message::kWatchLeader:
     case Message::kRelayRequests:
     case Message::kGetClusterStatus:
     case Message::kListCredentials:

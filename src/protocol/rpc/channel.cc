@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "runtime/active_clock.h"
 
 namespace epochstore {
 namespace {
@@ -30,7 +31,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
   Runtime& runtime;
   std::unique_ptr<Connection> connection;  // Null once closed.
   const Principal principal;
-  const Duration ping_interval;
+  ActiveClock clock;  // It ticks with `ping_timer`.
   Handlers handlers;
   bool is_destroyed = false;
   Status close_reason;
@@ -52,7 +53,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
       : runtime(loop),
         connection(std::move(transport)),
         principal(connection->get_principal()),
-        ping_interval(interval),
+        clock(loop, interval),
         handlers(std::move(callbacks)) {}
 
   void send_message(const wire::Message& message, BufferList payload) const {
@@ -104,14 +105,15 @@ struct Channel::State : std::enable_shared_from_this<State> {
     }
   }
 
-  // Silence is counted in timer expirations, so a stall of this process adds one interval at most.
   void check_silence() {
+    const auto self = shared_from_this();
+    const Duration elapsed = clock.handle_tick();
     ping_timer.reset();
     if (calls.empty() || !connection) return;
     const uint64_t previous_bytes = std::exchange(received_bytes, connection->get_received_bytes());
-    ping_delay -= std::min(ping_delay, ping_interval);
+    ping_delay -= std::min(ping_delay, elapsed);
     const bool is_silent = received_bytes == previous_bytes && ping_delay == Duration::zero();
-    silence = is_silent ? silence + ping_interval : Duration::zero();
+    silence = is_silent ? silence + elapsed : Duration::zero();
     if (silence > Duration::zero() && !std::exchange(is_ping_outstanding, true)) {
       wire::Message ping;
       ping.set_request_id(kPingRequestId);
@@ -119,10 +121,11 @@ struct Channel::State : std::enable_shared_from_this<State> {
       send_message(ping, {});
     }
     start_ping_timer();
+    if (handlers.on_check) handlers.on_check(silence);
   }
 
   void start_ping_timer() {
-    ping_timer = runtime.start_timer(ping_interval, [this] { check_silence(); });
+    ping_timer = runtime.start_timer(clock.get_tick_interval(), [this] { check_silence(); });
   }
 
   void close(const Status& reason) {
@@ -175,6 +178,7 @@ void Channel::call(wire::Message request, BufferList payload, Callback<Response>
   if (!state.ping_timer) {
     state.received_bytes = state.connection->get_received_bytes();
     state.ping_delay = {};
+    state.clock.handle_tick();
     state.start_ping_timer();
   }
 }

@@ -33,6 +33,8 @@ class Channel {
     Callback<Envelope> on_message;  // Requests and one-way messages. May be empty.
     // Runs before the outstanding calls fail with the same status. May be empty.
     Callback<Status> on_close;
+    // Receives get_silence() every heartbeat_interval while calls are outstanding. May be empty.
+    Callback<Duration> on_check;
   };
 
   // A node's accepted connections share one `ping_pacer`.

@@ -16,7 +16,7 @@ using ::testing::ElementsAre;
 
 constexpr size_t kCoordinatorCount = 5;
 
-// Five coordinators that agree on `leader_address_`. The parameter is the seed; times are
+// Five coordinators that relay calls while `has_leader_`. The parameter is the seed; times are
 // simulated.
 class LeaderChannelTest : public ::testing::TestWithParam<int> {
  protected:
@@ -28,18 +28,16 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
           node.get_name(),
           [this, &node](auto connection) { accept(node, std::move(connection)); }));
     }
-    client_.emplace(simulation_.add_node("client"), cluster_,
-                    LeaderChannel::Handlers{.on_disconnect = [this] { ++disconnect_count_; }},
-                    LeaderChannel::Route::kPreferLeader);
+    client_.emplace(simulation_.add_node("client"), cluster_);
   }
 
   void accept(SimulatedNode& node, std::unique_ptr<Connection> connection) {
     last_accepting_node_ = &node;
     std::optional<Channel>& channel = channels_.emplace_back();
-    const auto answer = [this, &node, &channel](const Envelope& request) {
+    const auto answer = [this, &channel](const Envelope& request) {
       const uint64_t request_id = request.message.request_id();
-      if (!is_relaying_ && node.get_name() != leader_address_) {
-        channel->respond_with_error(request_id, {ErrorCode::kNotLeader, leader_address_});
+      if (!has_leader_) {
+        channel->respond_with_error(request_id, {ErrorCode::kNotLeader, ""});
       } else if (!is_holding_calls_) {
         channel->respond(request_id, request.message);
       }
@@ -60,31 +58,28 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
     return simulation_.run_until([&] { return results_.size() >= count; }, timeout);
   }
 
-  // Followers name the failed leader for the longest election timeout.
+  // The client's gateway was the leader, and the others need the longest election timeout.
   void check_failover(absl::FunctionRef<void(SimulatedNode&)> inject_fault) {
     call_leader("before");
     ASSERT_TRUE(wait_for_results(1, 50ms));
-    disconnect_count_ = 0;
-    inject_fault(*simulation_.get_nodes()[0]);
+    inject_fault(*last_accepting_node_);
+    has_leader_ = false;
     call_leader("first");
     client_->cancel_call(call_leader("cancelled"));
     call_leader("second");
     const Duration election_duration = 2 * cluster_.settings.election_timeout;
     simulation_.run_for(election_duration);
-    leader_address_ = cluster_.coordinator_addresses[1 + GetParam() % (kCoordinatorCount - 1)];
+    has_leader_ = true;
     EXPECT_TRUE(wait_for_results(3, 1s - election_duration));
     EXPECT_THAT(results_, ElementsAre("before", "first", "second"));
-    EXPECT_GT(disconnect_count_, 0);
     EXPECT_LT(channels_.size(), 25);
   }
 
   simulation::Simulation simulation_{static_cast<uint64_t>(GetParam())};
   ClusterDefinition cluster_;
-  std::string leader_address_ = "coordinator-0";
+  bool has_leader_ = true;
   bool is_holding_calls_ = false;
-  bool is_relaying_ = false;  // Followers answer like the leader.
   SimulatedNode* last_accepting_node_ = nullptr;
-  int disconnect_count_ = 0;
   std::vector<std::string> results_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::list<std::optional<Channel>> channels_;
@@ -108,13 +103,13 @@ TEST_P(LeaderChannelTest, NeverTimesOutACallThatALiveLeaderHolds) {
   call_leader("held", 2s);
   EXPECT_FALSE(wait_for_results(1, 1min));
   is_holding_calls_ = false;
-  client_->reconnect();
+  channels_.front().reset();
   ASSERT_TRUE(wait_for_results(1, 2s));
   EXPECT_THAT(results_, ElementsAre("held"));
 }
 
 TEST_P(LeaderChannelTest, TimesOutWithoutALeaderAndBoundsItsConnectionRate) {
-  leader_address_.clear();
+  has_leader_ = false;
   call_leader("unanswered", 20s);
   EXPECT_FALSE(wait_for_results(1, 19s));
   ASSERT_TRUE(wait_for_results(1, 2s));
@@ -123,8 +118,7 @@ TEST_P(LeaderChannelTest, TimesOutWithoutALeaderAndBoundsItsConnectionRate) {
 }
 
 TEST_P(LeaderChannelTest, TreatsAMinorityWithAWrongKeyAsDown) {
-  const int next_leader = 1 + GetParam() % 4;
-  simulation_.get_nodes()[1 + next_leader % 4]->set_wrong_key(true);
+  simulation_.get_nodes()[GetParam() % kCoordinatorCount]->set_wrong_key(true);
   check_failover([](SimulatedNode& node) { node.crash(simulation::CrashKind::kProcess); });
 }
 
@@ -137,13 +131,11 @@ TEST_P(LeaderChannelTest, FailsAtOnceIfItsOwnKeyIsWrong) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaderChannelTest, ::testing::Range(0, 8));
 
-// A client whose calls any coordinator answers, after five false alarms about its coordinator.
+// A client after five false alarms about its coordinator.
 class StandbyConnectionTest : public LeaderChannelTest {
  protected:
   void SetUp() override {
     LeaderChannelTest::SetUp();
-    is_relaying_ = true;
-    client_.emplace(*simulation_.get_nodes().back(), cluster_);
     call_leader("connect");
     ASSERT_TRUE(wait_for_results(1, 50ms));
     target_node_ = last_accepting_node_;
@@ -167,7 +159,7 @@ class StandbyConnectionTest : public LeaderChannelTest {
 TEST_P(StandbyConnectionTest, RepeatedFalseAlarmsCostOneHandshake) {
   EXPECT_EQ(simulation_.sum_metrics()["leader_probes_total"], 5);
   EXPECT_EQ(channels_.size(), 2);
-  EXPECT_EQ(disconnect_count_, 0);
+  EXPECT_EQ(simulation_.sum_metrics()["leader_reconnects_total"], 0);
 }
 
 TEST_P(StandbyConnectionTest, IgnoresProbeResponsesAfterTheSilence) {
@@ -175,7 +167,7 @@ TEST_P(StandbyConnectionTest, IgnoresProbeResponsesAfterTheSilence) {
   response.mutable_heartbeat_response();
   channels_.back()->respond(/*request_id=*/1, response);
   simulation_.run_for(1s);
-  EXPECT_EQ(disconnect_count_, 0);
+  EXPECT_EQ(simulation_.sum_metrics()["leader_reconnects_total"], 0);
 }
 
 TEST_P(StandbyConnectionTest, FailsOverWithoutAHandshake) {

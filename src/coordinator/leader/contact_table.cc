@@ -1,0 +1,60 @@
+#include "coordinator/leader/contact_table.h"
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr size_t kMinCleanupEntryCount = 1024;
+
+}  // namespace
+
+ContactTable::ContactTable(LeaderContext& context) : context_(context) {
+  for (const stored::Timers::Timer& timer : context.state.get_timers().timers()) {
+    if (timer.kind() != stored::Timers::CLIENT_SILENCE) continue;
+    contacts_[{timer.scope(), timer.id()}].time = -std::chrono::milliseconds(timer.elapsed_ms());
+  }
+}
+
+void ContactTable::record_contact(const Principal& principal, uint64_t client_id) {
+  const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
+  contacts_[{credential, client_id}] = {get_time(), context_.runtime.get_time(),
+                                        context_.runtime.get_unix_milliseconds()};
+}
+
+ContactTable::Contact ContactTable::get_contact(const ClientKey& client) const {
+  const Contact* contact = find_or_null(contacts_, client);
+  return contact ? *contact : Contact();
+}
+
+void ContactTable::handle_tick(bool is_isolated) {
+  const Duration previous_tick_time = std::exchange(tick_time_, context_.get_time());
+  if (is_isolated) isolated_duration_ += tick_time_ - previous_tick_time;
+  if (contacts_.size() > cleanup_entry_count_) erase_unused_entries();
+}
+
+// Runs when the entry count has doubled, so its cost per entry is constant.
+void ContactTable::erase_unused_entries() {
+  auto previous_contacts = std::exchange(contacts_, {});
+  size_t visited_count = 0;
+  const auto keep_contact = [&](uint64_t credential, uint64_t client_id) {
+    contacts_.insert(previous_contacts.extract({credential, client_id}));
+    ++visited_count;
+  };
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    const Ownership& ownership = container.get_ownership();
+    keep_contact(ownership.get_state().active_credential(), ownership.get_active_client());
+    for (const auto& [pin_id, pin] : container.get_retention().get_pins())
+      keep_contact(pin.credential(), pin.info().holder().client_id());
+    for (const auto& [number, epoch] : container.get_open_epochs()) {
+      for (const auto& [client_id, process] : epoch.get_processes())
+        keep_contact(process.record.credential(), client_id);
+    }
+  }
+  for (const RunDirectory::Run& run : context_.state.get_run_directory().get_runs()) {
+    for (const auto& [number, rank] : run.ranks) keep_contact(rank.credential(), rank.client_id());
+  }
+  cleanup_entry_count_ = 4 * visited_count + kMinCleanupEntryCount;
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "coordinator/leader/leader_context.h"
+
+namespace epochstore::coordinator {
+
+// When the leader last heard each client. Leases, pins and the verdict on an active run use it.
+class ContactTable {
+ public:
+  // The credential is part of the key, so that no client renews another credential's leases.
+  using ClientKey = std::pair<uint64_t /*credential*/, uint64_t /*client_id*/>;
+  struct Contact {
+    // On get_time(). Zero if no leader has timed the client's silence, and negative if only the
+    // previous one has.
+    Duration time{};
+    std::optional<Time> monotonic_time;  // Empty unless this leader has heard the client.
+    uint64_t unix_ms = 0;
+  };
+
+  explicit ContactTable(LeaderContext& context);
+
+  void record_contact(const Principal& principal, uint64_t client_id);
+  Contact get_contact(const ClientKey& client) const;
+
+  // The leader's active time without the periods in which it `is_isolated`, since the silence of
+  // clients then proves nothing.
+  Duration get_time() const { return context_.get_time() - isolated_duration_; }
+  void handle_tick(bool is_isolated);
+
+ private:
+  void erase_unused_entries();
+
+  LeaderContext& context_;
+  Duration tick_time_{};
+  Duration isolated_duration_{};
+  std::map<ClientKey, Contact> contacts_;
+  size_t cleanup_entry_count_ = 0;
+};
+
+}  // namespace epochstore::coordinator

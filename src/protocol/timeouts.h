@@ -1,0 +1,58 @@
+#pragma once
+
+#include "protocol/settings.h"
+#include "runtime/runtime.h"
+
+namespace epochstore {
+
+// How a PeerConnection judges its peer, and when it opens a new connection.
+struct PeerTimeouts {
+  Duration silence{};          // The peer counts as silent after this.
+  int max_silence_factor = 1;  // False alarms raise `silence` and `reconnect` up to this factor.
+  Duration reconnect{};        // After this silence the connection may be half-open.
+  Duration max_backoff{};      // Between connection attempts.
+};
+
+// The timeouts and intervals that derive from the settings. timeouts.cc has their values, and
+// checks the order on which the protocols rely. No safety property depends on them.
+struct Timeouts {
+  explicit Timeouts(const Settings& settings);
+
+  // Connections, by their two ends.
+  PeerTimeouts client_to_server;
+  PeerTimeouts client_to_gateway;
+  PeerTimeouts gateway_to_leader;
+  PeerTimeouts server_to_leader;
+  PeerTimeouts server_to_server;
+  // Connections that hold no state: those of Raft, and those on which servers watch for a leader.
+  PeerTimeouts between_coordinators;
+  PeerTimeouts server_to_coordinator;
+
+  // Clients.
+  Duration writer_heartbeat_interval;  // While the client has an open epoch.
+  Duration idle_client_heartbeat_interval;
+  Duration max_gateway_silence;  // The longest wait before a client probes other gateways.
+  Duration max_leader_wait;      // For which a client asks a leaderless gateway to hold its calls.
+  Duration max_leaderless_hold;  // A gateway that holds a call for longer has a leader.
+
+  // Gateways.
+  Duration max_gateway_stall;  // After a longer stall of its process, it closes its sessions.
+
+  // Servers.
+  Duration idle_report_interval;
+  Duration busy_report_interval;  // While the server's counters change.
+  Duration peer_call;             // For a peer that answers pings, and for idle transfers.
+  Duration disk_recovery;         // The time without an error that ends a disk failure.
+  Duration disk_operation;        // An operation that takes longer marks the disk as failed.
+
+  // The leader.
+  Duration leader_tick_interval;
+  Duration min_probe_silence;       // A server that has reported more recently is not probed.
+  Duration overdue_report;          // A server is suspected once a report is this late.
+  Duration isolation;               // The silence of all servers, or of a gateway, pauses leases.
+  Duration max_relay_interruption;  // The longest such pause for a gateway.
+  Duration server_registration;     // After an election, until an absent server is suspected.
+  Duration client_reconnection;     // After an election, inherited timeouts are this much longer.
+};
+
+}  // namespace epochstore
