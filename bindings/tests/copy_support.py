@@ -21,15 +21,23 @@ def run_cli(*arguments, exit_code=0):
     return result.stderr if exit_code else json.loads(result.stdout)
 
 
+def start_rank(arguments, rank, rank_count, **options):
+    share = ["--rank", rank, "--rank-count", rank_count]
+    return start_process(EXECUTABLE, *arguments, "--json", *share, **options)
+
+
 def run_ranks(arguments_by_rank, should_succeed=True):
     """Runs one process per item at once, and returns their JSON results or error messages."""
     with contextlib.ExitStack() as stack:
-        options = ["--json", "--rank-count", len(arguments_by_rank), "--rank"]
         processes = [
-            stack.enter_context(start_process(EXECUTABLE, *arguments, *options, rank))
+            stack.enter_context(start_rank(arguments, rank, len(arguments_by_rank)))
             for rank, arguments in enumerate(arguments_by_rank)
         ]
-        streams = [process.communicate(timeout=TIMEOUT_SECONDS) for process in processes]
+        return collect_results(processes, should_succeed)
+
+
+def collect_results(processes, should_succeed=True):
+    streams = [process.communicate(timeout=TIMEOUT_SECONDS) for process in processes]
     assert all((process.returncode == 0) == should_succeed for process in processes), streams
     return [json.loads(output) if should_succeed else error for output, error in streams]
 

@@ -58,11 +58,11 @@ def list_pins(container):
     return json.loads(run_command(EXECUTABLE, "snapshot", "list", container.name, "--json"))
 
 
-def wait_until(get_value):
+def wait_until(get_value, interval_seconds=0.05):
     deadline = time.monotonic() + 120
     while not get_value():
         assert time.monotonic() < deadline, "the condition is false after 120 s"
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
 
 
 @contextlib.contextmanager

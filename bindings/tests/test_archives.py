@@ -1,6 +1,7 @@
 """The commands export and import."""
 
 import os
+import shutil
 import sys
 import uuid
 import warnings
@@ -121,6 +122,80 @@ def test_damaged_archive_is_not_imported(container, output_directory):
         path.write_bytes(original)
     assert container.get_committed_epoch() == 1
     run_cli("import", container.name, output_directory)
+
+
+def read_data_files(archive):
+    paths = [path for path in archive.rglob("*") if path.is_file() and path.parent.name != "logs"]
+    return {path: path.read_bytes() for path in paths}
+
+
+def flip_bit(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+DAMAGES = {
+    "delete": Path.unlink,
+    "truncate": lambda path: os.truncate(path, path.stat().st_size // 2),
+    "extend": lambda path: path.write_bytes(path.read_bytes() + b"x"),
+    "alter": flip_bit,
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_repeated_export_repairs_every_file(container, output_directory, damage):
+    write_field(container)
+    export = ["export", container.name, output_directory]
+    run_cli(*export)
+    expected = read_data_files(output_directory)
+    assert len(expected) == 10
+    for path in expected:
+        DAMAGES[damage](path)
+        assert run_cli(*export)["is_complete"]
+        assert read_data_files(output_directory) == expected, path
+    assert run_cli(*export)["written_bytes"] == 0
+    for path in (output_directory / "_epochstore/logs").iterdir():
+        if path.stat().st_size > 0:
+            DAMAGES[damage](path)
+    assert run_cli(*export)["is_complete"]
+    run_cli("import", container.name, output_directory)
+    assert read_contents(container, 2) == read_contents(container, 1)
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_last_rank_repairs_the_files_of_other_ranks(container, output_directory, damage):
+    write_field(container)
+    export = ["export", container.name, output_directory, "--epoch", 1, "--rank-count", 2]
+    assert not run_cli(*export, "--rank", 0)["is_complete"]
+    expected = read_data_files(output_directory)
+    del expected[output_directory / "_epochstore/manifest.json"]
+    assert len(expected) == 4  # Two chunks, a mask and a key range.
+    for path in expected:
+        DAMAGES[damage](path)
+    assert run_cli(*export, "--rank", 1)["is_complete"]
+    assert read_data_files(output_directory).items() >= expected.items()
+
+
+def test_archive_that_cannot_be_repaired_is_no_longer_complete(container, output_directory):
+    write_field(container)
+    export = ["export", container.name, output_directory, "--epoch", 1]
+    run_cli(*export)
+    chunk = output_directory / "field/c/0/0"
+    chunk.unlink()
+    chunk.mkdir()
+    assert "Is a directory" in run_cli(*export, exit_code=1)
+    assert list(output_directory.rglob("zarr.json")) == []
+    chunk.rmdir()
+    assert run_cli(*export)["is_complete"]
+
+    shutil.rmtree(output_directory / "_epochstore/logs")
+    assert not run_cli(*export, "--rank", 0, "--rank-count", 2)["is_complete"]
+    assert not (output_directory / "zarr.json").exists()
+
+    write_field(container)
+    (output_directory / "_epochstore/manifest.json").unlink()
+    assert "nor an export of epoch 2" in run_cli(*export[:3], exit_code=1)
 
 
 def test_writing_commands_yield_to_a_running_job(container, output_directory):

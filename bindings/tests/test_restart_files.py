@@ -1,16 +1,27 @@
 """The commands put-files and get-files."""
 
+import contextlib
+import mmap
 import os
 import random
+import signal
 import stat
 import sys
+import tempfile
 import uuid
 from pathlib import Path
 
 import h5py
 import pytest
-from copy_support import make_run_option, run_cli, run_ranks, write_epoch
-from harness import EXECUTABLE, run_command
+from copy_support import (
+    collect_results,
+    make_run_option,
+    run_cli,
+    run_ranks,
+    start_rank,
+    write_epoch,
+)
+from harness import EXECUTABLE, run_command, start_process, wait_until
 from test_guides import read_examples
 
 
@@ -89,6 +100,182 @@ def test_bad_input_commits_nothing(container, output_directory):
     assert "pipe is not a regular file" in run_cli(*command, exit_code=2)
     assert "has no files" in run_cli("get-files", *command[1:], exit_code=3)
     assert container.get_next_epoch() == 1
+
+
+def make_host_directories(root, rank_count):
+    directories = [root / f"host-{rank}" for rank in range(rank_count)]
+    for rank, directory in enumerate(directories):
+        directory.mkdir()
+        (directory / f"restart-{rank}").write_bytes(b"a" * 10)
+    return directories
+
+
+@pytest.mark.parametrize("empty_rank", [0, 2])
+def test_empty_directory_of_one_rank_fails_all_ranks(container, output_directory, empty_rank):
+    directories = make_host_directories(output_directory, 3)
+    (directories[empty_rank] / f"restart-{empty_rank}").unlink()
+    commands = [["put-files", container.name, path, "--run-id", 1] for path in directories]
+    assert all("is empty" in error for error in run_ranks(commands, should_succeed=False))
+    assert container.get_committed_epoch() == 0
+
+
+def check_upload_is_refused(container, directories, make_change, expected_error):
+    """Calls `make_change` after rank 0 has scanned its directory, and before it reads the files."""
+    commands = [["put-files", container.name, path, "--run-id", 1] for path in directories]
+    with start_rank(commands[0], 0, 2) as first:
+        wait_until(lambda: container.get_next_epoch() == 2)
+        with make_change() or contextlib.nullcontext(), start_rank(commands[1], 1, 2) as second:
+            errors = collect_results([first, second], should_succeed=False)
+    assert all(expected_error in error for error in errors), errors
+    assert container.get_committed_epoch() == 0
+
+
+@pytest.mark.parametrize("change", ["create", "grow", "delete", "relink", "backdate", "open"])
+def test_tree_that_changes_during_the_upload_is_refused(container, output_directory, change):
+    directories = make_host_directories(output_directory, 2)
+    data, empty, link = (directories[0] / name for name in ("restart-0", "sub/empty", "link"))
+    empty.parent.mkdir()
+    empty.touch()
+    link.symlink_to("old")
+
+    def make_change():
+        if change == "open":
+            return empty.open("ab")
+        if change == "create":
+            empty.with_name("new").touch()
+        elif change == "grow":
+            empty.write_bytes(b"data")
+        elif change == "delete":
+            empty.unlink()
+        elif change == "relink":
+            link.unlink()
+            link.symlink_to("new")
+        else:
+            status = data.stat()
+            data.write_bytes(b"b" * 10)
+            os.utime(data, ns=(status.st_atime_ns, status.st_mtime_ns))
+        return None
+
+    expected_error = "open or mapped" if change == "open" else "changed during the upload"
+    check_upload_is_refused(container, directories, make_change, expected_error)
+
+
+def test_file_that_is_mapped_for_writing_is_refused(container, output_directory):
+    path = output_directory / "state"
+    path.write_bytes(bytes(4096))
+    command = ["put-files", container.name, output_directory]
+    with path.open("r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    with mapping:
+        assert "state is open or mapped for writing" in run_cli(*command, exit_code=1)
+    with path.open("rb"):
+        assert run_cli(*command)["epoch"] == 1
+
+
+def test_second_read_detects_a_write_that_keeps_the_file_times(container):
+    """On tmpfs, a write through a mapping changes no time if the page was read first."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        path = Path(directory) / "state"
+        path.touch()
+        os.truncate(path, 2**30)
+        with start_process(EXECUTABLE, "put-files", container.name, directory) as process:
+            counters = Path(f"/proc/{process.pid}/io")
+            wait_until(lambda: int(counters.read_text().split()[1]) > 2**26, interval_seconds=0.001)
+            process.send_signal(signal.SIGSTOP)
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 4096) as mapping:
+                mapping[0] += 1
+            process.send_signal(signal.SIGCONT)
+            assert "changed during" in collect_results([process], should_succeed=False)[0]
+
+
+@pytest.mark.parametrize("kind", ["file", "directory", "link"])
+def test_tree_without_content_is_restored(container, output_directory, kind):
+    source, target = output_directory / "source", output_directory / "target"
+    source.mkdir()
+    create = {
+        "file": Path.touch,
+        "directory": Path.mkdir,
+        "link": lambda path: path.symlink_to("x"),
+    }
+    create[kind](source / "entry")
+    run_cli("put-files", container.name, source)
+    assert run_cli("get-files", container.name, target)["file_count"] == (kind != "directory")
+    assert read_tree(target) == read_tree(source)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_holes_are_kept_and_totals_are_printed(container, output_directory, seed):
+    generator = random.Random(seed)
+    source, target = output_directory / "source", output_directory / "target"
+    source.mkdir()
+    sizes = [generator.randrange(2**24) for _ in range(4)]
+    for index, size in enumerate(sizes):
+        with (source / str(index)).open("wb") as file:
+            for _ in range(index * 10):
+                file.seek(generator.randrange(size))
+                file.write(generator.randbytes(generator.choice([1, 4096, 9000])))
+            file.truncate(size)
+    for command, directory in ("put-files", source), ("get-files", target):
+        result = run_cli(command, container.name, directory)
+        assert (result["file_count"], result["file_bytes"]) == (4, sum(sizes))
+        output = run_command(EXECUTABLE, command, container.name, directory)
+        assert f"4 files, {sum(sizes)} bytes" in output
+    assert read_tree(target) == read_tree(source)
+    for path in source.iterdir():
+        metadata_block_count = 16
+        assert (target / path.name).stat().st_blocks <= path.stat().st_blocks + metadata_block_count
+
+
+def test_directories_keep_setgid_and_files_gain_no_privileges(container, output_directory):
+    source, project = output_directory / "source", output_directory / "project"
+    for path, mode in (source / "plain", 0o777), (source / "shared", 0o3770), (project, 0o2770):
+        path.mkdir(parents=True)
+        path.chmod(mode)
+    (source / "program").touch()
+    (source / "program").chmod(0o6755)
+    run_cli("put-files", container.name, source)
+    for target, inherited_mode in (output_directory / "target", 0), (project / "run", stat.S_ISGID):
+        run_cli("get-files", container.name, target)
+        assert {path.name: stat.S_IMODE(path.stat().st_mode) for path in target.iterdir()} == {
+            "plain": 0o777 | inherited_mode,
+            "shared": 0o3770,
+            "program": 0o755,
+        }
+
+
+@contextlib.contextmanager
+def suspend_download(container, root):
+    """Yields a get-files into `root / "target"` that is stopped with a temporary file there."""
+    (root / "source/sub").mkdir(parents=True)
+    with (root / "source/sub/large").open("wb") as file:
+        file.write(b"start")
+        file.truncate(2**30)
+    run_cli("put-files", container.name, root / "source")
+    command = ["get-files", container.name, root / "target", "--threads", 1, "--json"]
+    with start_process(EXECUTABLE, *command) as process:
+        wait_until(lambda: list(root.glob("target/sub/.epochstore-*")), interval_seconds=0.001)
+        process.send_signal(signal.SIGSTOP)
+        yield process
+
+
+def test_temporary_files_are_removed_only_after_their_process_died(container, output_directory):
+    target = output_directory / "target"
+    other_tree = make_host_directories(output_directory, 1)[0]
+    with suspend_download(container, output_directory):
+        run_cli("put-files", container.name, other_tree)
+        run_cli("get-files", container.name, target)
+        assert len(list(target.glob("sub/.epochstore-*"))) == 1
+    assert "unfinished get-files" in run_cli("put-files", container.name, target, exit_code=1)
+    run_cli("get-files", container.name, target)
+    assert sorted(path.name for path in target.rglob("*")) == ["restart-0", "sub"]
+
+
+def test_deleted_temporary_file_fails_the_download(container, output_directory):
+    with suspend_download(container, output_directory) as process:
+        next(output_directory.glob("target/sub/.epochstore-*")).unlink()
+        process.send_signal(signal.SIGCONT)
+        assert "No such file" in collect_results([process], should_succeed=False)[0]
+    assert [path.name for path in (output_directory / "target").rglob("*")] == ["sub"]
 
 
 def test_nothing_is_written_outside_the_directory(container, output_directory):

@@ -11,17 +11,16 @@ from copy_support import (
     read_contents,
     run_cli,
     run_ranks,
+    start_rank,
     write_epoch,
     write_random_epoch,
 )
 from harness import (
-    EXECUTABLE,
     compile_program,
     kill_server,
     list_pins,
     make_python_command,
     run_command,
-    start_process,
     wait_until,
 )
 from numpy.testing import assert_array_equal
@@ -117,13 +116,20 @@ def test_killed_rollback_changes_nothing_and_is_repeated_without_a_server(contai
     write_random_epoch(container, 2)
     expected, newest = read_contents(container, 1), read_contents(container)
     command = ["container", "rollback", container.name, "--epoch", 1]
-    with start_process(EXECUTABLE, *command, "--rank", 0, "--rank-count", 2, *make_run_option()):
+    with start_rank([*command, *make_run_option(), "--threads", 1], 0, 2):
         wait_until(lambda: container.get_next_epoch() == 4)
-        wait_until(lambda: run_cli("epoch", "show", container.name)["finished_count"] > 0)
+        epoch = run_cli("epoch", "show", container.name)
+        # This process is rank 1, and never finishes.
+        other_rank = container.open_epoch(
+            3, run_id=epoch["run_id"], rank=1, writer_count=epoch["writer_count"]
+        )
+        wait_until(lambda: run_cli("epoch", "show", container.name)["finished_count"] == 3)
     assert read_contents(container) == newest
     with kill_server():
         run_cli(*command)
     assert read_contents(container) == expected
+    with pytest.raises(epochstore.FencedError):
+        other_rank.commit()
 
 
 def test_cleared_array_shows_only_the_writes_of_its_epoch(container):

@@ -63,23 +63,32 @@ Result<ArchiveReader> ArchiveReader::open(const fs::path& directory,
 }
 
 Status ArchiveReader::read_block(const client::CopyTask& task, client::Block& block) const {
-  const TaskRecord record = tasks_.find_record(task.index).value();
+  return read_recorded_block(layout_, task, tasks_.find_record(task.index).value(), block);
+}
+
+Status ArchiveReader::read_pairs(const client::CopyTask& task,
+                                 const client::PairVisitor& visit) const {
+  return read_recorded_pairs(layout_, task, tasks_.find_record(task.index).value(), visit);
+}
+
+Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
+                           const TaskRecord& record, client::Block& block) {
   block.coverage = record.coverage;
   if (record.coverage == Coverage::kNone) return {};
-  const fs::path path = layout_.get_chunk_path(task, block);
+  const fs::path path = layout.get_chunk_path(task, block);
   RETURN_IF_ERROR(read_file(path, block.elements));
   std::string description = path;
   if (record.coverage == Coverage::kPartial) {
-    RETURN_IF_ERROR(read_file(layout_.get_private_path(task), block.unwritten_mask));
-    description += " or " + layout_.get_private_path(task).native();
+    RETURN_IF_ERROR(read_file(layout.get_private_path(task), block.unwritten_mask));
+    description += " or " + layout.get_private_path(task).native();
   }
   if (compute_block_checksum(block) == record.checksum) return {};
   return make_damage_error(description);
 }
 
-Status ArchiveReader::read_pairs(const client::CopyTask& task,
-                                 const client::PairVisitor& visit) const {
-  const fs::path path = layout_.get_private_path(task);
+Status read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
+                           const TaskRecord& record, const client::PairVisitor& visit) {
+  const fs::path path = layout.get_private_path(task);
   const auto file = open_input(path);
   RETURN_IF_ERROR(file);
   uint64_t checksum = 0;
@@ -109,7 +118,7 @@ Status ArchiveReader::read_pairs(const client::CopyTask& task,
     }
     RETURN_IF_ERROR(visit(pairs));
   }
-  if (checksum == tasks_.find_record(task.index).value().checksum) return {};
+  if (checksum == record.checksum) return {};
   return make_damage_error(path);
 }
 

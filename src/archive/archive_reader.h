@@ -8,7 +8,14 @@
 
 namespace epochstore::archive {
 
-// Reads one process's share of an archive. A missing or altered file is kCorruption.
+// These read the files of one task. A file that is missing or differs from `record` is kCorruption.
+Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
+                           const TaskRecord& record, client::Block& block);
+// Verifies the pairs only after it has visited all of them.
+Status read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
+                           const TaskRecord& record, const client::PairVisitor& visit);
+
+// Reads one process's share of an archive.
 class ArchiveReader : public client::CopySource {
  public:
   // Fails unless the archive is complete.
@@ -17,7 +24,6 @@ class ArchiveReader : public client::CopySource {
 
   const Manifest& get_manifest() const { return manifest_; }
   Status read_block(const client::CopyTask& task, client::Block& block) const override;
-  // Verifies the pairs only after it has visited all of them.
   Status read_pairs(const client::CopyTask& task, const client::PairVisitor& visit) const override;
 
  private:

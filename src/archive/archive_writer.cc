@@ -5,7 +5,9 @@
 
 #include <atomic>
 #include <cerrno>
+#include <cstdio>
 
+#include "archive/archive_reader.h"
 #include "archive/file_io.h"
 #include "archive/layout.h"
 #include "archive/task_log.h"
@@ -23,8 +25,8 @@ using client::Block;
 using client::CopyTask;
 using client::Coverage;
 
-// A file's contents depend only on the snapshot, so it is never truncated: a second process that
-// writes it, such as one of an attempt that is still running, cannot damage it.
+// A file's contents depend only on the snapshot, so it is truncated only to its final size: a
+// second process that writes it, such as one of an attempt that is still running, cannot damage it.
 Result<ScopedDescriptor> open_output(const fs::path& path) {
   constexpr int kFlags = O_WRONLY | O_CREAT | O_NOFOLLOW;
   auto file = open_file(path, kFlags, 0666);
@@ -42,16 +44,24 @@ Status append_bytes(const ScopedDescriptor& file, std::string_view bytes, const 
   return {};
 }
 
+Status close_output(ScopedDescriptor file, const fs::path& path) {
+  const off_t size = ::lseek(file.get(), 0, SEEK_CUR);
+  if (::lseek(file.get(), 0, SEEK_END) != size) {
+    RETURN_IF_ERROR(set_file_size(file.get(), static_cast<uint64_t>(size), path));
+  }
+  return close_written_file(std::move(file), path);
+}
+
 Status write_file(const fs::path& path, std::string_view bytes) {
   auto file = open_output(path);
   RETURN_IF_ERROR(file);
   RETURN_IF_ERROR(append_bytes(*file, bytes, path));
-  return close_written_file(*std::move(file), path);
+  return close_output(*std::move(file), path);
 }
 
-// Creates the file atomically and durably, unless it exists.
+// Creates the file atomically and durably. An existing one stays, unless `should_replace`.
 Status publish_file(const fs::path& directory, std::string_view relative_path,
-                    std::string_view bytes) {
+                    std::string_view bytes, bool should_replace) {
   const fs::path path = directory / relative_path;
   const fs::path temporary_path = directory / kPrivateDirectory / generate_unique_name();
   const auto file = open_output(temporary_path);
@@ -59,10 +69,36 @@ Status publish_file(const fs::path& directory, std::string_view relative_path,
   const absl::Cleanup remove_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
   RETURN_IF_ERROR(write_all(file->get(), bytes, path.native()));
   if (::fsync(file->get()) != 0 ||
-      (::link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST)) {
+      (should_replace ? std::rename(temporary_path.c_str(), path.c_str()) != 0
+                      : ::link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST)) {
     return make_system_error(errno, "create " + path.native());
   }
   return sync_directory(path.parent_path());
+}
+
+// Durably removes the zarr.json in `directory`, so that Zarr no longer opens that node.
+Status withdraw_metadata(const fs::path& directory) {
+  const fs::path path = directory / kZarrMetadataName;
+  if (::unlink(path.c_str()) == 0) return sync_directory(directory);
+  return errno == ENOENT ? Status() : make_system_error(errno, "remove " + path.native());
+}
+
+// Publishes the manifest of `snapshot` in an empty directory, or replaces a lost or damaged one.
+// `refusal` is the result if `directory` holds anything else.
+Status create_manifest(const Container& container, const Snapshot& snapshot,
+                       const fs::path& directory, uint32_t thread_count, const Status& refusal) {
+  auto plan = client::plan_copy(snapshot, thread_count);
+  RETURN_IF_ERROR(plan);
+  Manifest manifest{container.get_name(), container.get_identity(), snapshot.get_epoch(),
+                    *std::move(plan)};
+  const std::string text = encode_manifest(manifest);
+  if (!refusal.is_ok()) {
+    // A record is valid only with the checksum of the manifest for which it was written.
+    const auto recorded = RecordedTasks::read_logs(directory, manifest, {});
+    RETURN_IF_ERROR(recorded);
+    if (recorded->count_missing_tasks() == manifest.plan.task_count) return refusal;
+  }
+  return publish_file(directory, kManifestPath, text, /*should_replace=*/!refusal.is_ok());
 }
 
 // The first process to publish a manifest decides what the directory holds.
@@ -71,20 +107,21 @@ Result<Manifest> claim_directory(const Container& container, const Snapshot& sna
   RETURN_IF_ERROR(ensure_directory(directory));
   auto names = list_directory(directory);
   RETURN_IF_ERROR(names);
-  std::erase(*names, kPrivateDirectory);
-  if (!does_path_exist(directory / kManifestPath)) {
-    if (!names->empty()) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "directory {} is neither empty nor an export: it contains {:?}",
-                        directory.native(), names->front());
-    }
-    auto plan = client::plan_copy(snapshot, thread_count);
-    RETURN_IF_ERROR(plan);
-    RETURN_IF_ERROR(publish_file(directory, kManifestPath,
-                                 encode_manifest({container.get_name(), container.get_identity(),
-                                                  snapshot.get_epoch(), *std::move(plan)})));
-  }
+  const bool has_private_directory = std::erase(*names, kPrivateDirectory) > 0;
   auto manifest = read_manifest(directory);
+  const ErrorCode code = manifest.status().code();
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
+    Status refusal = code == ErrorCode::kCorruption ? manifest.status() : Status();
+    if (refusal.is_ok() && !names->empty()) {
+      refusal =
+          make_error(ErrorCode::kAlreadyExists,
+                     "directory {} is neither empty nor an export of epoch {}: it contains {:?}",
+                     directory.native(), snapshot.get_epoch(), names->front());
+      if (!has_private_directory) return refusal;
+    }
+    RETURN_IF_ERROR(create_manifest(container, snapshot, directory, thread_count, refusal));
+    manifest = read_manifest(directory);
+  }
   RETURN_IF_ERROR(manifest);
   const bool is_same_container = manifest->container_identity == container.get_identity();
   if (is_same_container && manifest->epoch == snapshot.get_epoch()) return manifest;
@@ -95,20 +132,85 @@ Result<Manifest> claim_directory(const Container& container, const Snapshot& sna
                     manifest->container_name, snapshot.get_epoch());
 }
 
+enum class Check : uint8_t {
+  kChecksum,  // Reads every recorded file.
+  kVersion,   // Reads only the files that have changed since a process wrote or read them.
+};
+
 class TaskExporter {
  public:
-  TaskExporter(const Snapshot& snapshot, const fs::path& directory, const client::CopyPlan& plan)
-      : source_(snapshot), layout_(directory, plan) {}
+  TaskExporter(const Snapshot& snapshot, fs::path directory, const client::CopyPlan& plan,
+               TaskLogWriter& log)
+      : source_(snapshot),
+        directory_(std::move(directory)),
+        layout_(directory_, plan),
+        plan_(plan),
+        log_(log) {}
 
   uint64_t get_written_bytes() const { return written_bytes_; }
 
-  // A scratch file system may have purged the files of an earlier attempt.
-  bool has_files(const CopyTask& task, const Block& block, const TaskRecord& record) const {
-    if (!task.object.array) return does_path_exist(layout_.get_private_path(task));
-    if (record.coverage == Coverage::kNone) return true;
-    std::error_code error;
-    return fs::file_size(layout_.get_chunk_path(task, block), error) == block.elements.size() &&
-           (record.coverage == Coverage::kAll || does_path_exist(layout_.get_private_path(task)));
+  // Writes the tasks of `share` that are not recorded, or whose files fail `check`.
+  Status export_share(const client::WorkShare& share, const RecordedTasks& recorded, Check check) {
+    std::vector<Block> blocks(share.thread_count);
+    const Status status =
+        run_tasks(share, plan_.task_count, [&](uint32_t thread_index, uint64_t index) {
+          const CopyTask task = plan_.get_task(index);
+          return client::add_object_name(export_task(task, blocks[thread_index], recorded, check),
+                                         task.object.name);
+        });
+    // Also after a failure, for the next attempt.
+    const Status flush_status = log_.flush_records();
+    return status.is_ok() ? flush_status : status;
+  }
+
+ private:
+  Status export_task(const CopyTask& task, Block& block, const RecordedTasks& recorded,
+                     Check check) {
+    const std::optional<TaskRecord> earlier_record = recorded.find_record(task.index);
+    if (earlier_record && earlier_record->coverage == Coverage::kNone) return {};
+    if (const auto& spec = task.object.array) {
+      block.select_block(*spec, task.object.block_shape, task.part_index);
+    }
+    if (earlier_record) {
+      const Result<uint64_t> version = read_version(task, block, *earlier_record);
+      const bool is_known = version.is_ok() && recorded.has_version(*version);
+      if (is_known && check == Check::kVersion) return {};
+      if (version.is_ok() && verify_files(task, block, *earlier_record).is_ok()) {
+        return is_known ? Status() : log_.add_record(task.index, *earlier_record, *version);
+      }
+      // If the repair fails, the archive must not look complete.
+      RETURN_IF_ERROR(withdraw_metadata(directory_));
+      if (task.object.array) RETURN_IF_ERROR(withdraw_metadata(layout_.get_node_path(task)));
+    }
+    const auto record = task.object.array ? export_block(task, block) : export_pairs(task);
+    RETURN_IF_ERROR(record);
+    const Result<uint64_t> version = read_version(task, block, *record);
+    RETURN_IF_ERROR(version);
+    return log_.add_record(task.index, *record, *version);
+  }
+
+  Result<uint64_t> read_version(const CopyTask& task, const Block& block,
+                                const TaskRecord& record) const {
+    std::vector<fs::path> paths;
+    if (task.object.array && record.coverage != Coverage::kNone) {
+      paths.push_back(layout_.get_chunk_path(task, block));
+    }
+    if (!task.object.array || record.coverage == Coverage::kPartial) {
+      paths.push_back(layout_.get_private_path(task));
+    }
+    uint64_t version = task.index;
+    for (const fs::path& path : paths) {
+      struct stat status{};
+      if (::stat(path.c_str(), &status) != 0)
+        return make_system_error(errno, "stat " + path.native());
+      version = compute_file_version(status, version);
+    }
+    return version;
+  }
+
+  Status verify_files(const CopyTask& task, Block& block, const TaskRecord& record) const {
+    if (task.object.array) return read_recorded_block(layout_, task, record, block);
+    return read_recorded_pairs(layout_, task, record, [](auto /*pairs*/) { return Status(); });
   }
 
   Result<TaskRecord> export_block(const CopyTask& task, Block& block) {
@@ -148,13 +250,15 @@ class TaskExporter {
       return {};
     }));
     if (!frame.empty()) RETURN_IF_ERROR(flush_frame());
-    RETURN_IF_ERROR(close_written_file(*std::move(file), path));
+    RETURN_IF_ERROR(close_output(*std::move(file), path));
     return record;
   }
 
- private:
   const client::SnapshotSource source_;
+  const fs::path directory_;
   const Layout layout_;
+  const client::CopyPlan& plan_;
+  TaskLogWriter& log_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 
@@ -168,7 +272,8 @@ Status complete_archive(const fs::path& directory, const client::CopyPlan& plan,
         return write_file(directory / node_name / kZarrMetadataName, document);
       }));
   RETURN_IF_ERROR(log.sync_file_system());
-  return publish_file(directory, kZarrMetadataName, metadata.root_document);
+  return publish_file(directory, kZarrMetadataName, metadata.root_document,
+                      /*should_replace=*/true);
 }
 
 }  // namespace
@@ -177,38 +282,30 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
                                      const fs::path& directory, const client::WorkShare& share) {
   const auto manifest = claim_directory(container, snapshot, directory, share.thread_count);
   RETURN_IF_ERROR(manifest);
-  const client::CopyPlan& plan = manifest->plan;
   auto log_file = TaskLogWriter::create_log(directory);
   RETURN_IF_ERROR(log_file);
   TaskLogWriter log(*std::move(log_file), manifest->checksum);
+  const bool was_complete = does_path_exist(directory / kZarrMetadataName);
   auto recorded = RecordedTasks::read_logs(directory, *manifest, share);
   RETURN_IF_ERROR(recorded);
-
-  TaskExporter exporter(snapshot, directory, plan);
-  std::vector<Block> blocks(share.thread_count);
-  const Status status =
-      run_tasks(share, plan.task_count, [&](uint32_t thread_index, uint64_t index) -> Status {
-        const CopyTask task = plan.get_task(index);
-        Block& block = blocks[thread_index];
-        if (const auto& spec = task.object.array) {
-          block.select_block(*spec, task.object.block_shape, task.part_index);
-        }
-        const auto earlier_record = recorded->find_record(index);
-        if (earlier_record && exporter.has_files(task, block, *earlier_record)) return {};
-        const auto record =
-            task.object.array ? exporter.export_block(task, block) : exporter.export_pairs(task);
-        RETURN_IF_ERROR(client::add_object_name(record.status(), task.object.name));
-        return log.add_record(index, *record);
-      });
-  const Status flush_status = log.flush_records();  // Also after a failure, for the next attempt.
-  RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(flush_status);
+  if (was_complete && recorded->count_missing_tasks() > 0) {
+    RETURN_IF_ERROR(withdraw_metadata(directory));
+  }
+  TaskExporter exporter(snapshot, directory, manifest->plan, log);
+  RETURN_IF_ERROR(exporter.export_share(share, *recorded, Check::kChecksum));
 
   recorded = RecordedTasks::read_logs(directory, *manifest, share);
   RETURN_IF_ERROR(recorded);
-  const bool is_complete = recorded->count_missing_tasks() == 0;
-  if (is_complete) RETURN_IF_ERROR(complete_archive(directory, plan, log, share.thread_count));
-  return ExportResult{is_complete, exporter.get_written_bytes()};
+  if (recorded->count_missing_tasks() > 0) return ExportResult{false, exporter.get_written_bytes()};
+
+  // Files may have been purged or altered since their processes wrote them.
+  const client::WorkShare all_tasks{.thread_count = share.thread_count,
+                                    .report_progress = share.report_progress};
+  if (share.rank_count > 1) recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks);
+  RETURN_IF_ERROR(recorded);
+  RETURN_IF_ERROR(exporter.export_share(all_tasks, *recorded, Check::kVersion));
+  RETURN_IF_ERROR(complete_archive(directory, manifest->plan, log, share.thread_count));
+  return ExportResult{true, exporter.get_written_bytes()};
 }
 
 std::optional<EpochNumber> find_unfinished_export(const fs::path& directory,

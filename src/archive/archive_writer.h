@@ -12,9 +12,10 @@ struct ExportResult {
   uint64_t written_bytes = 0;  // By this call.
 };
 
-// Writes this process's share of `snapshot`, except what an earlier attempt has written. The
-// process that finds all shares written completes the archive. `directory` must be absent or empty,
-// or hold an export of the same epoch.
+// Writes this process's share of `snapshot`, except the files of an earlier attempt that match
+// their checksums. The process that finds all shares written checks and repairs the files of all of
+// them, and completes the archive. `directory` must be absent or empty, or hold an export of the
+// same epoch.
 Result<ExportResult> export_snapshot(const Container& container, const Snapshot& snapshot,
                                      const std::filesystem::path& directory,
                                      const client::WorkShare& share);

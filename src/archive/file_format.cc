@@ -4,6 +4,7 @@
 
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/hash.h"
 
 namespace epochstore::archive {
 namespace {
@@ -24,6 +25,28 @@ bool is_valid_path(const std::string& path) {
 }
 
 }  // namespace
+
+uint32_t get_permission_bits(uint32_t mode) {
+  return mode & (S_ISDIR(mode) ? S_ISGID | S_ISVTX | 0777 : 0777);
+}
+
+FileTotals compute_totals(const FileTree& tree) {
+  FileTotals totals;
+  for (const FileEntry& entry : tree) {
+    totals.file_count += S_ISDIR(entry.mode) ? 0 : 1;
+    totals.file_bytes += entry.size;
+  }
+  return totals;
+}
+
+uint64_t compute_fingerprint(const FileTree& tree) {
+  uint64_t fingerprint = 1;
+  for (const FileEntry& entry : tree) {
+    const auto [key, value] = encode_file_entry(entry);
+    fingerprint = compute_hash64(value, compute_hash64(key, fingerprint));
+  }
+  return fingerprint;
+}
 
 KeyValuePair encode_file_entry(const FileEntry& entry) {
   std::string value;

@@ -4,7 +4,9 @@
 #include <cerrno>
 #include <random>
 
+#include "common/coding.h"
 #include "common/error.h"
+#include "common/hash.h"
 
 namespace epochstore::archive {
 
@@ -30,6 +32,16 @@ std::string generate_unique_name() {
   return fmt::format("{:016x}", std::uniform_int_distribution<uint64_t>()(device));
 }
 
+uint64_t compute_file_version(const struct stat& status, uint64_t seed) {
+  std::string bytes;
+  append_fixed(bytes, uint64_t{status.st_ino});
+  for (const int64_t field : {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                              status.st_ctim.tv_sec, status.st_ctim.tv_nsec}) {
+    append_fixed(bytes, field);
+  }
+  return compute_hash64(bytes, seed);
+}
+
 Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
                        const fs::path& path) {
   size_t size = 0;
@@ -48,6 +60,11 @@ Status write_at(int descriptor, uint64_t offset, std::string_view bytes, const f
     return make_system_error(errno, "seek in " + path.native());
   }
   return write_all(descriptor, bytes, path.native());
+}
+
+Status set_file_size(int descriptor, uint64_t size, const fs::path& path) {
+  if (::ftruncate(descriptor, static_cast<off_t>(size)) == 0) return {};
+  return make_system_error(errno, "resize " + path.native());
 }
 
 Status close_written_file(ScopedDescriptor file, const fs::path& path) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <span>
 #include <string>
@@ -14,6 +16,10 @@ Result<std::vector<std::string>> list_directory(const std::filesystem::path& pat
 // Returns a file name that no other process chooses.
 std::string generate_unique_name();
 
+// Returns a hash of the inode number, the size and the times, which a write or a replacement
+// changes.
+uint64_t compute_file_version(const struct stat& status, uint64_t seed = 0);
+
 // `path` is only for error messages in the following.
 
 // Returns less than the size of `buffer` only at the end of the file.
@@ -21,6 +27,7 @@ Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
                        const std::filesystem::path& path);
 Status write_at(int descriptor, uint64_t offset, std::string_view bytes,
                 const std::filesystem::path& path);
+Status set_file_size(int descriptor, uint64_t size, const std::filesystem::path& path);
 // Returns the write errors that a network file system reports only when a file is closed.
 Status close_written_file(ScopedDescriptor file, const std::filesystem::path& path);
 

@@ -13,7 +13,7 @@ namespace epochstore::archive {
 // A regular file, a directory or a symbolic link.
 struct FileEntry {
   std::string path;   // Relative to the tree's root.
-  uint32_t mode = 0;  // The type and the permission bits of st_mode.
+  uint32_t mode = 0;  // The type and get_permission_bits() of st_mode.
   uint64_t size = 0;  // Of a regular file.
   int64_t modification_seconds = 0;
   uint32_t modification_nanoseconds = 0;
@@ -25,22 +25,33 @@ struct FileEntry {
   uint64_t checksum = 0;
 };
 
+// Only a directory keeps setgid and the sticky bit. The owner is not restored, so setuid or setgid
+// on a file would grant the privileges of whoever restores it.
+uint32_t get_permission_bits(uint32_t mode);
+
 // A directory precedes its entries.
 using FileTree = std::vector<FileEntry>;
 
-// Does not follow the symbolic links below `directory`.
-Result<FileTree> scan_directory(const std::filesystem::path& directory);
-uint64_t compute_fingerprint(const FileTree& tree);
+struct FileTotals {
+  uint64_t file_count = 0;  // Regular files and symbolic links.
+  uint64_t file_bytes = 0;
+};
 
-// Replaces the container's files. If `is_shared`, all processes pass the same tree and divide its
-// blocks; otherwise each stores its own. `ranks` is the result of open_thread_ranks().
-Status put_files(std::span<Epoch> ranks, const std::filesystem::path& directory, FileTree tree,
-                 bool is_shared, const client::WorkShare& share);
+FileTotals compute_totals(const FileTree& tree);
+uint64_t compute_fingerprint(const FileTree& tree);
 
 // Restores the union of the stored trees; if `is_shared`, the processes divide its files.
 // Otherwise, with as many processes as trees, each restores the tree of its rank. No file of
-// `directory` is replaced before all of this process's files are written.
-Status get_files(const Snapshot& snapshot, const std::filesystem::path& directory, bool is_shared,
-                 const client::WorkShare& share);
+// `directory` is replaced before all of this process's files are written. Returns their totals.
+Result<FileTotals> get_files(const Snapshot& snapshot, const std::filesystem::path& directory,
+                             bool is_shared, const client::WorkShare& share);
+
+struct DirectoryScan;
+
+// Replaces the container's files. If `is_shared`, all processes pass the same tree and divide its
+// blocks; otherwise each stores its own. `ranks` is the result of open_thread_ranks(). Fails with
+// kConflict if `directory` has changed since `scan`.
+Status put_files(std::span<Epoch> ranks, const std::filesystem::path& directory,
+                 const DirectoryScan& scan, bool is_shared, const client::WorkShare& share);
 
 }  // namespace epochstore::archive

@@ -10,6 +10,7 @@
 
 #include "archive/file_format.h"
 #include "archive/file_io.h"
+#include "archive/temporary_files.h"
 #include "common/error.h"
 
 namespace epochstore::archive {
@@ -73,45 +74,77 @@ Result<FileTree> read_own_entries(const Snapshot& snapshot, bool is_shared,
   return own_entries;
 }
 
+// Leaves a hole for each page of zeros. The file must be new, and have its final size.
+Status write_sparse(int descriptor, uint64_t offset, std::string_view bytes, const fs::path& path) {
+  static constexpr std::array<char, 4096> kZeroPage{};
+  const auto is_hole = [&](size_t start) {
+    const std::string_view page = bytes.substr(start, kZeroPage.size());
+    return page == std::string_view(kZeroPage.data(), page.size());
+  };
+  for (size_t start = 0, end = 0; start < bytes.size(); start = end + kZeroPage.size()) {
+    for (end = start; end < bytes.size() && !is_hole(end);) end += kZeroPage.size();
+    if (end == start) continue;
+    RETURN_IF_ERROR(write_at(descriptor, offset + start, bytes.substr(start, end - start), path));
+  }
+  return {};
+}
+
 // Writes the files under temporary names, and then renames them. It follows no symbolic link below
 // the output directory, so neither a stored link nor one that was there before leads out of it.
 class TreeWriter {
  public:
-  TreeWriter(fs::path directory, ScopedDescriptor root, const FileTree& tree)
-      : directory_(std::move(directory)), root_(std::move(root)), tree_(tree) {}
+  TreeWriter(fs::path directory, ScopedDescriptor root, const FileTree& tree,
+             const TemporaryFiles& temporary_files)
+      : directory_(std::move(directory)),
+        root_(std::move(root)),
+        tree_(tree),
+        temporary_files_(temporary_files) {}
 
-  // The owner keeps access, since other processes may still be writing there.
+  // The owner keeps access, since other processes may still be writing there. An inherited setgid
+  // bit stays, so that the files get the group of the output directory.
   Status create_directory(const FileEntry& entry) const {
     return run_in_parent(entry, "create directory", [&](int parent, const char* name, auto) {
-      if (::mkdirat(parent, name, S_IRWXU) != 0) return errno == EEXIST;
+      const uint32_t mode = get_permission_bits(entry.mode) | S_IRWXU;
+      if (::mkdirat(parent, name, mode) != 0) return errno == EEXIST;
       const ScopedDescriptor directory(
           ::openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-      return directory.is_open() && ::fchmod(directory.get(), (entry.mode & 0777) | S_IRWXU) == 0;
+      struct stat status{};
+      if (!directory.is_open() || ::fstat(directory.get(), &status) != 0) return false;
+      const uint32_t final_mode = mode | (status.st_mode & S_ISGID);
+      // Linux clears setgid in every chmod by a user outside the directory's group.
+      return final_mode == get_permission_bits(status.st_mode) ||
+             ::fchmod(directory.get(), final_mode) == 0;
     });
   }
 
-  // Opens a regular file, and creates it if this is its first use.
-  Result<ScopedDescriptor> open_temporary_file(const FileEntry& entry) const {
+  Result<ScopedDescriptor> open_temporary_file(const FileEntry& entry, int flags) const {
     ScopedDescriptor file;
-    RETURN_IF_ERROR(run_in_parent(entry, "create", [&](int parent, auto, const char* temporary) {
+    RETURN_IF_ERROR(run_in_parent(entry, "write", [&](int parent, auto, const char* temporary) {
       file = ScopedDescriptor(
-          ::openat(parent, temporary, O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+          ::openat(parent, temporary, flags | O_WRONLY | O_NOFOLLOW | O_CLOEXEC, 0600));
       return file.is_open();
     }));
     return file;
   }
 
+  // No later step creates the file: if it is deleted meanwhile, its blocks must not become holes.
+  Status create_temporary_file(const FileEntry& entry) const {
+    if (!S_ISREG(entry.mode)) return {};
+    const auto file = open_temporary_file(entry, O_CREAT | O_EXCL);
+    RETURN_IF_ERROR(file);
+    return set_file_size(file->get(), entry.size, directory_ / entry.path);
+  }
+
   Status write_block(const FileBlock& block, std::string_view bytes) const {
     const fs::path path = directory_ / block.file->path;
-    auto file = open_temporary_file(*block.file);
+    auto file = open_temporary_file(*block.file, 0);
     RETURN_IF_ERROR(file);
-    RETURN_IF_ERROR(write_at(file->get(), block.get_offset(), bytes, path));
+    RETURN_IF_ERROR(write_sparse(file->get(), block.get_offset(), bytes, path));
     return close_written_file(*std::move(file), path);
   }
 
   // Does everything that can fail, so that the renames follow each other without an error.
   Status finish_temporary_file(const FileEntry& entry) const {
-    if (S_ISREG(entry.mode) && entry.size == 0) RETURN_IF_ERROR(open_temporary_file(entry));
     const std::array<timespec, 2> times{
         {{0, UTIME_OMIT}, {entry.modification_seconds, entry.modification_nanoseconds}}};
     return run_in_parent(entry, "create", [&](int parent, const char* name, const char* temporary) {
@@ -123,7 +156,7 @@ class TreeWriter {
       }
       const int result = S_ISLNK(entry.mode)
                              ? ::symlinkat(entry.link_target.c_str(), parent, temporary)
-                             : ::fchmodat(parent, temporary, entry.mode & 0777, 0);
+                             : ::fchmodat(parent, temporary, get_permission_bits(entry.mode), 0);
       return result == 0 && ::utimensat(parent, temporary, times.data(), AT_SYMLINK_NOFOLLOW) == 0;
     });
   }
@@ -161,7 +194,8 @@ class TreeWriter {
       subdirectory = ScopedDescriptor(parent);
       start = end + 1;
     }
-    const std::string temporary = fmt::format(".epochstore-{}-{}", token_, &entry - tree_.data());
+    const std::string temporary =
+        temporary_files_.get_name(static_cast<size_t>(&entry - tree_.data()));
     if (operation(parent, &entry.path[start], temporary.c_str())) return {};
     const int error_number = errno;
     return make_system_error(error_number,
@@ -171,14 +205,17 @@ class TreeWriter {
   const fs::path directory_;
   const ScopedDescriptor root_;
   const FileTree& tree_;
-  const std::string token_ = generate_unique_name();
+  const TemporaryFiles& temporary_files_;
 };
 
-Status copy_blocks(const KeyValueReader& reader, const std::vector<FileBlock>& blocks,
+// A tree without content has no block object, and no task that would open it.
+Status copy_blocks(const Snapshot& snapshot, const std::vector<FileBlock>& blocks,
                    const TreeWriter& writer) {
+  const auto reader = snapshot.open_key_value(kFileBlockObject);
+  RETURN_IF_ERROR(reader);
   std::vector<std::string> keys(blocks.size());
   std::ranges::transform(blocks, keys.begin(), &FileBlock::get_key);
-  const auto values = reader.get_many(keys);
+  const auto values = reader->get_many(keys);
   RETURN_IF_ERROR(values);
   for (size_t index = 0; index < blocks.size(); ++index) {
     const FileBlock& block = blocks[index];
@@ -194,16 +231,16 @@ Status copy_blocks(const KeyValueReader& reader, const std::vector<FileBlock>& b
 
 }  // namespace
 
-Status get_files(const Snapshot& snapshot, const fs::path& directory, bool is_shared,
-                 const client::WorkShare& share) {
+Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory, bool is_shared,
+                             const client::WorkShare& share) {
   auto tree = read_own_entries(snapshot, is_shared, share);
   RETURN_IF_ERROR(tree);
-  const auto reader = snapshot.open_key_value(kFileBlockObject);
-  RETURN_IF_ERROR(reader);
   RETURN_IF_ERROR(ensure_directory(directory));
   auto root = open_file(directory, O_PATH | O_DIRECTORY);
   RETURN_IF_ERROR(root);
-  const TreeWriter writer(directory, *std::move(root), *tree);
+  const auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
+  RETURN_IF_ERROR(temporary_files);
+  const TreeWriter writer(directory, *std::move(root), *tree, *temporary_files);
   for (const FileEntry& entry : *tree) {
     if (S_ISDIR(entry.mode)) RETURN_IF_ERROR(writer.create_directory(entry));
   }
@@ -217,16 +254,17 @@ Status get_files(const Snapshot& snapshot, const fs::path& directory, bool is_sh
   absl::Cleanup remove_files = [&] {
     std::ignore = visit_files(&TreeWriter::remove_temporary_file);
   };
+  RETURN_IF_ERROR(visit_files(&TreeWriter::create_temporary_file));
   const FileTasks tasks(*tree);
   RETURN_IF_ERROR(client::run_tasks(
       {.thread_count = share.thread_count, .report_progress = share.report_progress},
       tasks.get_task_count(), [&](uint32_t, uint64_t index) {
-        return copy_blocks(*reader, tasks.list_blocks(index), writer);
+        return copy_blocks(snapshot, tasks.list_blocks(index), writer);
       }));
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
   RETURN_IF_ERROR(visit_files(&TreeWriter::rename_temporary_file));
   std::move(remove_files).Cancel();
-  return {};
+  return compute_totals(*tree);
 }
 
 }  // namespace epochstore::archive

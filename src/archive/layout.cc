@@ -50,7 +50,7 @@ uint64_t compute_block_checksum(const client::Block& block) {
 
 std::filesystem::path Layout::get_chunk_path(const client::CopyTask& task,
                                              const client::Block& block) const {
-  std::filesystem::path path = directory_ / node_names_[task.object_index] / "c";
+  std::filesystem::path path = get_node_path(task) / "c";
   for (const uint64_t index : block.get_grid_position()) path /= std::to_string(index);
   return path;
 }

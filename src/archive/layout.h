@@ -26,6 +26,9 @@ class Layout {
   Layout(std::filesystem::path directory, const client::CopyPlan& plan)
       : directory_(std::move(directory)), node_names_(assign_node_names(plan)) {}
 
+  std::filesystem::path get_node_path(const client::CopyTask& task) const {
+    return directory_ / node_names_[task.object_index];
+  }
   std::filesystem::path get_chunk_path(const client::CopyTask& task,
                                        const client::Block& block) const;
   // Holds the pairs of a key range, or the mask of a partly written block.

@@ -121,7 +121,7 @@ Result<Manifest> decode_manifest(const std::string& text) try {
 
 }  // namespace
 
-std::string encode_manifest(const Manifest& manifest) {
+std::string encode_manifest(Manifest& manifest) {
   Json snapshot = {{"container", manifest.container_name},
                    {"container_identity", manifest.container_identity},
                    {"epoch", manifest.epoch},
@@ -130,8 +130,9 @@ std::string encode_manifest(const Manifest& manifest) {
   for (const auto& object : manifest.plan.objects) {
     snapshot["objects"].push_back(encode_object(object));
   }
+  manifest.checksum = compute_hash64(snapshot.dump());
   Json encoded = {{"format_version", kFormatVersion},
-                  {"checksum", fmt::format("{:016x}", compute_hash64(snapshot.dump()))}};
+                  {"checksum", fmt::format("{:016x}", manifest.checksum)}};
   encoded["snapshot"] = std::move(snapshot);
   return encoded.dump() + '\n';
 }

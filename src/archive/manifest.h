@@ -19,10 +19,10 @@ struct Manifest {
   std::string container_identity;
   EpochNumber epoch = 0;
   client::CopyPlan plan;
-  uint64_t checksum = 0;  // Of the other fields; set by read_manifest().
+  uint64_t checksum = 0;  // Of the other fields; set by encode_manifest() and read_manifest().
 };
 
-std::string encode_manifest(const Manifest& manifest);
+std::string encode_manifest(Manifest& manifest);
 // Fails with kNotFound if the archive at `directory` has no manifest.
 Result<Manifest> read_manifest(const std::filesystem::path& directory);
 

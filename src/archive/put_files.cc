@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cerrno>
 
+#include "archive/directory_scan.h"
 #include "archive/file_format.h"
 #include "archive/file_io.h"
 #include "common/error.h"
@@ -14,87 +15,30 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<FileEntry> describe_file(const fs::path& directory, const std::string& relative_path) {
-  const fs::path path = directory / relative_path;
-  struct stat status{};
-  if (::lstat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path.native());
-  FileEntry entry{.path = relative_path,
-                  .mode = status.st_mode & (S_IFMT | 0777),
-                  .modification_seconds = status.st_mtim.tv_sec,
-                  .modification_nanoseconds = static_cast<uint32_t>(status.st_mtim.tv_nsec)};
-  if (S_ISREG(entry.mode)) {
-    entry.size = static_cast<uint64_t>(status.st_size);
-  } else if (S_ISLNK(entry.mode)) {
-    std::error_code error;
-    entry.link_target = fs::read_symlink(path, error);
-    if (error) return make_system_error(error.value(), "read link " + path.native());
-  } else if (!S_ISDIR(entry.mode)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is not a regular file, a directory or a symbolic link", path.native());
-  }
-  if (relative_path.size() <= kMaxFilePathBytes && entry.size <= kMaxFileBytes) return entry;
-  return make_error(ErrorCode::kLimitExceeded,
-                    "{} has a relative path of {} bytes and a size of {}; the limits are {} and {}",
-                    path.native(), relative_path.size(), entry.size, kMaxFilePathBytes,
-                    kMaxFileBytes);
-}
-
-Status make_changed_error(const fs::path& path) {
-  return make_error(ErrorCode::kConflict, "{} changed while it was read", path.native());
-}
-
-Status read_block(const fs::path& directory, const FileBlock& block, std::span<char> buffer) {
+// Fails unless the file still has the size and the times of the scan.
+Status read_block(const fs::path& directory, const FileBlock& block, const FileState& state,
+                  std::string& buffer) {
   const fs::path path = directory / block.file->path;
   const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
   RETURN_IF_ERROR(file);
+  buffer.resize(block.get_size());
   const auto size = read_at(file->get(), block.get_offset(), buffer, path);
   RETURN_IF_ERROR(size);
   struct stat status{};
   if (::fstat(file->get(), &status) != 0) return make_system_error(errno, "stat " + path.native());
-  const bool is_unchanged = *size == buffer.size() &&
-                            static_cast<uint64_t>(status.st_size) == block.file->size &&
-                            status.st_mtim.tv_sec == block.file->modification_seconds &&
-                            status.st_mtim.tv_nsec == block.file->modification_nanoseconds;
-  return is_unchanged ? Status() : make_changed_error(path);
+  if (*size == buffer.size() && compute_file_version(status) == state.version) return {};
+  return make_changed_error(path);
 }
 
 }  // namespace
 
-Result<FileTree> scan_directory(const fs::path& directory) {
-  FileTree tree;
-  const auto add_entries = [&](const std::string& prefix) -> Status {
-    const auto names = list_directory(directory / prefix);
-    RETURN_IF_ERROR(names);
-    for (const std::string& name : *names) {
-      auto entry = describe_file(directory, prefix + name);
-      RETURN_IF_ERROR(entry);
-      tree.push_back(*std::move(entry));
-    }
-    return {};
-  };
-  RETURN_IF_ERROR(add_entries(""));
-  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends to `tree`.
-  for (size_t index = 0; index < tree.size(); ++index) {
-    if (S_ISDIR(tree[index].mode)) RETURN_IF_ERROR(add_entries(tree[index].path + '/'));
-  }
-  return tree;
-}
-
-uint64_t compute_fingerprint(const FileTree& tree) {
-  uint64_t fingerprint = 1;
-  for (const FileEntry& entry : tree) {
-    const auto [key, value] = encode_file_entry(entry);
-    fingerprint = compute_hash64(value, compute_hash64(key, fingerprint));
-  }
-  return fingerprint;
-}
-
-Status put_files(std::span<Epoch> ranks, const fs::path& directory, FileTree tree, bool is_shared,
-                 const client::WorkShare& share) {
+Status put_files(std::span<Epoch> ranks, const fs::path& directory, const DirectoryScan& scan,
+                 bool is_shared, const client::WorkShare& share) {
   if (share.rank == 0) {
     RETURN_IF_ERROR(ranks.front().delete_object(kFileIndexObject));
     RETURN_IF_ERROR(ranks.front().delete_object(kFileBlockObject));
   }
+  FileTree tree = scan.tree;
   client::WorkShare tree_share = share;
   if (!is_shared) {
     tree_share.rank = 0;
@@ -107,19 +51,44 @@ Status put_files(std::span<Epoch> ranks, const fs::path& directory, FileTree tre
 
   const FileTasks tasks(tree);
   std::vector<std::string> buffers(ranks.size());
+  // Per file, the sum of the hashes of this process's blocks.
+  std::vector<uint64_t> checksums(tree.size());
+  const auto get_index = [&](const FileBlock& block) {
+    return static_cast<size_t>(block.file - tree.data());
+  };
+  const auto add_checksum = [&](std::vector<uint64_t>& sums, const FileBlock& block,
+                                std::string& buffer) -> Status {
+    RETURN_IF_ERROR(read_block(directory, block, scan.states[get_index(block)], buffer));
+    std::atomic_ref(sums[get_index(block)]) += compute_hash64(buffer, block.index);
+    return {};
+  };
   const auto put_blocks = [&](uint32_t thread_index, uint64_t task_index) -> Status {
     auto writer = ranks[thread_index].require_key_value(kFileBlockObject);
     RETURN_IF_ERROR(writer);
-    std::string& buffer = buffers[thread_index];
     for (const FileBlock& block : tasks.list_blocks(task_index)) {
-      buffer.resize(block.get_size());
-      RETURN_IF_ERROR(read_block(directory, block, buffer));
-      if (!is_shared) std::atomic_ref(block.file->checksum) += compute_hash64(buffer, block.index);
-      RETURN_IF_ERROR(writer->put(block.get_key(), buffer));
+      RETURN_IF_ERROR(add_checksum(checksums, block, buffers[thread_index]));
+      RETURN_IF_ERROR(writer->put(block.get_key(), buffers[thread_index]));
     }
     return {};
   };
   RETURN_IF_ERROR(run_tasks(tree_share, tasks.get_task_count(), put_blocks));
+
+  std::vector<uint64_t> second_checksums(tree.size());
+  const auto reread_blocks = [&](uint32_t thread_index, uint64_t task_index) -> Status {
+    for (const FileBlock& block : tasks.list_blocks(task_index)) {
+      if (scan.states[get_index(block)].is_version_reliable) continue;
+      RETURN_IF_ERROR(add_checksum(second_checksums, block, buffers[thread_index]));
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(run_tasks(tree_share, tasks.get_task_count(), reread_blocks));
+  for (size_t index = 0; index < tree.size(); ++index) {
+    if (!scan.states[index].is_version_reliable && second_checksums[index] != checksums[index]) {
+      return make_changed_error(directory / tree[index].path);
+    }
+    if (!is_shared) tree[index].checksum = checksums[index];
+  }
+  RETURN_IF_ERROR(check_unchanged(directory, scan));
 
   auto index_writer = ranks.front().require_key_value(kFileIndexObject);
   RETURN_IF_ERROR(index_writer);

@@ -19,6 +19,8 @@ constexpr std::string_view kLogDirectory = "_epochstore/logs";
 // Task index (4), coverage (4), checksum of the files (8), checksum of these fields (8).
 constexpr size_t kFieldBytes = 16;
 constexpr size_t kRecordBytes = 24;
+// In place of a coverage: the record holds a version instead of a checksum.
+constexpr uint32_t kVersionKind = 3;
 constexpr auto kFlushInterval = std::chrono::seconds(5);
 
 static_assert(client::kMaxCopyTaskCount <= UINT32_MAX);
@@ -35,19 +37,24 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
   const auto add_record = [&](std::string_view bytes) {
     ByteReader reader(bytes);
     const auto index = reader.read_fixed<uint32_t>();
-    const TaskRecord record{static_cast<client::Coverage>(reader.read_fixed<uint32_t>()),
-                            reader.read_fixed<uint64_t>()};
+    const auto kind = reader.read_fixed<uint32_t>();
+    const auto value = reader.read_fixed<uint64_t>();
     if (reader.read_fixed<uint64_t>() !=
             compute_hash64(bytes.substr(0, kFieldBytes), manifest.checksum) ||
-        index >= task_count || record.coverage > client::Coverage::kPartial) {
+        index >= task_count || kind > kVersionKind) {
       return;
     }
-    tasks.is_recorded_[index] = true;
-    if (index % share.rank_count == share.rank)
-      tasks.own_records_[index / share.rank_count] = record;
+    if (kind != kVersionKind) tasks.is_recorded_[index] = true;
+    if (index % share.rank_count != share.rank) return;
+    if (kind == kVersionKind) {
+      tasks.own_versions_.push_back(value);
+    } else {
+      tasks.own_records_[index / share.rank_count] = {static_cast<client::Coverage>(kind), value};
+    }
   };
 
   const auto names = list_directory(directory / kLogDirectory);
+  if (names.status().code() == ErrorCode::kNotFound) return tasks;
   RETURN_IF_ERROR(names);
   std::string buffer(kRecordBytes << 14, '\0');
   for (const std::string& name : *names) {
@@ -63,6 +70,7 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
       if (*size < buffer.size()) break;
     }
   }
+  std::ranges::sort(tasks.own_versions_);
   return tasks;
 }
 
@@ -75,18 +83,29 @@ uint64_t RecordedTasks::count_missing_tasks() const {
   return static_cast<uint64_t>(std::count(is_recorded_.begin(), is_recorded_.end(), false));
 }
 
+bool RecordedTasks::has_version(uint64_t version) const {
+  return std::ranges::binary_search(own_versions_, version);
+}
+
 Result<ScopedDescriptor> TaskLogWriter::create_log(const fs::path& directory) {
   RETURN_IF_ERROR(ensure_directory(directory / kLogDirectory));
   return open_file(directory / kLogDirectory / generate_unique_name(), O_WRONLY | O_CREAT | O_EXCL,
                    0666);
 }
 
-Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record) {
+Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, uint64_t version) {
+  const auto encode_record = [&](uint32_t kind, uint64_t value) {
+    std::string bytes;
+    append_fixed(bytes, static_cast<uint32_t>(task_index));
+    append_fixed(bytes, kind);
+    append_fixed(bytes, value);
+    append_fixed(bytes, compute_hash64(bytes, manifest_checksum_));
+    return bytes;
+  };
+  // The version comes first, so that a torn append leaves no recorded task without one.
   std::string bytes;
-  append_fixed(bytes, static_cast<uint32_t>(task_index));
-  append_fixed(bytes, static_cast<uint32_t>(record.coverage));
-  append_fixed(bytes, record.checksum);
-  append_fixed(bytes, compute_hash64(bytes, manifest_checksum_));
+  if (record.coverage != client::Coverage::kNone) bytes = encode_record(kVersionKind, version);
+  bytes += encode_record(static_cast<uint32_t>(record.coverage), record.checksum);
   std::unique_lock lock(mutex_);
   pending_records_ += bytes;
   if (is_flushing_ || std::chrono::steady_clock::now() - flush_time_ < kFlushInterval) return {};

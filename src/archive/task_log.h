@@ -13,6 +13,8 @@
 
 // Each exporting process appends a record to its own log for every task whose files are durable.
 // Together, the logs tell an export what remains, and an import what each file must contain.
+// A second record holds the task's *version*, a hash of its files' sizes and times when they were
+// last known to be right. It lets another process check them without reading them.
 namespace epochstore::archive {
 
 struct TaskRecord {
@@ -30,11 +32,14 @@ class RecordedTasks {
   std::optional<TaskRecord> find_record(uint64_t task_index) const;
   // Of all shares.
   uint64_t count_missing_tasks() const;
+  // Whether a task of the share was recorded with `version`.
+  bool has_version(uint64_t version) const;
 
  private:
   uint32_t rank_count_ = 1;
   std::vector<bool> is_recorded_;
   std::vector<TaskRecord> own_records_;
+  std::vector<uint64_t> own_versions_;  // Sorted. A task has one per repair or copy.
 };
 
 // Thread-safe. One syncfs() covers the files of many tasks, where fsync() would cost a journal
@@ -46,7 +51,7 @@ class TaskLogWriter {
       : log_(std::move(log)), manifest_checksum_(manifest_checksum) {}
 
   // Call it once the task's files are written and closed.
-  Status add_record(uint64_t task_index, const TaskRecord& record);
+  Status add_record(uint64_t task_index, const TaskRecord& record, uint64_t version);
   // Makes the files of the added tasks durable, and then their records.
   Status flush_records();
   Status sync_file_system() const;

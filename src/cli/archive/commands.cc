@@ -2,6 +2,7 @@
 
 #include "archive/archive_reader.h"
 #include "archive/archive_writer.h"
+#include "archive/directory_scan.h"
 #include "archive/file_tree.h"
 #include "cli/archive/parallel_command.h"
 #include "common/hash.h"
@@ -29,6 +30,25 @@ struct DownloadArguments {
   bool is_shared = false;
 };
 
+// Appends the totals to the result, unless `files` is null.
+void print_file_result(const Session& session, Json record, std::string message,
+                       const archive::FileTotals* files) {
+  if (files != nullptr) {
+    record["file_count"] = files->file_count;
+    record["file_bytes"] = files->file_bytes;
+    message += fmt::format(": {} files, {} bytes", files->file_count, files->file_bytes);
+  }
+  print_result(record, session.use_json(), message);
+}
+
+Status print_commit(const Session& session, const Result<CommitResult>& commit,
+                    const archive::FileTotals* files = nullptr) {
+  RETURN_IF_ERROR(commit);
+  print_file_result(session, {{"epoch", commit->epoch}, {"min_copy_count", commit->min_copy_count}},
+                    fmt::format("committed epoch {}", commit->epoch), files);
+  return {};
+}
+
 Status run_rollback(Session& session, const RollbackArguments& arguments) {
   const auto& [source_name, selected] = arguments.source;
   if (!arguments.target && !selected.epoch && !selected.name) {
@@ -39,16 +59,17 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     const auto plan = client::plan_copy(snapshot, arguments.write.share.thread_count);
     RETURN_IF_ERROR(plan);
     const client::SnapshotSource source(snapshot);
-    return commit_shared_epoch(
-        session, arguments.write,
-        {.command = "rollback",
-         .container = arguments.target.value_or(source_name),
-         .creates_container = true,
-         .takes_over = true,
-         .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
-         .write_share = [&](const auto&, auto ranks, const auto& share) {
-           return replace_contents(ranks, *plan, source, share);
-         }});
+    const auto commit =
+        commit_shared_epoch(session, arguments.write,
+                            {.command = "rollback",
+                             .container = arguments.target.value_or(source_name),
+                             .creates_container = true,
+                             .takes_over = true,
+                             .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
+                             .write_share = [&](auto ranks, const auto& share) {
+                               return replace_contents(ranks, *plan, source, share);
+                             }});
+    return print_commit(session, commit);
   });
 }
 
@@ -56,15 +77,17 @@ Status run_import(Session& session, const UploadArguments& arguments) {
   const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
   RETURN_IF_ERROR(reader);
   const archive::Manifest& manifest = reader->get_manifest();
-  return commit_shared_epoch(session, arguments.write,
-                             {.command = "import",
-                              .container = arguments.container,
-                              .creates_container = true,
-                              .takes_over = true,
-                              .input_fingerprint = manifest.checksum,
-                              .write_share = [&](const auto&, auto ranks, const auto& share) {
-                                return replace_contents(ranks, manifest.plan, *reader, share);
-                              }});
+  const auto commit =
+      commit_shared_epoch(session, arguments.write,
+                          {.command = "import",
+                           .container = arguments.container,
+                           .creates_container = true,
+                           .takes_over = true,
+                           .input_fingerprint = manifest.checksum,
+                           .write_share = [&](auto ranks, const auto& share) {
+                             return replace_contents(ranks, manifest.plan, *reader, share);
+                           }});
+  return print_commit(session, commit);
 }
 
 // Holds a pin and shows progress while `download` runs.
@@ -109,31 +132,36 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
 }
 
 Status run_put_files(Session& session, const UploadArguments& arguments) {
-  const auto tree = archive::scan_directory(arguments.directory);
-  RETURN_IF_ERROR(tree);
+  const auto scan = archive::scan_directory(arguments.directory);
   const bool is_whole_tree = arguments.is_shared || arguments.write.share.rank_count == 1;
-  if (tree->empty() && is_whole_tree) {
-    return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty", arguments.directory);
-  }
-  return commit_shared_epoch(
+  // A process whose own tree is refused still joins, so that its abort ends the others at once.
+  if (is_whole_tree) RETURN_IF_ERROR(scan);
+  const auto commit = commit_shared_epoch(
       session, arguments.write,
       {.command = "put-files",
        .container = arguments.container,
-       .input_fingerprint = is_whole_tree ? archive::compute_fingerprint(*tree) : 0,
-       .write_share = [&](const auto& /*container*/, auto ranks, const auto& share) {
-         return archive::put_files(ranks, arguments.directory, *tree, is_whole_tree, share);
+       .input_fingerprint = is_whole_tree ? archive::compute_fingerprint(scan->tree) : 0,
+       .write_share = [&](auto ranks, const auto& share) -> Status {
+         RETURN_IF_ERROR(scan);
+         return archive::put_files(ranks, arguments.directory, *scan, is_whole_tree, share);
        }});
+  RETURN_IF_ERROR(scan);
+  const archive::FileTotals totals = archive::compute_totals(scan->tree);
+  return print_commit(session, commit, &totals);
 }
 
 Status run_get_files(Session& session, const DownloadArguments& arguments) {
   EpochNumber epoch = 0;
+  archive::FileTotals totals;
   RETURN_IF_ERROR(run_download(
       session, arguments.source, arguments.share, [&](const auto& snapshot, const auto& share) {
+        const auto restored =
+            archive::get_files(snapshot, arguments.directory, arguments.is_shared, share);
         epoch = snapshot.get_epoch();
-        return archive::get_files(snapshot, arguments.directory, arguments.is_shared, share);
+        if (restored.is_ok()) totals = *restored;
+        return restored.status();
       }));
-  print_result({{"epoch", epoch}}, session.use_json(),
-               fmt::format("restored the files of epoch {}", epoch));
+  print_file_result(session, {{"epoch", epoch}}, fmt::format("restored epoch {}", epoch), &totals);
   return {};
 }
 

@@ -8,8 +8,7 @@
 #include "cli/output.h"
 #include "client/copy/work_share.h"
 
-// What the commands share that run as several processes. The processes need no launcher and no
-// channel of their own: they find their epoch at the coordinator.
+// What the commands share that run as several processes.
 namespace epochstore::cli {
 
 // Adds --rank, --rank-count and --threads.
@@ -22,10 +21,11 @@ Status check_common_epoch(const client::WorkShare& share, const SnapshotOptions&
 struct WriteArguments {
   client::WorkShare share;
   std::string run_id;
+  uint32_t restart_count = 0;
   bool force = false;
 };
 
-// Adds the share options and --run-id.
+// Adds the share options, --run-id and --restart-count.
 void add_write_options(CLI::App& parser, WriteArguments& arguments);
 
 struct SharedWrite {
@@ -34,12 +34,12 @@ struct SharedWrite {
   bool creates_container = false;
   bool takes_over = false;
   uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.
-  std::function<Status(const Container&, std::span<Epoch>, const client::WorkShare&)> write_share;
+  std::function<Status(std::span<Epoch>, const client::WorkShare&)> write_share;
 };
 
-// Commits one epoch with all processes of the command, and prints the result. It is refused while
-// a job that writes the container is alive, unless it takes over with --force.
-Status commit_shared_epoch(Session& session, const WriteArguments& arguments,
-                           const SharedWrite& write);
+// Commits one epoch with all processes of the command. It is refused while another job that writes
+// the container is alive, unless it takes over with --force.
+Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments& arguments,
+                                         const SharedWrite& write);
 
 }  // namespace epochstore::cli

@@ -27,9 +27,11 @@ struct WorkShare {
 Status run_tasks(const WorkShare& share, uint64_t task_count,
                  const std::function<Status(uint32_t thread_index, uint64_t task_index)>& run_task);
 
-// Joins `epoch` with one rank per thread. It sets `rank` and `writer_count` of `options`.
+// Joins `epoch` with one rank per thread. It sets `rank` and `writer_count` of `options`. The epoch
+// has `extra_rank_count` more ranks after those, which the process of rank 0 joins as well.
 Result<std::vector<Epoch>> open_thread_ranks(const Container& container, EpochNumber epoch,
-                                             EpochOptions options, const WorkShare& share);
+                                             EpochOptions options, const WorkShare& share,
+                                             uint32_t extra_rank_count = 0);
 
 // Commits the ranks if `write_status` is ok. Otherwise aborts the epoch, and returns that error.
 Result<CommitResult> finish_thread_ranks(std::span<Epoch> ranks, const Status& write_status);

@@ -1,0 +1,141 @@
+"""put-files, import and rollback as several processes, in launches that share a --run-id."""
+
+import contextlib
+import os
+import signal
+import uuid
+
+import pytest
+from copy_support import collect_results, run_cli, run_ranks, start_rank, write_epoch
+from harness import wait_until
+
+RANK_COUNT = 3
+
+
+@pytest.fixture
+def target(container):
+    """A container whose timeouts outlast the test, so that a relaunch cannot rely on them."""
+    names = ["--writer-timeout-ms", "--stall-timeout-ms", "--epoch-timeout-ms"]
+    run_cli("container", "set", container.name, *(f"{name}=3600000" for name in names))
+    return container
+
+
+def make_commands(command, client, target, directory, launch):
+    """Returns each rank's arguments. What a rank stores contains the text `launch`."""
+    options = ["--run-id", "8.0", "--threads", 2]
+    if command == "put-files":
+        paths = [directory / launch / str(rank) for rank in range(RANK_COUNT)]
+        for path in paths:
+            path.mkdir(parents=True)
+            (path / f"restart-{path.name}").write_text(launch)
+        return [[command, target.name, path, *options] for path in paths]
+    source = client.create_container(uuid.uuid4().hex)
+    with write_epoch(source) as epoch:
+        for rank in range(RANK_COUNT):
+            epoch.require_key_value(f"table-{rank}")["launch"] = launch.encode()
+    if command == "rollback":
+        arguments = ["container", command, source.name, "--epoch", 1, "--target", target.name]
+    else:
+        run_cli("export", source.name, directory / launch)
+        arguments = [command, target.name, directory / launch]
+    return [[*arguments, *options]] * RANK_COUNT
+
+
+def read_launches(container):
+    with container.acquire_snapshot() as snapshot:
+        names = [name for name, _ in snapshot.list_objects() if name != "_epochstore/files"]
+        return [value for name in names for value in snapshot.open_key_value(name).values()]
+
+
+def wait_for_joins(container, epoch, process_count):
+    def count_joined_ranks():
+        if container.get_next_epoch() <= epoch:
+            return 0
+        return run_cli("epoch", "show", container.name, epoch)["joined_count"]
+
+    first_count = RANK_COUNT  # The ranks with which rank 0 acknowledges the processes.
+    wait_until(lambda: count_joined_ranks() == first_count + 2 * process_count)
+
+
+@pytest.mark.parametrize("command", ["put-files", "import", "rollback"])
+@pytest.mark.parametrize("first_launch_size", [1, 2])
+def test_relaunch_does_not_complete_the_epoch_of_a_killed_launch(
+    client, target, output_directory, command, first_launch_size
+):
+    old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
+    with contextlib.ExitStack() as stack:
+        for rank in range(first_launch_size):
+            stack.enter_context(start_rank(old[rank], rank, RANK_COUNT))
+        wait_for_joins(target, 1, first_launch_size)
+    with contextlib.ExitStack() as stack:
+        processes = [
+            stack.enter_context(start_rank(new[rank], rank, RANK_COUNT)) for rank in (1, 2)
+        ]
+        wait_for_joins(target, 1, RANK_COUNT)
+        processes.append(stack.enter_context(start_rank(new[0], 0, RANK_COUNT)))
+        assert [result["epoch"] for result in collect_results(processes)] == [2] * RANK_COUNT
+    assert run_cli("epoch", "show", target.name, 1)["state"] == "aborted"
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
+@pytest.mark.parametrize("command", ["put-files", "import"])
+def test_relaunch_fences_a_suspended_launch(client, target, output_directory, command):
+    """The coordinator cannot tell a suspended rank 0 from one that was killed on another host."""
+    old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
+    with start_rank(old[0], 0, RANK_COUNT) as first, start_rank(old[1], 1, RANK_COUNT) as second:
+        wait_for_joins(target, 1, 2)
+        wait_until(lambda: run_cli("epoch", "show", target.name, 1)["finished_count"] == 2)
+        first.send_signal(signal.SIGSTOP)
+        run_ranks(new)
+        first.send_signal(signal.SIGCONT)
+        errors = collect_results([first, second], should_succeed=False)
+    assert all("took the container over" in error for error in errors), errors
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
+def test_restart_count_separates_launches_that_overlap(client, target, output_directory):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    environment = os.environ | {"SLURM_RESTART_COUNT": "1"}
+    with contextlib.ExitStack() as stack:
+
+        def start_new_rank(rank):
+            return stack.enter_context(start_rank(new[rank], rank, RANK_COUNT, env=environment))
+
+        stack.enter_context(start_rank(old[1], 1, RANK_COUNT))
+        processes = [start_new_rank(0), start_new_rank(2)]
+        wait_for_joins(target, 1, 2)
+        assert "has epoch 1 open" in run_cli(*old[0], exit_code=1)
+        collect_results([*processes, start_new_rank(1)])
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
+def test_killed_launch_on_this_host_does_not_delay_another_job(client, target, output_directory):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    other_job = ["put-files", target.name, new[0][2]]
+    with start_rank(old[0], 0, RANK_COUNT):
+        wait_for_joins(target, 1, 1)
+        assert "has epoch 1 open" in run_cli(*other_job, exit_code=1)
+    assert run_cli(*other_job)["epoch"] == 2
+
+
+@pytest.mark.parametrize("thread_count, rank_count", [(3, 2), (2, 3)])
+def test_ranks_with_different_options_fail_together(
+    target, output_directory, thread_count, rank_count
+):
+    (output_directory / "file").touch()
+    command = ["put-files", target.name, output_directory, "--run-id", 1, "--threads"]
+    with (
+        start_rank([*command, 2], 0, 2) as first,
+        start_rank([*command, thread_count], 1, rank_count) as second,
+    ):
+        errors = collect_results([first, second], should_succeed=False)
+    assert all("rank 1 differ" in error for error in errors), errors
+
+
+def test_missing_rank_is_reported_after_the_stall_timeout(container, output_directory):
+    run_cli("container", "set", container.name, "--stall-timeout-ms", 500)
+    (output_directory / "file").touch()
+    command = ["put-files", container.name, output_directory, "--run-id", 1]
+    with start_rank(command, 0, 2) as process:
+        error = collect_results([process], should_succeed=False)[0]
+    assert "stall_timeout" in error and "1 of 2 processes" in error, error

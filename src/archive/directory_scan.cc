@@ -1,0 +1,133 @@
+#include "archive/directory_scan.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <ctime>
+
+#include "archive/file_format.h"
+#include "archive/file_io.h"
+#include "archive/temporary_files.h"
+#include "common/error.h"
+
+namespace epochstore::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+// NFS, CIFS and SMB2 refuse a lease whenever the server has not delegated the file, so a refusal
+// does not show a writer.
+constexpr std::array<uint32_t, 3> kDelegatingFileSystems{NFS_SUPER_MAGIC, 0xff534d42, 0xfe534d42};
+// ext4, Btrfs and XFS have only local writers, and the first write through each new mapping updates
+// the file's times. That does not hold for tmpfs.
+constexpr std::array<uint32_t, 3> kLocalFileSystems{EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                                    0x58465342};
+// A write can leave more recent times as they are, since their resolution is up to 1 s.
+constexpr time_t kMinReliableAgeSeconds = 2;
+
+// Linux refuses a read lease while any process of this host has the file open or mapped for
+// writing. Returns whether a lease has proved that there is no writer, on a file system in
+// kLocalFileSystems.
+Result<bool> check_no_writer(const fs::path& path) {
+  // If the file is unreadable, the read of its first block reports that.
+  const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  struct statfs file_system{};
+  if (!file.is_ok() || ::fstatfs(file->get(), &file_system) != 0) return false;
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  if (std::ranges::count(kDelegatingFileSystems, type) > 0) return false;
+  // The lease ends when `file` closes. A writer that opens the file before then raises a signal;
+  // SIGIO would end this process, whereas SIGURG is ignored by default.
+  if (::fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
+  if (::fcntl(file->get(), F_SETLEASE, F_RDLCK) == 0) {
+    return std::ranges::count(kLocalFileSystems, type) > 0;
+  }
+  if (errno != EAGAIN) return false;  // Only the file's owner may take a lease.
+  return make_error(ErrorCode::kConflict,
+                    "{} is open or mapped for writing, so it may be incomplete", path.native());
+}
+
+Status add_entry(const fs::path& directory, const std::string& relative_path, DirectoryScan& scan) {
+  const fs::path path = directory / relative_path;
+  if (is_temporary_name(path.filename().native())) {
+    return make_error(ErrorCode::kConflict,
+                      "{} belongs to an unfinished get-files: repeat that, or delete the file",
+                      path.native());
+  }
+  const time_t scan_time = std::time(nullptr);
+  struct stat status{};
+  if (::lstat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path.native());
+  FileEntry& entry = scan.tree.emplace_back(
+      FileEntry{.path = relative_path,
+                .mode = (status.st_mode & S_IFMT) | get_permission_bits(status.st_mode),
+                .modification_seconds = status.st_mtim.tv_sec,
+                .modification_nanoseconds = static_cast<uint32_t>(status.st_mtim.tv_nsec)});
+  FileState& state = scan.states.emplace_back();
+  if (!S_ISDIR(entry.mode)) state.version = compute_file_version(status);
+  if (S_ISREG(entry.mode)) {
+    entry.size = static_cast<uint64_t>(status.st_size);
+    const auto is_proven = check_no_writer(path);
+    RETURN_IF_ERROR(is_proven);
+    state.is_version_reliable =
+        *is_proven && scan_time - status.st_ctim.tv_sec >= kMinReliableAgeSeconds;
+  } else if (S_ISLNK(entry.mode)) {
+    std::error_code error;
+    entry.link_target = fs::read_symlink(path, error);
+    if (error) return make_system_error(error.value(), "read link " + path.native());
+  } else if (!S_ISDIR(entry.mode)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is not a regular file, a directory or a symbolic link", path.native());
+  }
+  if (relative_path.size() <= kMaxFilePathBytes && entry.size <= kMaxFileBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "{} has a relative path of {} bytes and a size of {}; the limits are {} and {}",
+                    path.native(), relative_path.size(), entry.size, kMaxFilePathBytes,
+                    kMaxFileBytes);
+}
+
+}  // namespace
+
+Result<DirectoryScan> scan_directory(const fs::path& directory) {
+  DirectoryScan scan;
+  const auto add_entries = [&](const std::string& prefix) -> Status {
+    const auto names = list_directory(directory / prefix);
+    RETURN_IF_ERROR(names);
+    for (const std::string& name : *names)
+      RETURN_IF_ERROR(add_entry(directory, prefix + name, scan));
+    return {};
+  };
+  RETURN_IF_ERROR(add_entries(""));
+  if (scan.tree.empty()) {  // Such as the mount point of a drive that is not mounted.
+    return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty", directory.native());
+  }
+  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends to the tree.
+  for (size_t index = 0; index < scan.tree.size(); ++index) {
+    if (S_ISDIR(scan.tree[index].mode)) RETURN_IF_ERROR(add_entries(scan.tree[index].path + '/'));
+  }
+  return scan;
+}
+
+Status check_unchanged(const fs::path& directory, const DirectoryScan& scan) {
+  const auto current = scan_directory(directory);
+  RETURN_IF_ERROR(current);
+  const FileTree& longer_tree = current->tree.size() > scan.tree.size() ? current->tree : scan.tree;
+  const size_t common_count = std::min(current->tree.size(), scan.tree.size());
+  for (size_t index = 0; index < longer_tree.size(); ++index) {
+    if (index == common_count || current->tree[index].path != scan.tree[index].path ||
+        current->states[index].version != scan.states[index].version) {
+      return make_changed_error(directory / longer_tree[index].path);
+    }
+  }
+  return {};
+}
+
+Status make_changed_error(const fs::path& path) {
+  return make_error(ErrorCode::kConflict, "{} changed during the upload", path.native());
+}
+
+}  // namespace epochstore::archive

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "archive/file_tree.h"
+
+// Lists the input of put_files(), and detects changes to it.
+namespace epochstore::archive {
+
+struct FileState {
+  uint64_t version = 0;  // compute_file_version(), or 0 for a directory.
+  // Every later write changes `version`. Otherwise only a second read of the file detects one.
+  bool is_version_reliable = false;
+};
+
+struct DirectoryScan {
+  FileTree tree;
+  std::vector<FileState> states;  // One per entry of `tree`.
+};
+
+// Does not follow the symbolic links below `directory`. Refuses a tree that may be incomplete: an
+// empty one, one with a file that is open for writing, and the output of an unfinished get_files().
+Result<DirectoryScan> scan_directory(const std::filesystem::path& directory);
+// Scans again, and fails unless the result equals `scan`.
+Status check_unchanged(const std::filesystem::path& directory, const DirectoryScan& scan);
+Status make_changed_error(const std::filesystem::path& path);
+
+}  // namespace epochstore::archive

@@ -1,0 +1,122 @@
+#include "archive/temporary_files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <climits>
+
+#include "archive/file_io.h"
+#include "common/error.h"
+#include "common/hash.h"
+
+namespace epochstore::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+// In a lock file's name, four hexadecimal fields follow the prefix.
+constexpr std::string_view kPrefix = ".epochstore-";
+enum class Field : uint8_t { kLaunch, kRank, kHost, kRandom };
+constexpr size_t kFieldLength = 16;
+constexpr size_t kLockNameLength = kPrefix.size() + 4 * kFieldLength;
+
+std::string make_lock_name(EpochNumber epoch, const client::WorkShare& share) {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  ::gethostname(host.data(), HOST_NAME_MAX);
+  return fmt::format("{}{:016x}{:016x}{:016x}{}", kPrefix,
+                     compute_hash64(std::to_string(share.rank_count), epoch), share.rank,
+                     compute_hash64(host.data()), generate_unique_name());
+}
+
+// Returns false while the process that created the lock file may be running. Locks may be local to
+// a host or unsupported, as on some Lustre mounts. A file that may belong to another rank of this
+// launch is then left to that rank.
+bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
+                       std::string_view own_name) {
+  const auto is_equal = [&](Field field) {
+    const size_t offset = kPrefix.size() + static_cast<size_t>(field) * kFieldLength;
+    return name.substr(offset, kFieldLength) == own_name.substr(offset, kFieldLength);
+  };
+  const bool is_other_rank = is_equal(Field::kLaunch) && !is_equal(Field::kRank);
+  if (is_other_rank && !is_equal(Field::kHost)) return false;
+  return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_other_rank);
+}
+
+// Removes the temporary files of the sorted `lock_names`. It follows no symbolic link, and skips
+// directories that it cannot list.
+Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
+  for (std::vector pending{directory}; !pending.empty();) {
+    const fs::path parent = std::move(pending.back());
+    pending.pop_back();
+    const auto names = list_directory(parent);
+    if (!names.is_ok()) continue;
+    for (const std::string& name : *names) {
+      const fs::path path = parent / name;
+      std::error_code error;
+      if (fs::is_directory(fs::symlink_status(path, error))) {
+        pending.push_back(path);
+      } else if (name.size() > kLockNameLength &&
+                 std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength)) &&
+                 ::unlink(path.c_str()) != 0 && errno != ENOENT) {
+        return make_system_error(errno, "remove " + path.native());
+      }
+    }
+  }
+  return {};
+}
+
+Status remove_abandoned_files(const fs::path& directory, std::string_view own_name) {
+  constexpr size_t kMaxOpenLockCount = 256;
+  const auto names = list_directory(directory);
+  RETURN_IF_ERROR(names);
+  for (auto name = names->begin(); name != names->end();) {
+    std::vector<std::string> lock_names;
+    std::vector<ScopedDescriptor> locks;
+    for (; name != names->end() && locks.size() < kMaxOpenLockCount; ++name) {
+      if (name->size() != kLockNameLength || !is_temporary_name(*name)) continue;
+      auto lock = open_file(directory / *name, O_RDWR | O_NOFOLLOW | O_NONBLOCK);
+      if (!lock.is_ok() || !lock_if_abandoned(*lock, *name, own_name)) continue;
+      lock_names.push_back(*name);
+      locks.push_back(*std::move(lock));
+    }
+    if (locks.empty()) break;
+    RETURN_IF_ERROR(remove_temporary_files(directory, lock_names));
+    for (const std::string& lock_name : lock_names) ::unlink((directory / lock_name).c_str());
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_temporary_name(std::string_view name) {
+  return name.size() >= kLockNameLength && name.starts_with(kPrefix) &&
+         name.find_first_not_of("0123456789abcdef-", kPrefix.size()) == std::string_view::npos;
+}
+
+Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNumber epoch,
+                                              const client::WorkShare& share) {
+  RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
+  while (true) {
+    fs::path path = directory / make_lock_name(epoch, share);
+    auto lock = open_file(path, O_RDWR | O_CREAT | O_EXCL, 0666);
+    RETURN_IF_ERROR(lock);
+    // Another process can take the file for an abandoned one until it is locked, and removes it.
+    if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
+    if (does_path_exist(path)) return TemporaryFiles(std::move(path), *std::move(lock));
+  }
+}
+
+TemporaryFiles::~TemporaryFiles() {
+  if (!lock_.is_open()) return;
+  lock_ = ScopedDescriptor();  // NFS would rename an open file instead of removing it.
+  ::unlink(lock_path_.c_str());
+}
+
+std::string TemporaryFiles::get_name(size_t file_index) const {
+  return fmt::format("{}-{}", lock_path_.filename().native(), file_index);
+}
+
+}  // namespace epochstore::archive
