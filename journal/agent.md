@@ -31,3 +31,25 @@ The agent uses less CPU and restarts faster on both kinds of link; on unlimited 
 therefore the default from five clients per host. Fewer connect directly, since the agent adds a hop and a copy to each
 read. That threshold and the thread count are reasoned, not measured, and neither is the CPU per GB against many ranks
 per process on the same workload.
+
+## Under a scheduler
+
+The first identity hashed `/proc/self/cgroup` and the PID namespace. Slurm gives each task a cgroup, so every rank got an
+agent and a whole budget: 456 MiB were buffered under a budget of 64. The identity is now the job step.
+
+| Where the budget's counters live | Verdict |
+|---|---|
+| in the agent's memory (0.3.0) | replaced: lost at a restart, and multiplied by every cause of a second agent, such as another credential |
+| a socket that every member process serves | not built: a forked child or a paused member keeps the listener and blocks new members |
+| a file in `/dev/shm` alone | misses `apptainer --containall`, where `/dev/shm` is private but the network namespace is shared |
+| that file, and the agent hands its first process's table to the others | chosen |
+
+A slot is freed through a lock on its byte, which works across PID namespaces and needs no server. An open file description
+lock is inherited by a forked child, and a process-associated lock does not separate two clients of one process. The lock is
+therefore held only by a `MADV_DONTFORK` mapping, after its descriptor is closed.
+
+A restart doubled the memory because each channel had its own pool, and the batches were copied to the new one. The rule
+behind that, never to reuse memory that a paused agent may still read, was unnecessary: servers verify each batch's hash.
+
+Under `ulimit -v`, mapping windows of each pool on demand would let a large budget exceed the agent's limit, but needs
+back-pressure when a mapping fails. A fixed part per rank is simpler, and was chosen.

@@ -210,8 +210,8 @@ def test_client_connects_directly_without_the_executable(container, output_direc
             epoch.require_array("a", (100_000,))[:] = 1
         assert container.acquire_snapshot().open_array("a")[:].all()
     """
-    # No running agent has this budget.
     environment = make_environment(AGENT="on", HOST_BUFFER_BYTES=3 << 20)
+    environment["SLURM_JOB_ID"] = container.name  # No running agent belongs to this job.
     environment["LD_LIBRARY_PATH"] = str(output_directory)
     with start_process(*make_python_command(container, source), env=environment) as process:
         error = process.communicate(timeout=120)[1]
@@ -249,6 +249,7 @@ def test_processes_share_the_host_budget_and_a_killed_one_returns_its_part(outpu
     with contextlib.ExitStack() as stack:
         config_path = stack.enter_context(start_cluster(output_directory / "cluster"))
         environment = make_environment(CONFIG=config_path, AGENT="", HOST_BUFFER_BYTES=64 << 20)
+        environment["SLURM_JOB_ID"] = str(output_directory)  # No other test shares the budget.
         command = make_python_command(epochstore.connect(config_path).create_container("c"), source)
         survivor, killed = (
             stack.enter_context(start_process(*command, number, env=environment))

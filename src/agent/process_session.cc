@@ -4,48 +4,40 @@
 
 #include <algorithm>
 
-#include "client/agent/local_socket.h"
-#include "common/system_calls.h"
+#include "common/error.h"
 
 namespace epochstore::agent {
 namespace {
 
-// Address space for the responses to one process, whose read window is smaller.
-constexpr size_t kResponsePoolBytes = size_t{256} << 20;
 constexpr size_t kMaxUnreportedBytes = size_t{2} << 20;
 
 }  // namespace
 
-ProcessSession::~ProcessSession() {
-  for (const auto& [key, epoch] : epochs_) epoch->is_closed = true;
-  if (pidfd_.is_open()) runtime_.get_event_loop().remove_handler(pidfd_.get());
-  if (budget_slot_) host_.free_slot(*budget_slot_);
-}
-
-Status ProcessSession::open_channel(ScopedDescriptor socket, Callback<Status> on_close) {
-  const Result<pid_t> pid = client::authenticate_peer(socket.get());
-  RETURN_IF_ERROR(pid);
+ProcessSession::ProcessSession(SessionContext& shared, uint64_t id,
+                               std::unique_ptr<client::LocalChannel> channel,
+                               Callback<Status> on_close)
+    : shared_(shared),
+      runtime_(shared.cluster.runtime),
+      context_(shared.cluster),
+      id_(id),
+      channel_(std::move(channel)) {
   const auto on_message = [this](wire::AgentMessage& message, BufferList buffers) {
     Status status = handle_message(message, std::move(buffers));
     if (!status.is_ok()) channel_->close(std::move(status));
   };
-  auto channel = client::LocalChannel::create(runtime_, std::move(socket), kResponsePoolBytes,
-                                              {on_message, std::move(on_close)},
-                                              host_.counter_descriptor.get());
-  RETURN_IF_ERROR(channel);
-  channel_ = *std::move(channel);
-  pidfd_ = open_pidfd(*pid);
-  if (pidfd_.is_open()) runtime_.get_event_loop().set_handler(pidfd_.get(), EPOLLIN, *this);
-  return {};
+  channel_->set_handlers({on_message, std::move(on_close)});
 }
 
-void ProcessSession::handle_events(uint32_t /*epoll_events*/) {
-  channel_->close({ErrorCode::kUnavailable, "the process has exited"});
+ProcessSession::~ProcessSession() {
+  for (const auto& [key, epoch] : epochs_) epoch->is_closed = true;
 }
 
 Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList buffers) {
-  if (!budget_slot_) return handle_hello(message);
+  if (!is_authenticated_) return handle_hello(message);
   if (message.has_batches()) return accept_batches(message.batches(), std::move(buffers));
+  if (message.has_cluster_map()) {
+    return context_.monitor.adopt_map(std::move(*message.mutable_cluster_map()));
+  }
   if (message.has_call()) {
     tasks_.spawn(serve_call(std::move(*message.mutable_call())));
   } else if (message.has_close_epoch()) {
@@ -63,16 +55,14 @@ Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList bu
 
 Status ProcessSession::handle_hello(const wire::AgentMessage& message) {
   const std::string& token = message.hello().token();
-  if (token.size() != host_.token.size() ||
-      ::sodium_memcmp(token.data(), host_.token.data(), token.size()) != 0) {
+  if (token.size() != shared_.token.size() ||
+      ::sodium_memcmp(token.data(), shared_.token.data(), token.size()) != 0) {
     return {ErrorCode::kPermissionDenied, "the process does not hold the agent's credential"};
   }
-  budget_slot_ = host_.allocate_slot();
-  if (!budget_slot_) return {ErrorCode::kLimitExceeded, "the agent serves too many processes"};
+  is_authenticated_ = true;
   wire::AgentMessage response;
-  response.mutable_hello_response()->set_pid(static_cast<uint32_t>(::getpid()));
-  response.mutable_hello_response()->set_budget_slot(*budget_slot_);
-  channel_->send_message(std::move(response));
+  response.mutable_hello_response()->set_pid(shared_.pid);
+  channel_->send_message(std::move(response), {});
   return {};
 }
 
@@ -93,10 +83,10 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
   }
   epoch->pending_batch_count += buffers.size();
   for (size_t index = 0; const uint32_t group : batches.groups()) {
-    on_batch_({.epoch = epoch,
-               .group = GroupId(group),
-               .bytes = std::move(buffers[index]),
-               .id = batches.first_id() + index});
+    shared_.on_batch({.epoch = epoch,
+                      .group = GroupId(group),
+                      .bytes = std::move(buffers[index]),
+                      .id = batches.first_id() + index});
     ++index;
   }
   return {};
@@ -114,7 +104,7 @@ void ProcessSession::handle_batch_done(const client::OutgoingBatch& batch, const
     wire::AgentMessage message;
     message.mutable_batch_results()->add_ids(batch.id);
     *message.mutable_batch_results()->mutable_error() = encode_error(status);
-    channel_->send_message(std::move(message));
+    channel_->send_message(std::move(message), {});
   }
   if (!result_timer_ &&
       (delivered_ids_.size() >= pending_count || delivered_bytes_ >= kMaxUnreportedBytes)) {
@@ -128,7 +118,7 @@ void ProcessSession::send_batch_results() {
   message.mutable_batch_results()->mutable_ids()->Add(delivered_ids_.begin(), delivered_ids_.end());
   delivered_ids_.clear();
   delivered_bytes_ = 0;
-  channel_->send_message(std::move(message));
+  channel_->send_message(std::move(message), {});
 }
 
 void ProcessSession::set_bypassed_servers(const std::vector<uint32_t>& servers) {
@@ -136,7 +126,7 @@ void ProcessSession::set_bypassed_servers(const std::vector<uint32_t>& servers) 
   bypassed_servers_ = servers;
   wire::AgentMessage message;
   message.mutable_bypassed_servers()->mutable_servers()->Add(servers.begin(), servers.end());
-  channel_->send_message(std::move(message));
+  channel_->send_message(std::move(message), {});
 }
 
 Task<> ProcessSession::serve_call(wire::AgentMessage::Call call) {

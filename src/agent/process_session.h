@@ -3,32 +3,34 @@
 #include <map>
 #include <memory>
 
-#include "agent/host_state.h"
 #include "client/agent/local_channel.h"
-#include "client/context.h"
+#include "client/cluster_context.h"
 
 namespace epochstore::agent {
 
-// The agent's side of one process's AgentTransport. Its end drops the process's unsent batches, and
-// tells the coordinators nothing: the process may be alive, and sends them again.
-class ProcessSession final : private EventHandler {
+// What the sessions of one Worker share.
+struct SessionContext {
+  client::ClusterContext& cluster;
+  std::string token;
+  uint32_t pid = 0;
+  Callback<client::OutgoingBatch> on_batch;
+};
+
+// The agent's side of one process's AgentConnection. Its end drops the process's unsent batches,
+// and tells the coordinators nothing: the process may be alive, and sends them again.
+class ProcessSession {
  public:
   // The batches that it passes to `on_batch` have `id` as the `process_id` of their epoch.
-  ProcessSession(HostState& host, SystemRuntime& runtime, client::Context& context, uint64_t id,
-                 Callback<client::OutgoingBatch> on_batch)
-      : host_(host),
-        runtime_(runtime),
-        context_(context),
-        id_(id),
-        on_batch_(std::move(on_batch)) {}
-  ~ProcessSession() override;
+  ProcessSession(SessionContext& shared, uint64_t id, std::unique_ptr<client::LocalChannel> channel,
+                 Callback<Status> on_close);
+  ProcessSession(const ProcessSession&) = delete;
+  ProcessSession& operator=(const ProcessSession&) = delete;
+  ~ProcessSession();
 
-  Status open_channel(ScopedDescriptor socket, Callback<Status> on_close);
   void handle_batch_done(const client::OutgoingBatch& batch, const Status& status);
   void set_bypassed_servers(const std::vector<uint32_t>& servers);
 
  private:
-  void handle_events(uint32_t epoll_events) override;
   Status handle_message(wire::AgentMessage& message, BufferList buffers);
   Status handle_hello(const wire::AgentMessage& message);
   Status accept_batches(const wire::AgentMessage::Batches& batches, BufferList buffers);
@@ -38,14 +40,12 @@ class ProcessSession final : private EventHandler {
   Task<Response> list_catalog(const wire::AgentMessage::ListCatalog& request);
   Envelope get_metrics() const;
 
-  HostState& host_;
-  SystemRuntime& runtime_;
-  client::Context& context_;
+  SessionContext& shared_;
+  Runtime& runtime_;
+  client::ClusterContext& context_;
   const uint64_t id_;
-  Callback<client::OutgoingBatch> on_batch_;
-  std::unique_ptr<client::LocalChannel> channel_;
-  ScopedDescriptor pidfd_;  // A forked child can keep the socket open after the process's exit.
-  std::optional<uint32_t> budget_slot_;  // Set by the hello.
+  const std::unique_ptr<client::LocalChannel> channel_;
+  bool is_authenticated_ = false;
 
   // By container and epoch, while they have pending batches.
   std::map<std::pair<uint64_t, EpochNumber>, std::shared_ptr<client::BatchEpoch>> epochs_;

@@ -1,46 +1,43 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 
 #include "agent/process_session.h"
-#include "client/agent/agent_options.h"
-#include "runtime/thread.h"
 
 namespace epochstore::agent {
 
-// One thread of the agent: a client core that joins no epoch and holds no pin, and the sessions of
-// the processes that send and read through it.
+struct WorkerOptions {
+  ClusterDefinition cluster;
+  Duration unreachable_timeout{};
+  std::string token;  // See client::AgentConnector.
+  uint32_t pid = 0;
+};
+
+// One thread of the agent: its server connections, and the sessions of the processes that use them.
+// It joins no epoch and holds no pin. Used on the loop only.
 class Worker {
  public:
-  Worker(HostState& host, std::unique_ptr<SystemRuntime> runtime);
-  ~Worker() { runtime_->stop(); }
+  // `on_process_end` runs once for each add_process().
+  Worker(Runtime& runtime, const WorkerOptions& options, Callback<> on_process_end);
 
-  // These two are thread-safe.
-  void add_process(ScopedDescriptor socket);
-  uint32_t get_process_count() const { return process_count_; }
+  void add_process(std::unique_ptr<client::LocalChannel> channel);
 
  private:
-  Task<> open_sessions();
-  void close_session(uint64_t id);
   void queue_batch(client::OutgoingBatch batch);
   void handle_batch_done(const client::OutgoingBatch& batch, const Status& status);
   void handle_tick();
 
-  HostState& host_;
-  std::atomic<uint32_t> process_count_ = 0;
-  std::unique_ptr<SystemRuntime> runtime_;
-  client::Context context_;
-  std::vector<ScopedDescriptor> accepted_sockets_;  // They wait for the cluster map.
+  Runtime& runtime_;
+  Callback<> on_process_end_;
+  client::ClusterContext context_;
+  SessionContext session_context_;
   std::map<uint64_t, std::unique_ptr<ProcessSession>> sessions_;
   uint64_t next_session_id_ = 1;
   std::vector<client::OutgoingBatch> queued_batches_;
   size_t pending_batch_count_ = 0;
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> tick_timer_;
-  TaskScope tasks_;
-  std::optional<Thread> thread_;
 };
 
 }  // namespace epochstore::agent

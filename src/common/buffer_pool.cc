@@ -183,6 +183,10 @@ Buffer BufferPool::allocate(size_t size) {
   return size < kMinPooledBytes ? Buffer::allocate(size) : allocate_aligned(size);
 }
 
+size_t BufferPool::get_padded_bytes(size_t size) {
+  return size < kMinPooledBytes ? size : round_up(size, kDiskBlockBytes);
+}
+
 Buffer BufferPool::allocate_aligned(size_t size) {
   const size_t extent_bytes = round_up(std::max<size_t>(size, 1), kDiskBlockBytes);
   char* const address = arena_->allocate_extent(extent_bytes);

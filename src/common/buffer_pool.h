@@ -21,6 +21,8 @@ class BufferPool {
   // The same contracts as the functions of Buffer.
   Buffer allocate(size_t size);
   Buffer allocate_aligned(size_t size);
+  // The memory that allocate() takes for `size` bytes, padding included.
+  static size_t get_padded_bytes(size_t size);
 
   // While allocations approach memory that was never used, returns its next huge page, and
   // otherwise nothing. The caller writes to it on another thread and drops it, so that no event

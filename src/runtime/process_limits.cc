@@ -9,19 +9,32 @@
 #include <climits>
 
 namespace epochstore {
+namespace {
 
-uint64_t get_descriptor_limit() {
+using Resource = decltype(RLIMIT_AS);
+
+uint64_t get_soft_limit(Resource resource) {
   rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
+  getrlimit(resource, &limit);
   return limit.rlim_cur;
 }
 
-uint64_t raise_descriptor_limit() {
+uint64_t raise_soft_limit(Resource resource) {
   rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
+  getrlimit(resource, &limit);
   const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
-  return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+  return setrlimit(resource, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
 }
+
+}  // namespace
+
+uint64_t get_descriptor_limit() { return get_soft_limit(RLIMIT_NOFILE); }
+
+uint64_t get_address_space_limit() { return get_soft_limit(RLIMIT_AS); }
+
+void raise_address_space_limit() { raise_soft_limit(RLIMIT_AS); }
+
+uint64_t raise_descriptor_limit() { return raise_soft_limit(RLIMIT_NOFILE); }
 
 void reserve_descriptor_table() {
   constexpr uint64_t kMaxReservedCount = 32'768;  // At 8 bytes each.

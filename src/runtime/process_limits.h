@@ -8,6 +8,11 @@ namespace epochstore {
 // Returns the soft RLIMIT_NOFILE.
 uint64_t get_descriptor_limit();
 
+// Returns the soft RLIMIT_AS.
+uint64_t get_address_space_limit();
+// Raises the soft RLIMIT_AS to the hard limit.
+void raise_address_space_limit();
+
 // Raises the soft RLIMIT_NOFILE to the hard limit and returns the limit in force.
 uint64_t raise_descriptor_limit();
 

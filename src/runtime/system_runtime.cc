@@ -58,7 +58,8 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   EpollRuntime(SystemRuntimeOptions options, std::unique_ptr<EventLoop> loop)
       : options_(std::move(options)),
         loop_(std::move(loop)),
-        network_(*loop_, options_.credentials, metrics_, buffer_pool_, options_.is_library) {
+        network_(*loop_, options_.credentials, metrics_, buffer_pool_, options_.is_library,
+                 options_.max_socket_count) {
     metrics_.set_collector(collect_process_metrics);
     release_idle_memory();
   }

@@ -18,6 +18,7 @@ struct SystemRuntimeOptions {
   LogLevel log_level = LogLevel::kWarning;
   bool should_try_io_uring = true;  // False uses the threads that replace a blocked io_uring.
   bool is_library = false;          // See TcpNetwork.
+  uint64_t max_socket_count = UINT64_MAX;  // For runtimes that share a descriptor limit.
 };
 
 // The Runtime over real sockets and clocks.

@@ -84,11 +84,12 @@ Result<pid_t> spawn_process(const fs::path& path, char* const* arguments, int li
 void use_own_executable_as_agent() { is_own_executable_agent = true; }
 
 Status launch_agent(const fs::path& config_path, std::chrono::milliseconds unreachable_timeout,
-                    std::string_view name, int listener) {
+                    std::string_view job_key, std::string_view name, int listener) {
   const Result<fs::path> path = find_agent_executable();
   RETURN_IF_ERROR(path);
   std::array texts{std::string(kAgentProgramName), config_path.native(),
-                   std::to_string(unreachable_timeout.count()), std::string(name)};
+                   std::to_string(unreachable_timeout.count()), std::string(job_key),
+                   std::string(name)};
   std::array<char*, texts.size() + 1> arguments{};
   std::ranges::transform(texts, arguments.begin(), [](std::string& text) { return text.data(); });
   const Result<pid_t> pid = spawn_process(*path, arguments.data(), listener);

@@ -8,15 +8,15 @@
 
 namespace epochstore::client {
 
-// An agent is started as `epochstore-agent CONFIG_PATH UNREACHABLE_TIMEOUT_MS NAME`, with its
-// listening socket as this descriptor.
+// An agent is started as `epochstore-agent CONFIG_PATH UNREACHABLE_TIMEOUT_MS JOB_KEY NAME`, with
+// its listening socket as this descriptor.
 inline constexpr std::string_view kAgentProgramName = "epochstore-agent";
 inline constexpr int kAgentListenerDescriptor = 3;
 
 // Returns once an agent has accepted its arguments and detached itself from this process.
 Status launch_agent(const std::filesystem::path& config_path,
-                    std::chrono::milliseconds unreachable_timeout, std::string_view name,
-                    int listener);
+                    std::chrono::milliseconds unreachable_timeout, std::string_view job_key,
+                    std::string_view name, int listener);
 
 // Makes launch_agent() start this executable instead of searching for one.
 void use_own_executable_as_agent();

@@ -4,11 +4,8 @@
 #include <unistd.h>
 
 #include <charconv>
-#include <cstdlib>
 
-#include "client/api/process_identity.h"
 #include "common/error.h"
-#include "common/file.h"
 #include "common/version.h"
 #include "protocol/data/catalog.h"
 
@@ -18,16 +15,10 @@ namespace {
 constexpr uint64_t kMinHostBufferBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxHostBufferBytes = uint64_t{1} << 50;
 constexpr uint32_t kMaxThreadCount = 256;
-constexpr size_t kMaxCgroupFileBytes = size_t{64} << 10;
-
-std::string_view get_variable(const char* name) {
-  const char* const value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
 
 // Returns 0 if the variable is not set.
 Result<uint64_t> parse_variable(const char* name, uint64_t min_value, uint64_t max_value) {
-  const std::string_view text = get_variable(name);
+  const std::string_view text = read_environment_variable(name);
   uint64_t value = 0;
   if (text.empty() || (std::from_chars(text.begin(), text.end(), value).ptr == text.end() &&
                        value >= min_value && value <= max_value)) {
@@ -40,8 +31,8 @@ Result<uint64_t> parse_variable(const char* name, uint64_t min_value, uint64_t m
 }  // namespace
 
 Result<AgentOptions> read_agent_options() {
-  AgentOptions options;
-  if (const std::string_view mode = get_variable("EPOCHSTORE_AGENT"); mode == "on") {
+  AgentOptions options{.job = read_job_environment()};
+  if (const std::string_view mode = read_environment_variable("EPOCHSTORE_AGENT"); mode == "on") {
     options.mode = AgentOptions::Mode::kOn;
   } else if (mode == "off") {
     options.mode = AgentOptions::Mode::kOff;
@@ -67,16 +58,14 @@ Result<AgentOptions> read_agent_options() {
   return options;
 }
 
-// A scheduler kills an agent with the cgroup or pid namespace of the job that started it.
+// A scheduler kills an agent with the job step that started it.
 AgentIdentity compute_agent_identity(const Config& config, const AgentOptions& options,
                                      std::chrono::milliseconds unreachable_timeout) {
-  const Result<std::string> cgroups = read_whole_file("/proc/self/cgroup", kMaxCgroupFileBytes);
   const Credentials& credentials = config.credentials;
   std::string fields = fmt::format(
-      "{} {} {} {} {:?} {} {} {} {} ", get_build_version(), get_format_fingerprint(), ::geteuid(),
-      get_process_identity().pid_namespace(), cgroups.is_ok() ? *cgroups : "",
-      credentials.cluster_id, config.get_cluster_definition().coordinator_addresses,
-      unreachable_timeout.count(), options.host_buffer_bytes);
+      "{} {} {} {} {} {} {} ", get_build_version(), get_format_fingerprint(), ::geteuid(),
+      options.job.job_key, credentials.cluster_id,
+      config.get_cluster_definition().coordinator_addresses, unreachable_timeout.count());
   append_principal(fields, credentials.principal);
   const Secret name = compute_mac(credentials.secret, "agent name " + fields);
   const Secret token = compute_mac(credentials.secret, "agent token " + fields);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <string>
 
+#include "client/agent/job_environment.h"
 #include "config/config.h"
 
 namespace epochstore::client {
@@ -14,6 +15,7 @@ struct AgentOptions {
   Mode mode = Mode::kAuto;
   uint64_t host_buffer_bytes = 0;  // 0: each client has its own write_buffer_bytes.
   uint32_t thread_count = 0;       // 0: derived from the CPU count.
+  JobEnvironment job;
 };
 
 Result<AgentOptions> read_agent_options();

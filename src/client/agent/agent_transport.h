@@ -1,16 +1,49 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
-#include "client/agent/agent_options.h"
+#include "client/agent/agent_connection.h"
+#include "client/session/cluster_monitor.h"
 #include "client/session/server_transport.h"
-#include "runtime/system_runtime.h"
 
 namespace epochstore::client {
 
-// Returns null if the agent is off. `runtime` is that of `context`.
-std::unique_ptr<ServerTransport> make_agent_transport(SystemRuntime& runtime, Context& context,
-                                                      const Config& config,
-                                                      const AgentOptions& options);
+// The transport through the host's agent, which uses `fallback` while the process has none. If the
+// agent fails, it repeats the outstanding work. Batches and reads are idempotent, so it does not
+// matter what that agent has sent or still sends.
+class AgentTransport final : public ServerTransport {
+ public:
+  AgentTransport(Runtime& runtime, AgentConnection& agent, const ClusterMonitor& monitor,
+                 ServerTransport& fallback, BatchHandler on_batch_done);
+
+  void send_batches(std::vector<OutgoingBatch> batches) override;
+  void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
+                   Callback<Response> on_response) override;
+  Task<CatalogListing> list_catalog(CatalogVersion version) override;
+  bool is_bypassed(ServerId server) override;
+  Task<Metrics::Values> collect_metrics() override;
+
+ private:
+  // Returns whether the process has an agent, which then has a cluster map.
+  bool try_use_agent();
+  Task<AgentConnection::CallResult> call_agent(wire::AgentMessage::Call request);
+  void handle_message(const wire::AgentMessage& message);
+  void report_closed_epochs();
+  void handle_failure();
+
+  Runtime& runtime_;
+  AgentConnection& agent_;
+  const ClusterMonitor& monitor_;
+  ServerTransport& fallback_;
+  const BatchHandler on_batch_done_;
+
+  // These belong to the current agent.
+  bool has_sent_map_ = false;
+  uint64_t next_batch_id_ = 1;
+  std::map<uint64_t, OutgoingBatch> batches_;
+  std::vector<std::shared_ptr<BatchEpoch>> epochs_;  // Those of `batches_` that are open.
+  std::vector<uint32_t> bypassed_servers_;
+};
 
 }  // namespace epochstore::client

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/agent/agent_transport.h"
+#include "client/agent/socket_connector.h"
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
 #include "config/config.h"
@@ -83,18 +83,11 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
 class Client::State::Loop : public client::Dispatcher {
  public:
   Loop(std::unique_ptr<SystemRuntime> runtime, const Config& config, const ClientOptions& options,
-       const client::AgentOptions& agent_options)
+       client::CoreOptions core_options)
       : runtime_(std::move(runtime)),
         options_(options),
         direct_dispatcher_(*runtime_),
-        core_(*runtime_, config.get_cluster_definition(),
-              client::CoreOptions{options.write_buffer_bytes, options.unreachable_timeout,
-                                  client::get_process_identity(), is_proven_dead,
-                                  [&](client::Context& context) {
-                                    return make_agent_transport(*runtime_, context, config,
-                                                                agent_options);
-                                  }},
-              this) {}
+        core_(*runtime_, config.get_cluster_definition(), std::move(core_options), this) {}
 
   client::ClientCore& get_core() { return core_; }
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
@@ -156,16 +149,18 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   RETURN_IF_ERROR(validate_options(options));
   const Result<Config> config = load_config(config_path);
   RETURN_IF_ERROR(config);
-  const Result<client::AgentOptions> agent_options = client::read_agent_options();
-  RETURN_IF_ERROR(agent_options);
   auto runtime = SystemRuntime::create(
       {.credentials = config->credentials, .log_name = "epochstore", .is_library = true});
   RETURN_IF_ERROR(runtime);
+  client::CoreOptions core_options{options.write_buffer_bytes, options.unreachable_timeout,
+                                   client::get_process_identity(), is_proven_dead};
+  RETURN_IF_ERROR(client::configure_agent(**runtime, *config, core_options));
 
   auto state = std::make_shared<State>();
   state->fork_count_ = get_fork_count();
   state->cluster_id_ = config->credentials.cluster_id;
-  state->loop_ = std::make_shared<Loop>(*std::move(runtime), *config, options, *agent_options);
+  state->loop_ =
+      std::make_shared<Loop>(*std::move(runtime), *config, options, std::move(core_options));
   state->thread_ = std::make_unique<Thread>([loop = state->loop_] { loop->run_until_shutdown(); });
   RETURN_IF_ERROR(state->run(state->get_core().connect(options.connect_timeout)));
   return state;

@@ -23,7 +23,7 @@ ReadTarget make_catalog_target(const CatalogVersion& version) {
 
 }  // namespace
 
-Task<CatalogListing> read_catalog_listing(Context& context, CatalogVersion version) {
+Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version) {
   context.runtime.get_metrics().increment("client_catalog_listings_total");
   auto page =
       co_await list_key_page(context, make_catalog_target(version), list_all_groups(context),

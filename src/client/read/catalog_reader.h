@@ -11,6 +11,7 @@
 
 namespace epochstore::client {
 
+struct ClusterContext;
 struct Context;
 
 // The catalog of one container at one epoch; see wire::ReadView.
@@ -25,12 +26,12 @@ struct CatalogVersion {
 };
 
 // Asks the servers for the first page of a catalog. Returns null if that fails. Runs on the loop.
-Task<CatalogListing> read_catalog_listing(Context& context, CatalogVersion version);
+Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version);
 
 // Lists catalogs, once for all callers that ask for the same version. Used on the loop only.
 class CatalogLister {
  public:
-  explicit CatalogLister(Context& context) : context_(context) {}
+  explicit CatalogLister(ClusterContext& context) : context_(context) {}
 
   // Returns null if the listing fails or is slow. It needs every group, so the lookup of one name
   // can still succeed.
@@ -41,7 +42,7 @@ class CatalogLister {
 
   Task<> run_request(Request& request);
 
-  Context& context_;
+  ClusterContext& context_;
   std::deque<std::shared_ptr<Request>> recent_requests_;
 };
 

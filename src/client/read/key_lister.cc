@@ -6,7 +6,7 @@
 #include <list>
 #include <queue>
 
-#include "client/context.h"
+#include "client/cluster_context.h"
 #include "common/coding.h"
 #include "common/hash.h"
 #include "epochstore/limits.h"
@@ -46,7 +46,8 @@ struct Source {
 
 class KeyLister {
  public:
-  KeyLister(Context& context, ReadTarget target, std::vector<GroupId> groups, ListOptions options)
+  KeyLister(ClusterContext& context, ReadTarget target, std::vector<GroupId> groups,
+            ListOptions options)
       : context_(context),
         target_(std::move(target)),
         options_(std::move(options)),
@@ -275,7 +276,7 @@ class KeyLister {
     return true;
   }
 
-  Context& context_;
+  ClusterContext& context_;
   const ReadTarget target_;
   const ListOptions options_;
   const size_t group_count_;
@@ -290,7 +291,7 @@ class KeyLister {
 
 }  // namespace
 
-std::vector<GroupId> list_all_groups(const Context& context) {
+std::vector<GroupId> list_all_groups(const ClusterContext& context) {
   std::vector<GroupId> groups;
   groups.reserve(context.monitor.get_group_count());
   for (uint32_t index = 0; index < context.monitor.get_group_count(); ++index) {
@@ -299,14 +300,14 @@ std::vector<GroupId> list_all_groups(const Context& context) {
   return groups;
 }
 
-Task<Result<Page<KeyValuePair>>> list_key_page(Context& context, ReadTarget target,
+Task<Result<Page<KeyValuePair>>> list_key_page(ClusterContext& context, ReadTarget target,
                                                std::vector<GroupId> groups, ListOptions options) {
   if (groups.empty()) co_return Page<KeyValuePair>();
   KeyLister lister(context, std::move(target), std::move(groups), std::move(options));
   co_return co_await lister.list_page();
 }
 
-Task<Result<std::vector<KeyValuePair>>> list_all_keys(Context& context, ReadTarget target,
+Task<Result<std::vector<KeyValuePair>>> list_all_keys(ClusterContext& context, ReadTarget target,
                                                       std::vector<GroupId> groups) {
   std::vector<KeyValuePair> entries;
   for (std::optional<std::string> start_key = ""; start_key;) {

@@ -8,16 +8,16 @@
 
 namespace epochstore::client {
 
-struct Context;
+struct ClusterContext;
 
-std::vector<GroupId> list_all_groups(const Context& context);
+std::vector<GroupId> list_all_groups(const ClusterContext& context);
 
 // Returns one page of the keys in `groups`. Each server is asked for about its share of the page,
 // so the cost does not grow with limit times server count. Runs on the loop.
-Task<Result<Page<KeyValuePair>>> list_key_page(Context& context, ReadTarget target,
+Task<Result<Page<KeyValuePair>>> list_key_page(ClusterContext& context, ReadTarget target,
                                                std::vector<GroupId> groups, ListOptions options);
 // Returns all pages, with values. Runs on the loop.
-Task<Result<std::vector<KeyValuePair>>> list_all_keys(Context& context, ReadTarget target,
+Task<Result<std::vector<KeyValuePair>>> list_all_keys(ClusterContext& context, ReadTarget target,
                                                       std::vector<GroupId> groups);
 
 }  // namespace epochstore::client

@@ -18,13 +18,14 @@ constexpr int kHeartbeatsPerLease = 5;
 
 }  // namespace
 
-ClusterMonitor::ClusterMonitor(Runtime& runtime, const ClusterDefinition& cluster,
-                               const CoreOptions& options, Handlers handlers)
+ClusterMonitor::ClusterMonitor(Runtime& runtime, const Settings& settings,
+                               const CoreOptions& options,
+                               std::unique_ptr<CoordinatorTransport> transport, Handlers handlers)
     : runtime_(runtime),
-      settings_(cluster.settings),
+      settings_(settings),
       options_(options),
       handlers_(std::move(handlers)),
-      leader_(runtime, cluster) {}
+      transport_(std::move(transport)) {}
 
 Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCase expected) {
   return call(std::move(request), expected, options_.unreachable_timeout);
@@ -33,9 +34,9 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
 Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCase expected,
                                     std::optional<Duration> unreachable_timeout) {
   Completion<Response> completion;
-  const LeaderChannel::CallId id =
-      leader_.call(std::move(request), unreachable_timeout, completion.make_callback());
-  absl::Cleanup cancel_call = [&] { leader_.cancel_call(id); };
+  const CoordinatorTransport::CallId id =
+      transport_->call(std::move(request), unreachable_timeout, completion.make_callback());
+  absl::Cleanup cancel_call = [&] { transport_->cancel_call(id); };
   Response response = co_await completion;
   std::move(cancel_call).Cancel();
   if (response.is_ok() && response->message.has_cluster_map_delta()) {
@@ -55,10 +56,7 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
 
 Task<Status> ClusterMonitor::load_map(Duration unreachable_timeout) {
   if (group_count_ != 0) co_return Status();
-  CO_RETURN_IF_ERROR(co_await fetch_map(unreachable_timeout));
-  last_heartbeat_time_ = runtime_.get_time();
-  schedule_heartbeat();
-  co_return Status();
+  co_return co_await fetch_map(unreachable_timeout);
 }
 
 Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeout) {
@@ -68,20 +66,27 @@ Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeo
   Response response =
       co_await call(std::move(request), wire::Message::kClusterMap, unreachable_timeout);
   CO_RETURN_IF_ERROR(response);
-  wire::ClusterMap map = pack_map(std::move(*response->message.mutable_cluster_map()));
+  co_return adopt_map(pack_map(std::move(*response->message.mutable_cluster_map())));
+}
+
+Status ClusterMonitor::adopt_map(wire::ClusterMap map) {
+  const bool is_first = group_count_ == 0;
+  if (!is_first && map.version() <= map_.version()) return {};
   const uint32_t group_count = map.packed_groups().group_count();
-  if (!is_valid_packed_map(map) || (group_count_ != 0 && group_count != group_count_)) {
-    co_return make_error(ErrorCode::kCorruption, "cluster map {} with {} groups is malformed",
-                         map.version(), group_count);
+  if (!is_valid_packed_map(map) || (!is_first && group_count != group_count_)) {
+    return make_error(ErrorCode::kCorruption, "cluster map {} with {} groups is malformed",
+                      map.version(), group_count);
   }
-  if (group_count_ == 0 || map.version() > map_.version()) {
-    map_ = std::move(map);
-    group_count_ = group_count;
-    unpacked_groups_.clear();
-    runtime_.get_metrics().increment("client_map_updates_total");
-    handlers_.on_map_change();
+  map_ = std::move(map);
+  group_count_ = group_count;
+  unpacked_groups_.clear();
+  runtime_.get_metrics().increment("client_map_updates_total");
+  handlers_.on_map_change();
+  if (is_first) {
+    last_heartbeat_time_ = runtime_.get_time();
+    schedule_heartbeat();
   }
-  co_return Status();
+  return {};
 }
 
 const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_members(
@@ -133,7 +138,7 @@ Task<> ClusterMonitor::send_heartbeat() {
   last_heartbeat_time_ = runtime_.get_time();
   wire::Message request;
   request.mutable_heartbeat()->set_client_id(options_.process.client_id());
-  handlers_.fill_heartbeat(*request.mutable_heartbeat());
+  if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(*request.mutable_heartbeat());
 
   const Response response = co_await call(std::move(request), wire::Message::kHeartbeatResponse);
   if (response.is_ok()) {
@@ -147,7 +152,7 @@ Task<> ClusterMonitor::send_heartbeat() {
       runtime_.get_metrics().increment("client_lagging_servers_total");
     }
     observe_map_version(heartbeat.map_version());
-  } else if (response.status().code() == ErrorCode::kTimeout) {
+  } else if (response.status().code() == ErrorCode::kTimeout && handlers_.on_unreachable) {
     handlers_.on_unreachable(response.status());
   }
   is_heartbeat_outstanding_ = false;

@@ -6,8 +6,8 @@
 #include <set>
 #include <unordered_map>
 
+#include "client/session/coordinator_transport.h"
 #include "client/session/core_options.h"
-#include "protocol/rpc/leader_channel.h"
 
 namespace epochstore::client {
 
@@ -17,12 +17,13 @@ class ClusterMonitor {
  public:
   struct Handlers {
     Callback<> on_map_change;
+    // These two may be empty.
     Callback<wire::HeartbeatRequest&> fill_heartbeat;
     Callback<Status> on_unreachable;  // A heartbeat failed with kTimeout.
   };
 
-  ClusterMonitor(Runtime& runtime, const ClusterDefinition& cluster, const CoreOptions& options,
-                 Handlers handlers);
+  ClusterMonitor(Runtime& runtime, const Settings& settings, const CoreOptions& options,
+                 std::unique_ptr<CoordinatorTransport> transport, Handlers handlers);
 
   // A response whose body is not `expected` is an error. Cancelling the task drops the call.
   Task<Response> call(wire::Message request, wire::Message::BodyCase expected);
@@ -32,6 +33,8 @@ class ClusterMonitor {
 
   // Returns at once if a map is loaded. Heartbeats start with the first map.
   Task<Status> load_map(Duration unreachable_timeout);
+  // Takes a packed map from another source than the coordinators, unless a newer one is loaded.
+  Status adopt_map(wire::ClusterMap map);
   // Its groups are packed.
   const wire::ClusterMap& get_map() const { return map_; }
   uint32_t get_group_count() const { return group_count_; }
@@ -56,7 +59,7 @@ class ClusterMonitor {
   const Settings& settings_;
   const CoreOptions& options_;
   Handlers handlers_;
-  LeaderChannel leader_;
+  const std::unique_ptr<CoordinatorTransport> transport_;
 
   wire::ClusterMap map_;
   mutable std::unordered_map<uint32_t, wire::GroupEntry> unpacked_groups_;  // Those in use.

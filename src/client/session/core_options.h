@@ -3,14 +3,15 @@
 #include <chrono>
 #include <cstddef>
 #include <functional>
+#include <memory>
 
 #include "protocol/schema/common.pb.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
 
-class ServerTransport;
-struct Context;
+class AgentConnector;
+class BatchMemory;
 
 // See ClientOptions.
 struct CoreOptions {
@@ -19,9 +20,8 @@ struct CoreOptions {
   wire::ProcessIdentity process;  // A `client_id` of 0 is replaced by a random one.
   // Whether a pin's holder has certainly exited. If empty, the client prunes no pins.
   std::function<bool(const wire::ProcessIdentity&)> is_proven_dead;
-  // Called by the core's constructor. If it is empty or returns null, the client always connects to
-  // the servers directly.
-  std::function<std::shared_ptr<ServerTransport>(Context&)> make_agent_transport;
+  std::shared_ptr<AgentConnector> agent_connector;  // If null, the client never uses an agent.
+  std::shared_ptr<BatchMemory> batch_memory;        // If null, batches are in private memory.
 };
 
 }  // namespace epochstore::client

@@ -1,10 +1,10 @@
 #include "client/session/direct_transport.h"
 
-#include "client/context.h"
+#include "client/cluster_context.h"
 
 namespace epochstore::client {
 
-DirectTransport::DirectTransport(Context& context, BatchHandler on_batch_done)
+DirectTransport::DirectTransport(ClusterContext& context, BatchHandler on_batch_done)
     : context_(context),
       sender_(context.runtime, context.cluster.settings, context.options, context.monitor,
               std::move(on_batch_done)),

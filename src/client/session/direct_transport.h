@@ -6,12 +6,12 @@
 
 namespace epochstore::client {
 
-struct Context;
+struct ClusterContext;
 
 // The transport over this process's own connections. An agent serves one to its processes.
 class DirectTransport final : public ServerTransport {
  public:
-  DirectTransport(Context& context, BatchHandler on_batch_done);
+  DirectTransport(ClusterContext& context, BatchHandler on_batch_done);
 
   void send_batches(std::vector<OutgoingBatch> batches) override;
   void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
@@ -23,7 +23,7 @@ class DirectTransport final : public ServerTransport {
   void apply_map_change() { sender_.apply_map_change(); }
 
  private:
-  Context& context_;
+  ClusterContext& context_;
   BatchSender sender_;
   ServerPool read_links_;
 };

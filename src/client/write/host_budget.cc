@@ -3,38 +3,59 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/api/process_identity.h"
+#include "common/error.h"
+
 namespace epochstore::client {
 namespace {
 
+namespace fs = std::filesystem;
+
 // Of the budget, one such part covers the processes' reserves and one their free memory.
 constexpr size_t kPartCount = 32;
+constexpr const char* kTableDirectory = "/dev/shm";
+// The inode number of the host's PID namespace: PROC_PID_INIT_INO in the kernel.
+constexpr uint64_t kInitialPidNamespace = 0xEFFFFFFC;
+
+// A job that is killed leaves its table behind.
+void remove_unused_tables(std::string_view prefix) {
+  std::error_code error;
+  for (fs::directory_iterator entry(kTableDirectory, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix))
+      BudgetTable::remove_unused_file(*entry);
+  }
+}
 
 }  // namespace
 
-HostBudget::HostBudget(size_t budget_bytes, size_t detached_bytes)
-    : budget_bytes_(budget_bytes), detached_bytes_(std::min(budget_bytes, detached_bytes)) {}
-
-HostBudgetCounters* HostBudget::get_counters() const {
-  return reinterpret_cast<HostBudgetCounters*>(mapping_.data());
+Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t budget_bytes,
+                                                       const JobEnvironment& job) {
+  const std::string prefix = fmt::format("epochstore-budget-{}-", ::geteuid());
+  auto table = BudgetTable::join_file(fs::path(kTableDirectory) / (prefix + job.job_key));
+  const bool may_be_isolated =
+      !table.is_ok() || get_process_identity().pid_namespace() != kInitialPidNamespace;
+  if (!table.is_ok()) {
+    table = BudgetTable::join_descriptor(ScopedDescriptor());
+    RETURN_IF_ERROR(table);
+  } else if ((*table)->get_process_count() == 1) {
+    remove_unused_tables(prefix);
+  }
+  return std::make_unique<HostBudget>(
+      runtime, budget_bytes, may_be_isolated ? job.local_rank_count : 0, *std::move(table));
 }
 
 size_t HostBudget::compute_share_bytes() const {
-  const HostBudgetCounters* const counters = get_counters();
-  if (counters == nullptr) return is_expecting_counters_ ? 0 : detached_bytes_;
-  return budget_bytes_ / std::max(counters->process_count.load(), 1U);
+  return budget_bytes_ / std::max(table_->get_process_count(), isolated_rank_count_);
 }
 
 bool HostBudget::check_full(size_t used_bytes) {
   const std::scoped_lock lock(mutex_);
-  HostBudgetCounters* const counters = get_counters();
-  if (counters == nullptr) return used_bytes >= compute_share_bytes();
-  if (std::exchange(reported_bytes_, used_bytes) != used_bytes) {
-    counters->set_used_bytes(slot_, static_cast<int64_t>(used_bytes));
-  }
-  const size_t shared_bytes = budget_bytes_ - 2 * (budget_bytes_ / kPartCount);
-  return used_bytes >= kMaxProcessBytes ||
-         (std::cmp_greater_equal(counters->total_bytes.load(), shared_bytes) &&
-          used_bytes >= compute_share_bytes() / kPartCount);
+  if (std::exchange(reported_bytes_, used_bytes) != used_bytes) table_->set_used_bytes(used_bytes);
+  const size_t share_bytes = compute_share_bytes();
+  const size_t table_bytes = share_bytes * table_->get_process_count();
+  return table_->get_total_bytes() >= table_bytes - 2 * (table_bytes / kPartCount) &&
+         used_bytes >= share_bytes / kPartCount;
 }
 
 size_t HostBudget::get_share_bytes() const {
@@ -44,24 +65,25 @@ size_t HostBudget::get_share_bytes() const {
 
 size_t HostBudget::get_reserved_bytes() const { return get_share_bytes() / kPartCount; }
 
-void HostBudget::expect_counters() {
-  const std::scoped_lock lock(mutex_);
-  is_expecting_counters_ = true;
+void HostBudget::handle_wait() {
+  table_->reclaim_slots_periodically();
+  const uint32_t process_count = table_->get_process_count();
+  if (process_count >= isolated_rank_count_ || !table_->claim_warning()) return;
+  runtime_.log(
+      LogLevel::kWarning,
+      "EPOCHSTORE_HOST_BUFFER_BYTES is divided into {} bytes per rank: only {} of the host's "
+      "{} ranks share {} or an agent with this process",
+      get_share_bytes(), process_count, isolated_rank_count_, kTableDirectory);
 }
 
-void HostBudget::attach_counters(Buffer mapping, uint32_t slot) {
+Status HostBudget::move_to_table(ScopedDescriptor descriptor) {
+  if (table_->is_same_table(descriptor.get())) return {};
+  auto table = BudgetTable::join_descriptor(std::move(descriptor));
+  RETURN_IF_ERROR(table);
   const std::scoped_lock lock(mutex_);
-  mapping_ = std::move(mapping);
-  slot_ = slot;
-  get_counters()->set_used_bytes(slot_, static_cast<int64_t>(reported_bytes_));
-}
-
-void HostBudget::detach_counters() {
-  const std::scoped_lock lock(mutex_);
-  is_expecting_counters_ = false;
-  detached_bytes_ = compute_share_bytes();
-  if (HostBudgetCounters* const counters = get_counters()) counters->set_used_bytes(slot_, 0);
-  mapping_ = {};
+  (*table)->set_used_bytes(reported_bytes_);
+  table_ = *std::move(table);
+  return {};
 }
 
 }  // namespace epochstore::client

@@ -1,35 +1,29 @@
 #pragma once
 
-#include <array>
-#include <atomic>
+#include <memory>
 #include <mutex>
 
-#include "common/buffer.h"
+#include "client/agent/job_environment.h"
+#include "client/write/budget_table.h"
+#include "runtime/runtime.h"
 
 namespace epochstore::client {
 
-// In memory that an agent shares with all its processes. It starts as zeros.
-struct HostBudgetCounters {
-  static constexpr uint32_t kSlotCount = 65'536;
-
-  void set_used_bytes(uint32_t slot, int64_t byte_count) {
-    total_bytes += byte_count - slot_bytes[slot].exchange(byte_count);
-  }
-
-  std::atomic<int64_t> total_bytes;
-  std::atomic<uint32_t> process_count;
-  // Per process, so that the agent can subtract the bytes of one that has exited.
-  std::array<std::atomic<int64_t>, kSlotCount> slot_bytes;
-};
-
-// One process's part in a write buffer budget that the processes of a host share. Thread-safe.
+// One process's part in the write buffer budget of a job step on a host. The processes find their
+// table in /dev/shm. Where each has its own /dev/shm, their agent hands all of them one table.
+// Thread-safe.
 class HostBudget {
  public:
-  // Bounds the address space that an agent maps per process.
-  static constexpr size_t kMaxProcessBytes = size_t{64} << 30;
-
-  // `detached_bytes` is the limit of a process that has never had an agent.
-  HostBudget(size_t budget_bytes, size_t detached_bytes);
+  static Result<std::unique_ptr<HostBudget>> create(Runtime& runtime, size_t budget_bytes,
+                                                    const JobEnvironment& job);
+  // Unless `isolated_rank_count` is 0, that many ranks run on the host, and some may be unable to
+  // reach `table`. The budget is then divided in proportion to the processes that did.
+  HostBudget(Runtime& runtime, size_t budget_bytes, uint32_t isolated_rank_count,
+             std::unique_ptr<BudgetTable> table)
+      : runtime_(runtime),
+        budget_bytes_(budget_bytes),
+        isolated_rank_count_(isolated_rank_count),
+        table_(std::move(table)) {}
 
   // Records that this process buffers `used_bytes`, and returns whether it must wait.
   bool check_full(size_t used_bytes);
@@ -39,23 +33,21 @@ class HostBudget {
   // free memory.
   size_t get_reserved_bytes() const;
 
-  // The process buffers as little as possible until attach_counters() or detach_counters().
-  void expect_counters();
-  void attach_counters(Buffer mapping, uint32_t slot);
-  // The process keeps its last share.
-  void detach_counters();
+  // These three run on the loop.
+  // Called periodically while a writer waits for space.
+  void handle_wait();
+  // Valid until the next move_to_table().
+  int get_table_descriptor() const { return table_->get_descriptor(); }
+  Status move_to_table(ScopedDescriptor descriptor);
 
  private:
-  // These two need `mutex_`.
-  HostBudgetCounters* get_counters() const;
-  size_t compute_share_bytes() const;
+  size_t compute_share_bytes() const;  // Needs `mutex_`.
 
+  Runtime& runtime_;
   const size_t budget_bytes_;
+  const uint32_t isolated_rank_count_;
   mutable std::mutex mutex_;
-  size_t detached_bytes_;
-  bool is_expecting_counters_ = false;
-  Buffer mapping_;
-  uint32_t slot_ = 0;
+  std::unique_ptr<BudgetTable> table_;
   size_t reported_bytes_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/write/batch_memory.h"
 #include "client/write/rank_buffer.h"
 
 namespace epochstore::client {
@@ -17,26 +18,34 @@ constexpr Duration kBudgetPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, size_t capacity_bytes,
+WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
                          Callback<std::vector<OutgoingBatch>> on_batches)
     : runtime_(runtime),
       dispatcher_(dispatcher),
-      capacity_bytes_(capacity_bytes),
+      capacity_bytes_(options.write_buffer_bytes),
+      memory_(options.batch_memory.get()),
+      host_budget_(memory_ != nullptr ? memory_->get_budget() : nullptr),
       on_batches_(std::move(on_batches)) {}
 
-void WriteBuffer::set_shared_pool(BufferPool* pool) {
-  const std::scoped_lock lock(mutex_);
-  shared_pool_ = pool;
+size_t WriteBuffer::get_capacity_bytes() const {
+  return memory_ != nullptr ? memory_->get_capacity_bytes() : capacity_bytes_;
+}
+
+bool WriteBuffer::is_full() const {
+  const size_t used_bytes = staged_bytes_ + batch_bytes_;
+  return (host_budget_ != nullptr && host_budget_->check_full(used_bytes)) ||
+         used_bytes >= get_capacity_bytes();
 }
 
 Buffer WriteBuffer::allocate_batches(size_t size) {
-  const std::scoped_lock lock(mutex_);
-  return (shared_pool_ != nullptr ? *shared_pool_ : runtime_.get_buffer_pool()).allocate(size);
+  SharedPool* const pool = memory_ != nullptr ? memory_->get_pool() : nullptr;
+  return pool != nullptr ? pool->allocate(size) : runtime_.get_buffer_pool().allocate(size);
 }
 
 void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
                                  std::span<OutgoingBatch> batches, size_t allocated_bytes) {
-  const size_t charged_bytes = allocated_bytes + batches.size() * kBatchOverheadBytes;
+  const size_t charged_bytes =
+      BufferPool::get_padded_bytes(allocated_bytes) + batches.size() * kBatchOverheadBytes;
   const auto charge =
       std::make_shared<BufferCharge>(std::move(rank), charged_bytes, batches.size());
   for (OutgoingBatch& batch : batches) batch.charge = charge;
@@ -70,10 +79,14 @@ void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   if (--batch.charge->batch_count != 0) return;
   batch_bytes_ -= batch.charge->byte_count;
   // The margin lets a woken writer add many records before it waits again.
-  const bool has_space = host_budget_ != nullptr ? !is_full()
-                                                 : staged_bytes_ + batch_bytes_ <=
-                                                       capacity_bytes_ - capacity_bytes_ / 8;
+  const bool has_space = !is_full() && staged_bytes_ + batch_bytes_ <= get_capacity_bytes() / 8 * 7;
   if (has_space || batch_bytes_ == 0) wake_waiters();
+  if (memory_ == nullptr || trim_timer_) return;
+  // By then the caller has dropped the batch's bytes.
+  trim_timer_ = runtime_.start_timer({}, [this] {
+    trim_timer_.reset();
+    memory_->trim_pool();
+  });
 }
 
 void WriteBuffer::wake_waiters() {
@@ -86,7 +99,10 @@ Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
   forward_batches();
   while (is_full() && batch_bytes_ != 0 && !epoch.is_closed) {
     if (!std::exchange(has_waiters_, true) && host_budget_ != nullptr) {
-      budget_timer_ = runtime_.start_timer(kBudgetPollInterval, [this] { wake_waiters(); });
+      budget_timer_ = runtime_.start_timer(kBudgetPollInterval, [this] {
+        host_budget_->handle_wait();
+        wake_waiters();
+      });
     }
     co_await on_space_.wait();
   }
@@ -104,8 +120,8 @@ void WriteBuffer::remove_rank(uint64_t ticket) {
 }
 
 void WriteBuffer::limit_staged_bytes() {
-  const size_t share_bytes =
-      host_budget_ != nullptr ? host_budget_->get_share_bytes() : capacity_bytes_;
+  const size_t share_bytes = std::min(
+      get_capacity_bytes(), host_budget_ != nullptr ? host_budget_->get_share_bytes() : SIZE_MAX);
   while (staged_bytes_ > share_bytes / 2) {
     std::unique_lock lock(mutex_);
     if (staging_ranks_.empty()) return;

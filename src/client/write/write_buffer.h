@@ -7,13 +7,14 @@
 #include <span>
 #include <vector>
 
+#include "client/session/core_options.h"
 #include "client/session/dispatcher.h"
 #include "client/session/sessions.h"
-#include "client/write/host_budget.h"
 #include "client/write/outgoing_batch.h"
 
 namespace epochstore::client {
 
+class HostBudget;
 class RankBuffer;
 
 // The write buffer space of batches that share one allocation, and their rank.
@@ -29,17 +30,11 @@ struct BufferCharge {
 class WriteBuffer {
  public:
   // `on_batches` runs on the loop.
-  WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, size_t capacity_bytes,
+  WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
               Callback<std::vector<OutgoingBatch>> on_batches);
 
   // Thread-safe. Each thread can exceed the capacity by one record.
-  bool is_full() const {
-    const size_t used_bytes = staged_bytes_ + batch_bytes_;
-    return host_budget_ != nullptr ? host_budget_->check_full(used_bytes)
-                                   : used_bytes >= capacity_bytes_;
-  }
-  // Unless `budget` is null, it replaces the capacity. No rank may be writing.
-  void set_host_budget(HostBudget* budget) { host_budget_ = budget; }
+  bool is_full() const;
 
   // The remaining methods run on the loop.
   // Passes the submitted batches to `on_batches` without further delay.
@@ -48,12 +43,11 @@ class WriteBuffer {
   // Returns once there is space, or `epoch` is closed.
   Task<> wait_for_space(const EpochSession& epoch);
   void wake_waiters();
-  // Later batches are allocated from `pool`, or from the runtime's if it is null.
-  void set_shared_pool(BufferPool* pool);
 
  private:
   friend class RankBuffer;
 
+  size_t get_capacity_bytes() const;
   Buffer allocate_batches(size_t size);
   // `batches` share one allocation of `allocated_bytes`.
   void submit_batches(std::shared_ptr<RankSession> rank, std::span<OutgoingBatch> batches,
@@ -66,14 +60,14 @@ class WriteBuffer {
 
   Runtime& runtime_;
   Dispatcher& dispatcher_;
-  const size_t capacity_bytes_;
+  const size_t capacity_bytes_;  // Unless there is a `memory_`.
+  BatchMemory* const memory_;
+  HostBudget* const host_budget_;  // May be null too.
   Callback<std::vector<OutgoingBatch>> on_batches_;
-  HostBudget* host_budget_ = nullptr;
   std::atomic<size_t> staged_bytes_ = 0;
   std::atomic<size_t> batch_bytes_ = 0;
 
-  std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next five fields.
-  BufferPool* shared_pool_ = nullptr;
+  std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next four fields.
   std::vector<OutgoingBatch> submitted_batches_;
   size_t submitted_bytes_ = 0;
   std::map<uint64_t, std::weak_ptr<RankBuffer>> staging_ranks_;
@@ -84,6 +78,7 @@ class WriteBuffer {
   std::unique_ptr<Timer> forward_timer_;
   std::unique_ptr<Timer> wake_timer_;
   std::unique_ptr<Timer> budget_timer_;
+  std::unique_ptr<Timer> trim_timer_;
 };
 
 }  // namespace epochstore::client

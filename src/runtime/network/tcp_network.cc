@@ -77,13 +77,14 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
 };
 
 TcpNetwork::TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
-                       BufferPool& buffer_pool, bool is_library)
+                       BufferPool& buffer_pool, bool is_library, uint64_t max_socket_count)
     : context_{loop, credentials, metrics, buffer_pool} {
   context_.can_evict_initiators = is_library;
-  max_socket_count_ = std::numeric_limits<double>::infinity();
+  max_socket_count_ = static_cast<double>(max_socket_count);
   if (is_library) return;
   const uint64_t limit = raise_descriptor_limit();
-  max_socket_count_ = static_cast<double>(limit - std::min(limit / 2, kMaxReservedDescriptorCount));
+  max_socket_count_ = static_cast<double>(
+      std::min(max_socket_count, limit - std::min(limit / 2, kMaxReservedDescriptorCount)));
 }
 
 bool TcpNetwork::evict_idle_connection() {

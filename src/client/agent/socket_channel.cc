@@ -1,7 +1,6 @@
-#include "client/agent/local_channel.h"
+#include "client/agent/socket_channel.h"
 
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
@@ -11,6 +10,8 @@
 #include "client/agent/shared_memory.h"
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/system_calls.h"
+#include "protocol/rpc/channel.h"
 
 namespace epochstore::client {
 namespace {
@@ -21,57 +22,76 @@ constexpr size_t kMaxVectorCount = 256;
 constexpr size_t kMaxDescriptorCount = 2;
 // Releases wait this long for another message to carry them.
 constexpr Duration kReleaseDelay = std::chrono::seconds(1);
-constexpr Duration kMemoryRetention = std::chrono::seconds(20);
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> bytes{};
 };
 
+std::vector<ScopedDescriptor> take_descriptors(msghdr& header) {
+  std::vector<ScopedDescriptor> descriptors;
+  const cmsghdr* const entry = CMSG_FIRSTHDR(&header);
+  for (size_t offset = 0; entry != nullptr && CMSG_LEN(offset) < entry->cmsg_len;
+       offset += sizeof(int)) {
+    int descriptor = -1;
+    std::memcpy(&descriptor, CMSG_DATA(entry) + offset, sizeof descriptor);
+    descriptors.emplace_back(descriptor);
+  }
+  return descriptors;
+}
+
 }  // namespace
 
-struct LocalChannel::Releases {
+struct SocketChannel::Releases {
   std::mutex mutex;
   std::vector<uint64_t> offsets;
 };
 
-Result<std::unique_ptr<LocalChannel>> LocalChannel::create(SystemRuntime& runtime,
-                                                           ScopedDescriptor socket,
-                                                           size_t pool_bytes, Handlers handlers,
-                                                           int attachment) {
-  Result<ScopedDescriptor> descriptor = create_shared_memory(round_up(pool_bytes, kDiskBlockBytes));
-  RETURN_IF_ERROR(descriptor);
-  const Result<Buffer> memory = map_shared_memory(descriptor->get(), /*is_writable=*/true);
-  RETURN_IF_ERROR(memory);
-  std::unique_ptr<LocalChannel> channel(new LocalChannel(
-      runtime, std::move(socket), *std::move(descriptor), *memory, std::move(handlers)));
-  if (attachment >= 0) channel->unsent_descriptors_.push_back(attachment);
+SocketChannel::SocketChannel(SystemRuntime& runtime, ScopedDescriptor socket,
+                             std::shared_ptr<SharedPool> pool)
+    : runtime_(runtime),
+      socket_(std::move(socket)),
+      pool_(std::move(pool)),
+      decoder_(runtime.get_buffer_pool()),
+      releases_(std::make_shared<Releases>()) {
+  subscribe_events();
+}
+
+SocketChannel::~SocketChannel() { close({}); }
+
+std::unique_ptr<SocketChannel> SocketChannel::accept_process(SystemRuntime& runtime,
+                                                             ScopedDescriptor socket, pid_t pid,
+                                                             size_t pool_bytes) {
+  auto channel = std::make_unique<SocketChannel>(runtime, std::move(socket), nullptr);
+  channel->agent_pool_bytes_ = pool_bytes;
+  // `pid` is 0 for a process in another PID namespace.
+  channel->pidfd_ = open_pidfd(pid);
+  if (channel->pidfd_.is_open()) {
+    runtime.get_event_loop().set_handler(channel->pidfd_.get(), EPOLLIN, channel->exit_handler_);
+  }
   return channel;
 }
 
-LocalChannel::LocalChannel(SystemRuntime& runtime, ScopedDescriptor socket,
-                           ScopedDescriptor memory_descriptor, const Buffer& memory,
-                           Handlers handlers)
-    : runtime_(runtime),
-      socket_(std::move(socket)),
-      handlers_(std::move(handlers)),
-      memory_descriptor_(std::move(memory_descriptor)),
-      memory_(memory),
-      pool_(memory),
-      unsent_descriptors_{memory_descriptor_.get()},
-      decoder_(runtime.get_buffer_pool()),
-      releases_(std::make_shared<Releases>()) {
-  runtime_.get_event_loop().set_handler(socket_.get(), EPOLLIN, *this);
+void SocketChannel::send_refusal(int socket, const Status& reason) {
+  wire::AgentMessage message;
+  *message.mutable_refusal() =
+      encode_error({reason.code(), "the agent refused this process: " + reason.message()});
+  const Buffer frame = encode_frame_head(message.SerializeAsString(), 0);
+  ::send(socket, frame.data(), frame.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
-LocalChannel::~LocalChannel() { close({}); }
-
-int LocalChannel::get_peer_attachment() const {
-  return peer_descriptors_.size() > 1 ? peer_descriptors_[1].get() : -1;
+void SocketChannel::ExitHandler::handle_events(uint32_t /*epoll_events*/) {
+  channel.close({ErrorCode::kUnavailable, "the process has exited"});
 }
 
-void LocalChannel::close(Status reason) {
+void SocketChannel::subscribe_events() {
+  runtime_.get_event_loop().set_handler(socket_.get(),
+                                        is_waiting_to_write_ ? EPOLLIN | EPOLLOUT : EPOLLIN, *this);
+}
+
+void SocketChannel::close(Status reason) {
   if (!socket_.is_open()) return;
   runtime_.get_event_loop().remove_handler(socket_.get());
+  if (pidfd_.is_open()) runtime_.get_event_loop().remove_handler(pidfd_.get());
   ::shutdown(socket_.get(), SHUT_RDWR);  // A forked child may hold a duplicate.
   socket_ = ScopedDescriptor();
   flush_timer_.reset();
@@ -81,35 +101,26 @@ void LocalChannel::close(Status reason) {
                                 reason = std::move(reason)]() mutable { on_close(reason); });
 }
 
-bool LocalChannel::is_in_pool(const Buffer& buffer) const {
-  return std::greater_equal()(buffer.data(), memory_.data()) &&
-         std::less()(buffer.data(), memory_.data() + memory_.size());
-}
-
-void LocalChannel::send_message(wire::AgentMessage message, BufferList buffers) {
+void SocketChannel::send_message(wire::AgentMessage message, BufferList buffers) {
   if (!socket_.is_open()) return;
   BufferList payload;
   for (Buffer& buffer : buffers) {
-    if (!is_in_pool(buffer) && buffer.size() >= kMinSharedBytes) {
-      // An exhausted pool returns heap memory.
-      if (Buffer copy = pool_.allocate(buffer.size()); is_in_pool(copy)) {
+    if (!pool_->find_offset(buffer) && buffer.size() >= kMinSharedBytes) {
+      if (Buffer copy = pool_->allocate(buffer.size()); pool_->find_offset(copy)) {
         write_bytes(copy.data(), buffer.view());
         buffer = std::move(copy);
       }
     }
     wire::AgentMessage::Extent& extent = *message.add_extents();
     extent.set_byte_count(buffer.size());
-    if (is_in_pool(buffer)) {
-      extent.set_offset(static_cast<uint64_t>(buffer.data() - memory_.data()));
+    if (const std::optional<uint64_t> offset = pool_->find_offset(buffer)) {
+      pool_->record_use();
+      extent.set_offset(*offset);
       const bool is_new = sent_extents_.emplace(extent.offset(), std::move(buffer)).second;
       EPOCHSTORE_CHECK(is_new);
     } else if (!buffer.empty()) {
       payload.push_back(std::move(buffer));
     }
-  }
-  if (!sent_extents_.empty()) {
-    last_extent_time_ = runtime_.get_time();
-    start_release_timer();
   }
   {
     const std::scoped_lock lock(releases_->mutex);
@@ -118,11 +129,13 @@ void LocalChannel::send_message(wire::AgentMessage message, BufferList buffers) 
   }
   output_.push_back(encode_frame_head(message.SerializeAsString(), get_total_size(payload)));
   std::ranges::move(payload, std::back_inserter(output_));
+  // The agent then holds the descriptors of only one new pool at a time.
+  if (!has_sent_descriptors_) return flush_output();
   if (flush_timer_ || is_waiting_to_write_) return;
   flush_timer_ = runtime_.start_timer({}, [this] { flush_output(); });
 }
 
-void LocalChannel::flush_output() {
+void SocketChannel::flush_output() {
   flush_timer_.reset();
   while (!output_.empty()) {
     std::array<iovec, kMaxVectorCount> vectors;
@@ -132,17 +145,21 @@ void LocalChannel::flush_output() {
       vectors[index] = {output_[index].data(), output_[index].size()};
     }
     ControlBuffer control;
-    if (const size_t size = unsent_descriptors_.size() * sizeof(int); size != 0) {
+    if (!has_sent_descriptors_) {
+      const std::array descriptors{pool_->get_descriptor(), attachment_};
+      const size_t size = (attachment_ >= 0 ? 2 : 1) * sizeof(int);
       header.msg_control = control.bytes.data();
       header.msg_controllen = CMSG_SPACE(size);
       auto* const entry =
           new (control.bytes.data()) cmsghdr{CMSG_LEN(size), SOL_SOCKET, SCM_RIGHTS};
-      std::memcpy(CMSG_DATA(entry), unsent_descriptors_.data(), size);
+      std::memcpy(CMSG_DATA(entry), descriptors.data(), size);
     }
     const ssize_t result = ::sendmsg(socket_.get(), &header, MSG_NOSIGNAL | MSG_DONTWAIT);
     if (result < 0 && errno == EAGAIN) break;
+    // The input ends too, but may first give the reason.
+    if (result < 0 && errno == EPIPE) return output_.clear();
     if (result < 0) return close(make_system_error(errno, "send to the local socket"));
-    unsent_descriptors_.clear();
+    if (!std::exchange(has_sent_descriptors_, true) && agent_pool_bytes_) pool_->close_descriptor();
     for (auto sent_bytes = static_cast<size_t>(result); sent_bytes != 0;) {
       Buffer& buffer = output_.front();
       const size_t size = std::min(sent_bytes, buffer.size());
@@ -153,18 +170,20 @@ void LocalChannel::flush_output() {
   }
   if (is_waiting_to_write_ != output_.empty()) return;
   is_waiting_to_write_ = !output_.empty();
-  runtime_.get_event_loop().set_handler(socket_.get(),
-                                        is_waiting_to_write_ ? EPOLLIN | EPOLLOUT : EPOLLIN, *this);
+  subscribe_events();
 }
 
-void LocalChannel::handle_events(uint32_t epoll_events) {
+void SocketChannel::handle_events(uint32_t epoll_events) {
+  if (agent_pool_bytes_ && (epoll_events & EPOLLHUP) != 0) {
+    return close({ErrorCode::kUnavailable, "the process has left"});
+  }
   if ((epoll_events & ~EPOLLOUT) != 0) {
     if (Status status = receive_frames(); !status.is_ok()) close(std::move(status));
   }
   if ((epoll_events & EPOLLOUT) != 0 && socket_.is_open()) flush_output();
 }
 
-Status LocalChannel::receive_frames() {
+Status SocketChannel::receive_frames() {
   std::array<char, kReceiveBytes> bytes;
   const std::span<char> payload = decoder_.get_missing_payload();
   std::array<iovec, 2> vectors{{{payload.data(), payload.size()}, {bytes.data(), bytes.size()}}};
@@ -172,27 +191,15 @@ Status LocalChannel::receive_frames() {
   msghdr header{.msg_iov = vectors.data(),
                 .msg_iovlen = vectors.size(),
                 .msg_control = control.bytes.data(),
-                .msg_controllen = peer_descriptors_.empty() ? control.bytes.size() : 0};
+                .msg_controllen = peer_memory_.empty() ? control.bytes.size() : 0};
   const ssize_t result = ::recvmsg(socket_.get(), &header, MSG_CMSG_CLOEXEC | MSG_DONTWAIT);
   if (result == 0) return {ErrorCode::kUnavailable, "the peer closed the local socket"};
   if (result < 0) {
     return errno == EAGAIN ? Status() : make_system_error(errno, "receive from the local socket");
   }
-  if (const cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr) {
-    for (size_t offset = 0; CMSG_LEN(offset) < entry->cmsg_len; offset += sizeof(int)) {
-      int descriptor = -1;
-      std::memcpy(&descriptor, CMSG_DATA(entry) + offset, sizeof descriptor);
-      peer_descriptors_.emplace_back(descriptor);
-    }
-  }
-  if (peer_memory_.empty()) {
-    if (peer_descriptors_.empty()) {
-      return {ErrorCode::kUnavailable, "no descriptor arrived with the first message"};
-    }
-    const ScopedDescriptor descriptor = std::move(peer_descriptors_.front());
-    Result<Buffer> memory = map_shared_memory(descriptor.get(), /*is_writable=*/false);
-    RETURN_IF_ERROR(memory);
-    peer_memory_ = *std::move(memory);
+  if (Status status = accept_descriptors(take_descriptors(header)); !status.is_ok()) {
+    if (agent_pool_bytes_) send_refusal(socket_.get(), status);
+    return status;
   }
 
   const size_t payload_bytes = std::min(static_cast<size_t>(result), payload.size());
@@ -208,7 +215,26 @@ Status LocalChannel::receive_frames() {
   return {};
 }
 
-Status LocalChannel::handle_frame(const Frame& frame) {
+// They accompany the first message, unless that is a refusal.
+Status SocketChannel::accept_descriptors(std::vector<ScopedDescriptor> descriptors) {
+  if (descriptors.empty()) {
+    return pool_
+               ? Status()
+               : Status(ErrorCode::kLimitExceeded, "no descriptor arrived with the first message");
+  }
+  Result<Buffer> memory = map_shared_memory(descriptors.front().get(), /*is_writable=*/false);
+  RETURN_IF_ERROR(memory);
+  peer_memory_ = *std::move(memory);
+  if (agent_pool_bytes_) {
+    auto pool = SharedPool::create(runtime_, *agent_pool_bytes_);
+    RETURN_IF_ERROR(pool);
+    pool_ = *std::move(pool);
+  }
+  return descriptors.size() > 1 && on_attachment_ ? on_attachment_(std::move(descriptors[1]))
+                                                  : Status();
+}
+
+Status SocketChannel::handle_frame(const Frame& frame) {
   wire::AgentMessage message;
   if (!message.ParseFromString(frame.header)) {
     return make_error(ErrorCode::kCorruption, "a local message of {} bytes is malformed",
@@ -236,7 +262,7 @@ Status LocalChannel::handle_frame(const Frame& frame) {
   return {};
 }
 
-Buffer LocalChannel::borrow_extent(uint64_t offset, uint64_t byte_count) {
+Buffer SocketChannel::borrow_extent(uint64_t offset, uint64_t byte_count) {
   start_release_timer();
   auto release = [mapping = peer_memory_, releases = releases_, offset](char* /*address*/) {
     const std::scoped_lock lock(releases->mutex);
@@ -245,8 +271,8 @@ Buffer LocalChannel::borrow_extent(uint64_t offset, uint64_t byte_count) {
   return {std::shared_ptr<char>(peer_memory_.data() + offset, std::move(release)), byte_count};
 }
 
-// The timer runs until neither end holds an extent and the pool's pages are released.
-void LocalChannel::start_release_timer() {
+// The timer runs until this end holds no extent of the peer.
+void SocketChannel::start_release_timer() {
   if (release_timer_) return;
   release_timer_ = runtime_.start_timer(kReleaseDelay, [this] {
     release_timer_.reset();
@@ -254,20 +280,9 @@ void LocalChannel::start_release_timer() {
     std::unique_lock lock(releases_->mutex);
     const bool has_release = !releases_->offsets.empty();
     lock.unlock();
-    if (has_release) send_message({});
-    const bool is_pool_idle = runtime_.get_time() - last_extent_time_ >= kMemoryRetention;
-    if (is_pool_idle) limit_free_memory(0);
-    if (holds_extent || !sent_extents_.empty() || !is_pool_idle) start_release_timer();
+    if (has_release) send_message({}, {});
+    if (holds_extent) start_release_timer();
   });
-}
-
-void LocalChannel::limit_free_memory(size_t max_free_bytes) {
-  struct stat file_status{};
-  if (::fstat(memory_descriptor_.get(), &file_status) == 0 &&
-      static_cast<size_t>(file_status.st_blocks) * S_BLKSIZE >
-          pool_.get_allocated_bytes() + max_free_bytes) {
-    pool_.release_shared_memory();
-  }
 }
 
 }  // namespace epochstore::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "agent/worker_thread.h"
+#include "client/agent/agent_limits.h"
+#include "client/session/coordinator_transport.h"
+#include "runtime/event_loop.h"
+
+namespace epochstore::agent {
+
+struct AcceptorOptions {
+  WorkerOptions worker;
+  Credentials credentials;
+  client::AgentLimits limits;
+  uint32_t max_thread_count = 1;
+};
+
+Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const Credentials& credentials,
+                                                            uint64_t max_socket_count);
+
+// The agent's main thread. It gives each process that connects to the worker with the fewest, and
+// stops `runtime` once no process is left.
+class Acceptor final : private EventHandler {
+ public:
+  Acceptor(SystemRuntime& runtime, ScopedDescriptor listener, AcceptorOptions options);
+  Acceptor(const Acceptor&) = delete;
+  Acceptor& operator=(const Acceptor&) = delete;
+  ~Acceptor() override;
+
+ private:
+  void start_accepting(size_t server_count);
+  void handle_events(uint32_t epoll_events) override;
+  Result<WorkerThread*> choose_worker();
+  uint32_t count_processes() const;
+  void start_idle_timer();
+
+  SystemRuntime& runtime_;
+  ScopedDescriptor listener_;
+  const AcceptorOptions options_;
+  uint32_t thread_count_ = 0;  // 0 until the agent accepts processes.
+  BudgetTableHolder budget_table_;
+  std::unique_ptr<client::DirectSession> session_;
+  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::unique_ptr<Timer> accept_timer_;
+  std::unique_ptr<Timer> idle_timer_;
+};
+
+}  // namespace epochstore::agent

@@ -1,0 +1,31 @@
+#include "agent/worker_thread.h"
+
+#include "client/agent/socket_channel.h"
+
+namespace epochstore::agent {
+
+WorkerThread::WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerOptions& options,
+                           size_t response_pool_bytes, BudgetTableHolder& budget_table)
+    : response_pool_bytes_(response_pool_bytes),
+      budget_table_(budget_table),
+      runtime_(std::move(runtime)),
+      worker_(*runtime_, options, [this] { --process_count_; }),
+      thread_([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); }) {}
+
+void WorkerThread::add_process(ScopedDescriptor socket, pid_t pid) {
+  ++process_count_;
+  runtime_->post(
+      [this, socket = std::move(socket), pid]() mutable { open_channel(std::move(socket), pid); });
+}
+
+void WorkerThread::open_channel(ScopedDescriptor socket, pid_t pid) {
+  auto channel = client::SocketChannel::accept_process(*runtime_, std::move(socket), pid,
+                                                       response_pool_bytes_);
+  channel->set_attachment_handler([this, &accepted = *channel](ScopedDescriptor table) {
+    accepted.set_attachment(budget_table_.exchange_descriptor(std::move(table)));
+    return Status();
+  });
+  worker_.add_process(std::move(channel));
+}
+
+}  // namespace epochstore::agent

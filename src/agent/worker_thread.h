@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "agent/worker.h"
+#include "common/file.h"
+#include "runtime/system_runtime.h"
+#include "runtime/thread.h"
+
+namespace epochstore::agent {
+
+// The budget table that the agent hands to all its processes: that of the first one. Thread-safe.
+class BudgetTableHolder {
+ public:
+  int exchange_descriptor(ScopedDescriptor offered) {
+    const std::scoped_lock lock(mutex_);
+    if (!descriptor_.is_open()) descriptor_ = std::move(offered);
+    return descriptor_.get();
+  }
+
+ private:
+  std::mutex mutex_;
+  ScopedDescriptor descriptor_;
+};
+
+// Runs a Worker on a thread of its own, and turns accepted sockets into its channels.
+class WorkerThread {
+ public:
+  WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerOptions& options,
+               size_t response_pool_bytes, BudgetTableHolder& budget_table);
+  ~WorkerThread() { runtime_->stop(); }
+
+  // These two are thread-safe.
+  void add_process(ScopedDescriptor socket, pid_t pid);
+  uint32_t get_process_count() const { return process_count_; }
+
+ private:
+  void open_channel(ScopedDescriptor socket, pid_t pid);
+
+  const size_t response_pool_bytes_;
+  BudgetTableHolder& budget_table_;
+  std::atomic<uint32_t> process_count_ = 0;
+  std::unique_ptr<SystemRuntime> runtime_;
+  Worker worker_;
+  Thread thread_;
+};
+
+}  // namespace epochstore::agent

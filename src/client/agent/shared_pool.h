@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "common/file.h"
+#include "runtime/runtime.h"
+
+namespace epochstore::client {
+
+// A buffer pool in memory that another process can map. Only its owner writes it. Used on the loop,
+// except that allocations are thread-safe.
+class SharedPool {
+ public:
+  // `byte_count` is address space; pages are allocated on demand.
+  static Result<std::shared_ptr<SharedPool>> create(Runtime& runtime, size_t byte_count);
+  SharedPool(Runtime& runtime, ScopedDescriptor descriptor, const Buffer& memory)
+      : runtime_(runtime), descriptor_(std::move(descriptor)), memory_(memory), pool_(memory) {}
+
+  // An exhausted pool returns heap memory.
+  Buffer allocate(size_t size) { return pool_.allocate(size); }
+  // Returns nothing for a buffer outside the pool.
+  std::optional<uint64_t> find_offset(const Buffer& buffer) const;
+  size_t get_capacity_bytes() const { return memory_.size(); }
+
+  int get_descriptor() const { return descriptor_.get(); }
+  // For a pool that no further process will map. Only limit_free_memory() needs the descriptor.
+  void close_descriptor() { descriptor_ = ScopedDescriptor(); }
+
+  // The free pages return to the kernel some time after the last call.
+  void record_use();
+  // Returns the free pages to the kernel if they exceed `max_free_bytes`.
+  void limit_free_memory(size_t max_free_bytes);
+
+ private:
+  void start_idle_timer();
+
+  Runtime& runtime_;
+  ScopedDescriptor descriptor_;
+  const Buffer memory_;
+  BufferPool pool_;
+  bool was_used_ = false;  // Since the timer started.
+  std::unique_ptr<Timer> idle_timer_;
+};
+
+}  // namespace epochstore::client

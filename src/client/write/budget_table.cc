@@ -1,0 +1,181 @@
+#include "client/write/budget_table.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <thread>
+
+#include "client/agent/shared_memory.h"
+#include "common/error.h"
+
+namespace epochstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kSlotCount = 16'384;
+constexpr std::chrono::nanoseconds kReclaimInterval = 100ms;
+constexpr std::chrono::milliseconds kMaxJoinDelay = 1024ms;
+
+// A `byte_count` of 0 covers the whole file. The lock belongs to the open file description.
+bool set_lock(int descriptor, int16_t type, uint32_t offset, uint32_t byte_count) {
+  const flock lock{.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = byte_count};
+  return ::fcntl(descriptor, F_OFD_SETLK, &lock) == 0;
+}
+
+// Returns zeros after a failure.
+struct stat get_file_status(int descriptor) {
+  struct stat file_status{};
+  ::fstat(descriptor, &file_status);
+  return file_status;
+}
+
+// Returns another open file description, which shares no locks with that of `descriptor`.
+Result<ScopedDescriptor> reopen_file(int descriptor) {
+  return open_file(fmt::format("/proc/self/fd/{}", descriptor), O_RDWR);
+}
+
+// The directory is writable by all users.
+Result<ScopedDescriptor> open_own_file(const std::filesystem::path& path, int flags) {
+  Result<ScopedDescriptor> file = open_file(path, O_RDWR | O_NOFOLLOW | flags, S_IRUSR | S_IWUSR);
+  RETURN_IF_ERROR(file);
+  const struct stat file_status = get_file_status(file->get());
+  if (S_ISREG(file_status.st_mode) && file_status.st_uid == ::geteuid()) return file;
+  return make_error(ErrorCode::kPermissionDenied, "{} is not a file of uid {}", path.native(),
+                    ::geteuid());
+}
+
+}  // namespace
+
+// It starts as zeros.
+struct BudgetTable::Counters {
+  void set_slot(uint32_t slot, bool is_used, int64_t byte_count) {
+    total_bytes += byte_count - slot_bytes[slot].exchange(byte_count);
+    if (is_slot_used[slot] == is_used) return;
+    is_slot_used[slot] = is_used;
+    process_count += is_used ? 1 : -1;
+  }
+
+  std::atomic<int64_t> total_bytes;
+  std::atomic<int32_t> process_count;
+  std::atomic<bool> has_warned;
+  std::atomic<int64_t> reclaim_nanoseconds;
+  // Only the holder of a slot's lock changes these.
+  std::array<std::atomic<bool>, kSlotCount> is_slot_used;
+  std::array<std::atomic<int64_t>, kSlotCount> slot_bytes;
+};
+
+Result<std::unique_ptr<BudgetTable>> BudgetTable::join_file(const std::filesystem::path& path) {
+  // Another process may be removing the file, and holds all locks meanwhile.
+  for (auto delay = 1ms;; delay *= 2) {
+    Result<ScopedDescriptor> file = open_own_file(path, O_CREAT);
+    RETURN_IF_ERROR(file);
+    RETURN_IF_ERROR(allocate_file_space(file->get(), sizeof(Counters)));
+    auto table = join_descriptor(*std::move(file));
+    if (table.is_ok() && get_file_status((*table)->get_descriptor()).st_nlink != 0) {
+      (*table)->path_ = path;
+      return table;
+    }
+    if (delay > kMaxJoinDelay) {
+      RETURN_IF_ERROR(table);
+      return make_error(ErrorCode::kUnavailable, "{} was removed repeatedly", path.native());
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+Result<std::unique_ptr<BudgetTable>> BudgetTable::join_descriptor(ScopedDescriptor descriptor) {
+  Result<ScopedDescriptor> file =
+      descriptor.is_open() ? reopen_file(descriptor.get()) : create_shared_memory(sizeof(Counters));
+  RETURN_IF_ERROR(file);
+  std::unique_ptr<BudgetTable> table(new BudgetTable(*std::move(file)));
+  RETURN_IF_ERROR(table->claim_slot());
+  table->reclaim_slots_periodically();
+  return table;
+}
+
+void BudgetTable::remove_unused_file(const std::filesystem::path& path) {
+  const Result<ScopedDescriptor> file = open_own_file(path, 0);
+  if (file.is_ok() && set_lock(file->get(), F_WRLCK, 0, 0) &&
+      get_file_status(file->get()).st_nlink != 0) {
+    ::unlink(path.c_str());
+  }
+}
+
+BudgetTable::~BudgetTable() {
+  if (!mapping_.empty()) get_counters().set_slot(slot_, /*is_used=*/false, 0);
+  mapping_ = {};
+  if (!path_.empty()) remove_unused_file(path_);
+}
+
+BudgetTable::Counters& BudgetTable::get_counters() const {
+  return *reinterpret_cast<Counters*>(mapping_.data());
+}
+
+// The mapping keeps the open file description, and so the lock, after `file` is closed. A forked
+// child inherits neither, so the lock ends with this process.
+Status BudgetTable::claim_slot() {
+  const Result<ScopedDescriptor> file = reopen_file(descriptor_.get());
+  RETURN_IF_ERROR(file);
+  Result<Buffer> mapping = map_shared_memory(file->get(), /*is_writable=*/true);
+  RETURN_IF_ERROR(mapping);
+  if (mapping->size() != sizeof(Counters)) {
+    return make_error(ErrorCode::kCorruption, "the budget table has {} bytes; expected {}",
+                      mapping->size(), sizeof(Counters));
+  }
+  auto& counters = *reinterpret_cast<Counters*>(mapping->data());
+  for (slot_ = 0; slot_ < kSlotCount; ++slot_) {
+    if (counters.is_slot_used[slot_] || !set_lock(file->get(), F_WRLCK, slot_, 1)) continue;
+    counters.set_slot(slot_, /*is_used=*/true, 0);
+    mapping_ = *std::move(mapping);
+    return {};
+  }
+  return make_error(ErrorCode::kLimitExceeded, "all {} slots of the budget table are in use",
+                    kSlotCount);
+}
+
+void BudgetTable::set_used_bytes(size_t byte_count) {
+  get_counters().set_slot(slot_, /*is_used=*/true, static_cast<int64_t>(byte_count));
+}
+
+size_t BudgetTable::get_total_bytes() const {
+  return static_cast<size_t>(std::max<int64_t>(get_counters().total_bytes, 0));
+}
+
+uint32_t BudgetTable::get_process_count() const {
+  return static_cast<uint32_t>(std::max<int32_t>(get_counters().process_count, 1));
+}
+
+void BudgetTable::reclaim_slots_periodically() {
+  const int64_t now = std::chrono::steady_clock::now().time_since_epoch() / 1ns;
+  std::atomic<int64_t>& reclaim_time = get_counters().reclaim_nanoseconds;
+  int64_t previous = reclaim_time;
+  // The clocks of different time namespaces can be behind each other.
+  if (std::abs(now - previous) >= kReclaimInterval.count() &&
+      reclaim_time.compare_exchange_strong(previous, now)) {
+    reclaim_slots();
+  }
+}
+
+void BudgetTable::reclaim_slots() {
+  Counters& counters = get_counters();
+  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+    if (!counters.is_slot_used[slot] || !set_lock(descriptor_.get(), F_WRLCK, slot, 1)) continue;
+    counters.set_slot(slot, /*is_used=*/false, 0);
+    set_lock(descriptor_.get(), F_UNLCK, slot, 1);
+  }
+}
+
+bool BudgetTable::claim_warning() { return !get_counters().has_warned.exchange(true); }
+
+bool BudgetTable::is_same_table(int descriptor) const {
+  const struct stat own = get_file_status(descriptor_.get());
+  const struct stat other = get_file_status(descriptor);
+  return own.st_dev == other.st_dev && own.st_ino == other.st_ino;
+}
+
+}  // namespace epochstore::client

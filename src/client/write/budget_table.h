@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/buffer.h"
+#include "common/file.h"
+
+namespace epochstore::client {
+
+// One process's slot in a table in shared memory, which counts the buffered bytes of a job on a
+// host. The table needs no server: a process holds a lock on its slot's byte of the file, so the
+// others can tell when it has exited, also from another PID namespace.
+class BudgetTable {
+ public:
+  // Joins the table at `path`, which the first process creates and the last one removes.
+  static Result<std::unique_ptr<BudgetTable>> join_file(const std::filesystem::path& path);
+  // Joins the table behind `descriptor`, or a new one without a name if that is closed.
+  static Result<std::unique_ptr<BudgetTable>> join_descriptor(ScopedDescriptor descriptor);
+  // Removes the table at `path` unless a process has a slot in it.
+  static void remove_unused_file(const std::filesystem::path& path);
+
+  BudgetTable(const BudgetTable&) = delete;
+  BudgetTable& operator=(const BudgetTable&) = delete;
+  ~BudgetTable();
+
+  void set_used_bytes(size_t byte_count);
+  size_t get_total_bytes() const;
+  uint32_t get_process_count() const;
+  // Frees the slots of processes that have exited, unless another process has just done so.
+  void reclaim_slots_periodically();
+  // Returns true to only one of the processes that call it.
+  bool claim_warning();
+
+  int get_descriptor() const { return descriptor_.get(); }
+  bool is_same_table(int descriptor) const;
+
+ private:
+  struct Counters;
+
+  explicit BudgetTable(ScopedDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  Counters& get_counters() const;
+  Status claim_slot();
+  void reclaim_slots();
+
+  ScopedDescriptor descriptor_;  // Holds no lock, so a forked child may inherit it.
+  std::filesystem::path path_;   // Empty for a table without a name.
+  Buffer mapping_;               // Holds the slot's lock.
+  uint32_t slot_ = 0;
+};
+
+}  // namespace epochstore::client
