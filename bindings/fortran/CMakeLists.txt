@@ -16,8 +16,8 @@ endif()
 
 add_library(epochstore_fortran STATIC
   descriptor.c epochstore.f90 epochstore_checkpointers.f90 epochstore_clients.f90
-  epochstore_constants.f90 epochstore_interface.f90 epochstore_readers.f90 epochstore_support.f90
-  epochstore_writers.f90)
+  epochstore_constants.f90 epochstore_interface.f90 epochstore_readers.f90 epochstore_retention.f90
+  epochstore_support.f90 epochstore_writers.f90)
 set_target_properties(epochstore_fortran PROPERTIES
   EXPORT_NAME fortran Fortran_MODULE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/modules)
 target_include_directories(epochstore_fortran PUBLIC

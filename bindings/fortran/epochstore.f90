@@ -5,6 +5,8 @@ module epochstore
   use epochstore_clients
   use epochstore_constants
   use epochstore_readers
+  use epochstore_retention, only: epochstore_age_rule, epochstore_named_snapshot, &
+    epochstore_retained_epoch
   use epochstore_support, only: epochstore_get_error_message
   use epochstore_writers
   implicit none

@@ -1,6 +1,7 @@
 !> Connections and containers. The module epochstore re-exports the public names.
 module epochstore_clients
   use epochstore_readers
+  use epochstore_retention
   use epochstore_support
   use epochstore_writers
   implicit none
@@ -27,7 +28,8 @@ module epochstore_clients
     procedure :: take_over, release_ownership, rollback
     procedure :: open_epoch, acquire_snapshot, borrow_snapshot
     procedure :: get_committed_epoch, get_next_epoch, wait_for_epoch
-    procedure :: create_named_snapshot, delete_named_snapshot
+    procedure :: create_named_snapshot, delete_named_snapshot, list_named_snapshots
+    procedure :: set_retention, get_retention, list_retained_epochs
     procedure :: close => close_container
   end type
 
@@ -324,6 +326,42 @@ contains
     character(*), intent(in) :: name
     integer, intent(out), optional :: status
     call finish_call(c_delete_named_snapshot(self%handle, to_c_string(name)), status)
+  end subroutine
+
+  subroutine list_named_snapshots(self, snapshots, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_named_snapshot), allocatable, intent(out) :: snapshots(:)
+    integer, intent(out), optional :: status
+    call finish_call(collect_named_snapshots(self%handle, snapshots), status)
+  end subroutine
+
+  !> Yields the committed epochs that acquire_snapshot accepts now, ascending.
+  subroutine list_retained_epochs(self, epochs, status)
+    class(epochstore_container), intent(in) :: self
+    type(epochstore_retained_epoch), allocatable, intent(out) :: epochs(:)
+    integer, intent(out), optional :: status
+    call finish_call(collect_retained_epochs(self%handle, epochs), status)
+  end subroutine
+
+  !> Replaces the policy, and releases at once what it does not retain. Needs the cluster key.
+  subroutine set_retention(self, retain_count, retain_by_age, status)
+    class(epochstore_container), intent(in) :: self
+    integer, intent(in) :: retain_count
+    type(epochstore_age_rule), intent(in), optional :: retain_by_age(:)
+    integer, intent(out), optional :: status
+    if (present(retain_by_age)) then
+      call finish_call(set_policy(self%handle, retain_count, retain_by_age), status)
+    else
+      call finish_call(set_policy(self%handle, retain_count, [epochstore_age_rule ::]), status)
+    end if
+  end subroutine
+
+  subroutine get_retention(self, retain_count, retain_by_age, status)
+    class(epochstore_container), intent(in) :: self
+    integer, intent(out) :: retain_count
+    type(epochstore_age_rule), allocatable, intent(out) :: retain_by_age(:)
+    integer, intent(out), optional :: status
+    call finish_call(get_policy(self%handle, retain_count, retain_by_age), status)
   end subroutine
 
   subroutine close_container(self)

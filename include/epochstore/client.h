@@ -12,6 +12,7 @@
 #include "epochstore/future.h"
 #include "epochstore/limits.h"
 #include "epochstore/reader.h"
+#include "epochstore/retention.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
 #include "epochstore/writer.h"
@@ -76,6 +77,14 @@ class Container {
   Result<EpochNumber> create_named_snapshot(std::string_view name,
                                             std::optional<EpochNumber> epoch = {}) const;
   Status delete_named_snapshot(std::string_view name) const;
+  // In ascending byte order of their names.
+  Result<std::vector<NamedSnapshot>> list_named_snapshots() const;
+  // Returns the committed epochs that acquire_snapshot() accepts now, ascending.
+  Result<std::vector<RetainedEpoch>> list_retained_epochs() const;
+  Result<RetentionPolicy> get_retention() const;
+  // Releases at once the epochs that `policy` does not retain. Needs the cluster key, and fails
+  // with kNoSpace if the policy would leave no room for the next checkpoint.
+  Status set_retention(const RetentionPolicy& policy) const;
 
   // Linearizable. Returns 0 before the first commit.
   Result<EpochNumber> get_committed_epoch() const;

@@ -60,7 +60,7 @@ enum {
   EPOCHSTORE_BYTES = 15
 };
 
-enum { EPOCHSTORE_RUN_ID_BYTES = 33 };
+enum { EPOCHSTORE_RUN_ID_BYTES = 33, EPOCHSTORE_MAX_AGE_RULE_COUNT = 8 };
 
 // The caller closes these five, in any order.
 typedef struct epochstore_client epochstore_client;
@@ -86,6 +86,12 @@ typedef struct epochstore_container_options {
   uint64_t stall_timeout_ms;
   uint64_t epoch_timeout_ms;
 } epochstore_container_options;
+
+// Retains the first epoch that commits in each interval, for the duration.
+typedef struct epochstore_age_rule {
+  uint64_t interval_ms;
+  uint64_t duration_ms;
+} epochstore_age_rule;
 
 // `run_id` and `writer_count` have no default.
 typedef struct epochstore_epoch_options {
@@ -171,6 +177,10 @@ typedef struct epochstore_buffer {
 
 // Receives one name or key, followed by a NUL byte. Returning false ends the listing.
 typedef bool (*epochstore_name_callback)(void* context, const char* name, size_t name_bytes);
+// The same for a named snapshot, and for a retained epoch, whose time is 0 if it is unknown.
+typedef bool (*epochstore_snapshot_callback)(void* context, const char* name, size_t name_bytes,
+                                             uint64_t epoch);
+typedef bool (*epochstore_epoch_callback)(void* context, uint64_t epoch, int64_t commit_unix_ms);
 
 // Returns the message of the calling thread's last failed call. It is valid until the next one.
 const char* epochstore_get_error_message(void);
@@ -216,6 +226,22 @@ epochstore_status epochstore_create_named_snapshot(const epochstore_container* c
                                                    const char* name, uint64_t epoch);
 epochstore_status epochstore_delete_named_snapshot(const epochstore_container* container,
                                                    const char* name);
+// In ascending order of names, and of epochs.
+epochstore_status epochstore_list_named_snapshots(const epochstore_container* container,
+                                                  epochstore_snapshot_callback callback,
+                                                  void* context);
+epochstore_status epochstore_list_retained_epochs(const epochstore_container* container,
+                                                  epochstore_epoch_callback callback,
+                                                  void* context);
+// Retains the newest `retain_count` epochs and those of `rules`, and releases the others at once,
+// unless they are pinned or named. Needs the cluster key.
+epochstore_status epochstore_set_retention(const epochstore_container* container,
+                                           uint32_t retain_count, const epochstore_age_rule* rules,
+                                           size_t rule_count);
+// `rules` has room for EPOCHSTORE_MAX_AGE_RULE_COUNT elements.
+epochstore_status epochstore_get_retention(const epochstore_container* container,
+                                           uint32_t* retain_count, epochstore_age_rule* rules,
+                                           size_t* rule_count);
 
 // A checkpointer takes the container over, restarts a job and numbers its epochs. All ranks call
 // the collective functions in the same order, and get the same result. EPOCHSTORE_FENCED means that

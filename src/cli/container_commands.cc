@@ -1,5 +1,7 @@
+#include "cli/age_rule_text.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "coordinator/state/age_rules.h"
 
 namespace epochstore::cli {
 namespace {
@@ -8,14 +10,20 @@ namespace {
 struct ContainerArguments {
   std::string name;
   uint32_t retain_count = 0;
+  std::optional<std::string> retain_by_age;
   uint64_t writer_timeout_ms = 0;
   uint64_t stall_timeout_ms = 0;
   uint64_t epoch_timeout_ms = 0;
   bool force = false;
 };
 
-wire::ContainerSettings encode_settings(const ContainerArguments& arguments) {
+Result<wire::ContainerSettings> encode_settings(const ContainerArguments& arguments) {
   wire::ContainerSettings settings;
+  if (arguments.retain_by_age) {
+    Result<wire::AgeRules> rules = parse_age_rules(*arguments.retain_by_age);
+    RETURN_IF_ERROR(rules);
+    *settings.mutable_retain_by_age() = *std::move(rules);
+  }
   settings.set_retain_count(arguments.retain_count);
   settings.set_writer_timeout_ms(arguments.writer_timeout_ms);
   settings.set_stall_timeout_ms(arguments.stall_timeout_ms);
@@ -38,16 +46,20 @@ Json describe_container(const wire::ContainerInfo& container) {
       {"owner_generation", container.owner_generation()},
       {"retained_epochs", container.retained_epochs()},
       {"retain_count", container.settings().retain_count()},
+      {"retain_by_age", format_age_rules(container.settings().retain_by_age())},
+      {"max_retained_count", coordinator::count_max_retained_epochs(container.settings())},
       {"writer_timeout_ms", container.settings().writer_timeout_ms()},
       {"stall_timeout_ms", container.settings().stall_timeout_ms()},
       {"epoch_timeout_ms", container.settings().epoch_timeout_ms()}};
 }
 
 Status run_create(Session& session, const ContainerArguments& arguments) {
+  const auto settings = encode_settings(arguments);
+  RETURN_IF_ERROR(settings);
   wire::Message request;
   auto& body = *request.mutable_create_container();
   body.set_name(arguments.name);
-  *body.mutable_settings() = encode_settings(arguments);
+  *body.mutable_settings() = *settings;
   body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
@@ -81,8 +93,9 @@ Status run_show(Session& session, const ContainerArguments& arguments) {
 }
 
 Status run_set(Session& session, const ContainerArguments& arguments) {
-  const wire::ContainerSettings settings = encode_settings(arguments);
-  if (settings.ByteSizeLong() == 0) {
+  const auto settings = encode_settings(arguments);
+  RETURN_IF_ERROR(settings);
+  if (settings->ByteSizeLong() == 0) {
     return {ErrorCode::kInvalidArgument, "no setting was given (see --help)"};
   }
   const auto container = session.get_container(arguments.name);
@@ -90,7 +103,7 @@ Status run_set(Session& session, const ContainerArguments& arguments) {
   wire::Message request;
   auto& body = *request.mutable_update_container();
   body.set_container(container->id());
-  *body.mutable_settings() = settings;
+  *body.mutable_settings() = *settings;
   body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
@@ -120,6 +133,9 @@ void add_name_and_settings(const CommandTable::Command<ContainerArguments>& comm
   const auto& [parser, arguments] = command;
   add_number(parser, "--retain-count", arguments.retain_count,
              "Newest committed epochs that stay readable", 1, UINT32_MAX);
+  parser.add_option(
+      "--retain-by-age", arguments.retain_by_age,
+      "Also keep one epoch per INTERVAL for DURATION, such as 1h:1d,1d:30d; or `none`");
   add_number(parser, "--writer-timeout-ms", arguments.writer_timeout_ms,
              "Abort an epoch when an unfinished rank is silent for this long", 1, kMaxTimeoutValue);
   add_number(parser, "--stall-timeout-ms", arguments.stall_timeout_ms,

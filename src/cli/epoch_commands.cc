@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "epochstore/limits.h"
+#include "protocol/container_record.h"
 
 namespace epochstore::cli {
 namespace {
@@ -9,6 +10,7 @@ struct EpochArguments {
   std::string container;
   std::optional<uint64_t> epoch;
   std::string reason = "aborted by an operator";
+  bool should_list_retained = false;
 };
 
 Json describe_time(uint64_t unix_milliseconds) {
@@ -38,7 +40,27 @@ Json describe_epoch(const wire::EpochInfo& epoch) {
           {"blocking_ranks", ranks}};
 }
 
+Status list_retained_epochs(Session& session, const std::string& container_name) {
+  wire::Message request;
+  request.mutable_get_container()->set_name(container_name);
+  request.mutable_get_container()->set_include_commit_times(true);
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& container = response->container_info();
+  ListPrinter printer({"epoch", "commit_age_seconds"}, session.use_json());
+  for (int index = 0; index < container.retained_epochs_size(); ++index) {
+    if (container.retained_epochs(index) == 0) continue;
+    const uint64_t unix_ms = get_commit_unix_ms(container, index);
+    printer.add_record({{"epoch", container.retained_epochs(index)},
+                        {"commit_age_seconds", describe_time(unix_ms)},
+                        {"commit_unix_ms", unix_ms != 0 ? Json(unix_ms) : Json()}});
+  }
+  printer.finish_list();
+  return {};
+}
+
 Status run_list(Session& session, const EpochArguments& arguments) {
+  if (arguments.should_list_retained) return list_retained_epochs(session, arguments.container);
   const auto container = session.get_container(arguments.container);
   RETURN_IF_ERROR(container);
   const auto epochs = session.list_epochs(container->id());
@@ -107,6 +129,8 @@ void add_epoch_commands(CommandTable& table) {
   for (const auto& command : {list, show, abort}) {
     command.parser.add_option("container", command.options.container, "Container name")->required();
   }
+  list.parser.add_flag("--retained", list.options.should_list_retained,
+                       "List the readable epochs instead, however old");
   add_number(show.parser, "epoch", show.options.epoch,
              "Default: the lowest open epoch, or else the newest", 1, kMaxEpoch);
   add_number(abort.parser, "epoch", abort.options.epoch, "Epoch number", 1, kMaxEpoch)->required();

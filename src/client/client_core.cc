@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/session/container_settings.h"
 #include "client/session/pin_pruning.h"
 #include "client/session/validation.h"
 #include "protocol/container_record.h"
@@ -15,19 +16,6 @@ namespace {
 
 using Writers = std::vector<std::unique_ptr<RankWriter>>;
 using SnapshotPointer = std::shared_ptr<SnapshotReader>;
-
-uint64_t encode_timeout(std::optional<std::chrono::milliseconds> timeout) {
-  return timeout ? static_cast<uint64_t>(timeout->count()) : 0;
-}
-
-Status validate_container_options(const ContainerOptions& options) {
-  if (options.retain_count == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "retain_count is 0; it must be at least 1");
-  }
-  RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
-  RETURN_IF_ERROR(validate_timeout("stall_timeout", options.stall_timeout));
-  return validate_timeout("epoch_timeout", options.epoch_timeout);
-}
 
 Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
   if (epoch > kMaxEpoch) {
@@ -354,14 +342,11 @@ Task<Result<Metrics::Values>> ClientCore::get_metrics() {
 Task<Result<ContainerClient>> ClientCore::create_container(std::string name,
                                                            ContainerOptions options) {
   CO_RETURN_IF_ERROR(validate_name("container name", name));
-  CO_RETURN_IF_ERROR(validate_container_options(options));
+  auto settings = encode_settings(options);
+  CO_RETURN_IF_ERROR(settings);
   wire::Message request;
   request.mutable_create_container()->set_name(std::move(name));
-  wire::ContainerSettings& settings = *request.mutable_create_container()->mutable_settings();
-  settings.set_retain_count(options.retain_count.value_or(0));
-  settings.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
-  settings.set_stall_timeout_ms(encode_timeout(options.stall_timeout));
-  settings.set_epoch_timeout_ms(encode_timeout(options.epoch_timeout));
+  *request.mutable_create_container()->mutable_settings() = *std::move(settings);
   co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
 }
 

@@ -11,6 +11,7 @@
 #include "client/session/core_options.h"
 #include "client/session/dispatcher.h"
 #include "client/snapshot_reader.h"
+#include "epochstore/retention.h"
 #include "protocol/settings.h"
 
 // The client library without threads or system calls. Methods mean what their namesakes in
@@ -59,6 +60,10 @@ class ContainerClient {
   Task<Result<EpochNumber>> create_named_snapshot(std::string name,
                                                   std::optional<EpochNumber> epoch) const;
   Task<Status> delete_named_snapshot(std::string name) const;
+  Task<Result<std::vector<NamedSnapshot>>> list_named_snapshots() const;
+  Task<Result<std::vector<RetainedEpoch>>> list_retained_epochs() const;
+  Task<Result<RetentionPolicy>> get_retention() const;
+  Task<Status> set_retention(RetentionPolicy policy) const;
 
   Task<Result<EpochNumber>> get_committed_epoch() const;
   Task<Result<EpochNumber>> get_next_epoch() const;

@@ -29,6 +29,10 @@ bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& 
   });
 }
 
+uint64_t get_commit_unix_ms(const wire::ContainerInfo& info, int index) {
+  return index < info.retained_commit_unix_ms_size() ? info.retained_commit_unix_ms(index) : 0;
+}
+
 uint64_t get_rebuild_id(const wire::ContainerInfo& info) {
   return info.rebuilds().empty() ? 0 : info.rebuilds().rbegin()->id();
 }

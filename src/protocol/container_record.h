@@ -9,6 +9,8 @@ namespace epochstore {
 
 bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& ranges,
                     EpochNumber epoch);
+// Returns when the retained epoch at `index` committed, or 0 if `info` does not say.
+uint64_t get_commit_unix_ms(const wire::ContainerInfo& info, int index);
 // Returns the id of the container's last wire::LogRebuild, or 0.
 uint64_t get_rebuild_id(const wire::ContainerInfo& info);
 

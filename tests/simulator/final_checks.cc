@@ -38,21 +38,24 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
 Task<Status> check_retained_epochs(TestEnvironment& environment, const ContainerHandle& container) {
   const auto client = co_await environment.writers.front()->open_container(container);
   CO_RETURN_IF_ERROR(client);
-  wire::Message request;
-  request.mutable_get_container()->set_container(container.id.value);
-  const Response response = co_await environment.administrator.call_leader(std::move(request));
-  CO_RETURN_IF_ERROR(response);
-  const auto& retained_epochs = response->message.container_info().retained_epochs();
+  const auto retained_epochs = co_await client->list_retained_epochs();
+  CO_RETURN_IF_ERROR(retained_epochs);
+  const ContainerOptions& policy = environment.scenario.workload.container;
 
   const auto& states = environment.history.get_committed_states(container.id);
   uint32_t newer_count = 0;
   for (auto state = states.rbegin(); state->first != 0; ++state, ++newer_count) {
     const EpochId id{container.id, state->first};
-    const bool is_recent = newer_count < environment.scenario.workload.container.retain_count;
-    if (!is_recent && std::ranges::count(retained_epochs, id.epoch) == 0) continue;
+    const bool is_recent = newer_count < policy.retain_count;
+    // The longest age rule covers the whole run.
+    const bool is_aged = policy.retain_by_age && std::next(state)->first == 0;
+    if (is_aged && !is_recent) environment.count_event("epochs_retained_by_age");
+    const bool is_required = is_recent || is_aged;
+    if (!is_required && std::ranges::count(*retained_epochs, id.epoch, &RetainedEpoch::epoch) == 0)
+      continue;
     const auto snapshot = co_await client->acquire_snapshot({.epoch = id.epoch});
     // A reader may have released its pin meanwhile.
-    if (!is_recent && snapshot.status().code() == ErrorCode::kSnapshotReleased) continue;
+    if (!is_required && snapshot.status().code() == ErrorCode::kSnapshotReleased) continue;
     CO_RETURN_IF_ERROR(snapshot);
     CO_RETURN_IF_ERROR(
         co_await SnapshotChecker(environment, id.container, **snapshot).read_all_objects());

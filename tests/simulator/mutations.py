@@ -31,6 +31,13 @@ MUTATIONS: dict[str, list[Edit]] = {
             "",
         )
     ],
+    "age_by_wall_clock": [
+        Edit(
+            "src/coordinator/state/container.cc",
+            "time.set_uptime_ms(context.uptime_ms);",
+            "time.set_uptime_ms(context.unix_ms);",
+        )
+    ],
     "base_of_unread_items": [
         Edit(
             "src/coordinator/state/write_history.cc",

@@ -91,6 +91,9 @@ WorkloadOptions generate_workload(Random& random) {
   }
   workload.has_temporary_container = random.generate_bool(0.2);
   workload.container.retain_count = random.pick_value({1, 2, 2, 5});
+  // The first rule outlasts the run, but not a jump of the wall clock. The second one releases
+  // epochs.
+  if (random.generate_bool(0.3)) workload.container.retain_by_age = {{{1h, 3h}, {700ms, 2s}}};
   workload.container.writer_timeout = 3s;
   workload.container.stall_timeout = 4s;
   return workload;
@@ -153,12 +156,14 @@ std::string describe_scenario(const Scenario& scenario) {
   const Settings& settings = scenario.cluster.settings;
   std::string text = fmt::format(
       "coordinator_count={} server_count={} group_count={} container_count={} retain_count={} "
+      "has_age_rules={} "
       "suspect_timeout={}ms lag_timeout={}ms rebuild_delay={}ms log_snapshot_entry_count={} "
       "server_memory_bytes={} segment_bytes={} write_buffer_bytes={} stall_probability={} "
       "reset_probability={} duplication_probability={} corruption_probability={} faults:",
       scenario.cluster.coordinator_addresses.size(), scenario.cluster.initial_servers.size(),
       scenario.cluster.group_count, scenario.workload.container_count,
-      scenario.workload.container.retain_count.value_or(0), settings.suspect_timeout.count(),
+      scenario.workload.container.retain_count.value_or(0),
+      scenario.workload.container.retain_by_age.has_value(), settings.suspect_timeout.count(),
       settings.lag_timeout.count(), settings.rebuild_delay.count(),
       settings.log_snapshot_entry_count, settings.server_memory_bytes, settings.segment_bytes,
       scenario.workload.write_buffer_bytes, scenario.network.stall_probability,

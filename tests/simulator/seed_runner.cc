@@ -288,13 +288,17 @@ class SeedRun {
     for (size_t index = 0; index < jobs_.size(); ++index) {
       const auto& states =
           environment_.history.get_committed_states(environment_.containers[index].id);
+      const auto container =
+          co_await environment_.writers.front()->open_container(environment_.containers[index]);
+      CO_RETURN_IF_ERROR(container);
+      const uint32_t retain_count = environment_.scenario.workload.container.retain_count.value();
+      CO_RETURN_IF_ERROR(co_await container->set_retention({retain_count}));
       OperationList deletions;
       for (const auto& [name, spec] : extract_schema(states.rbegin()->second)) {
         deletions.push_back({.kind = Operation::Kind::kDeleteObject, .object = name});
       }
       co_await jobs_[index].write_epoch(std::move(deletions));
-      for (uint32_t count = 1; count < environment_.scenario.workload.container.retain_count;
-           ++count) {
+      for (uint32_t count = 1; count < retain_count; ++count) {
         co_await jobs_[index].write_epoch({});
       }
     }

@@ -26,9 +26,11 @@ from .errors import (
     VersionMismatchError,
 )
 from .reader import ArrayReader, KeyValueReader, ObjectInfo, Snapshot
+from .retention import AgeRule, RetainedEpoch, RetentionPolicy
 from .writer import ArrayWriter, AttributeWriter, CommitResult, Epoch, KeyValueWriter
 
 __all__ = [
+    "AgeRule",
     "AlreadyExistsError",
     "ArrayReader",
     "ArrayWriter",
@@ -56,6 +58,8 @@ __all__ = [
     "NotFoundError",
     "ObjectInfo",
     "PermissionDeniedError",
+    "RetainedEpoch",
+    "RetentionPolicy",
     "Snapshot",
     "SnapshotReleasedError",
     "Takeover",

@@ -4,7 +4,8 @@ import contextlib
 import functools
 import os
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
 from typing import Any, NamedTuple
 
 from . import _core
@@ -13,6 +14,7 @@ from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
 from .reader import Snapshot
+from .retention import AgeRule, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
 
 
@@ -162,6 +164,32 @@ class Container:
     def delete_named_snapshot(self, name: str) -> None:
         self._handle.delete_named_snapshot(name)
 
+    def list_named_snapshots(self) -> dict[str, int]:
+        """Returns the epoch of each name."""
+        return self._handle.list_named_snapshots()
+
+    def list_retained_epochs(self) -> list[RetainedEpoch]:
+        """Returns the committed epochs that acquire_snapshot() accepts now, ascending."""
+        return [
+            RetainedEpoch(epoch, None if seconds is None else datetime.fromtimestamp(seconds, UTC))
+            for epoch, seconds in self._handle.list_retained_epochs()
+        ]
+
+    def get_retention(self) -> RetentionPolicy:
+        retain_count, rules = self._handle.get_retention()
+        return RetentionPolicy(retain_count, [AgeRule(*rule) for rule in rules])
+
+    def set_retention(
+        self, retain_count: int, retain_by_age: Iterable[tuple[float, float]] = ()
+    ) -> None:
+        """Retains the newest `retain_count` epochs, and one per interval of each AgeRule.
+
+        Releases the others at once, unless they are pinned or named. Needs the cluster key.
+        """
+        self._handle.set_retention(
+            check_unsigned("retain_count", retain_count, 32), list(retain_by_age)
+        )
+
     def get_committed_epoch(self) -> int:
         """Returns the highest committed epoch, or 0 before the first commit."""
         return self._handle.get_committed_epoch()
@@ -195,6 +223,7 @@ class Client:
         name: str,
         *,
         retain_count: int | None = None,
+        retain_by_age: Iterable[tuple[float, float]] = (),
         writer_timeout: float | None = None,
         stall_timeout: float | None = None,
         epoch_timeout: float | None = None,
@@ -206,6 +235,7 @@ class Client:
             writer_timeout,
             stall_timeout,
             epoch_timeout,
+            list(retain_by_age),
         )
         return Container(self, name, handle)
 

@@ -398,9 +398,59 @@ void bind_checkpointer(nb::module_& module) {
            [](Checkpointer& self) { call_blocking([&] { return self.finish_run(); }); });
 }
 
+using AgeRuleSeconds = std::vector<std::tuple<double, double>>;
+
+std::vector<AgeRule> to_age_rules(const AgeRuleSeconds& rules) {
+  std::vector<AgeRule> converted;
+  for (const auto& [interval, duration] : rules) {
+    converted.push_back({to_milliseconds("an age rule's interval", interval).value(),
+                         to_milliseconds("an age rule's duration", duration).value()});
+  }
+  return converted;
+}
+
+double to_seconds(std::chrono::duration<double> duration) { return duration.count(); }
+
+void bind_retention(nb::class_<Container>& container) {
+  container
+      .def("set_retention",
+           [](const Container& self, uint32_t retain_count, const AgeRuleSeconds& rules) {
+             const RetentionPolicy policy{retain_count, to_age_rules(rules)};
+             call_blocking([&] { return self.set_retention(policy); });
+           })
+      .def("get_retention",
+           [](const Container& self) {
+             const RetentionPolicy policy = call_blocking([&] { return self.get_retention(); });
+             AgeRuleSeconds rules;
+             for (const auto& [interval, duration] : policy.retain_by_age) {
+               rules.emplace_back(to_seconds(interval), to_seconds(duration));
+             }
+             return std::tuple(policy.retain_count, rules);
+           })
+      .def("list_retained_epochs",
+           [](const Container& self) {
+             std::vector<std::tuple<EpochNumber, Seconds>> epochs;
+             for (const auto& [epoch, time] :
+                  call_blocking([&] { return self.list_retained_epochs(); })) {
+               epochs.emplace_back(
+                   epoch, time ? Seconds(to_seconds(time->time_since_epoch())) : std::nullopt);
+             }
+             return epochs;
+           })
+      .def("list_named_snapshots", [](const Container& self) {
+        std::map<std::string, EpochNumber> epochs;
+        for (const auto& [name, epoch] :
+             call_blocking([&] { return self.list_named_snapshots(); })) {
+          epochs[name] = epoch;
+        }
+        return epochs;
+      });
+}
+
 void bind_container(nb::module_& module) {
-  nb::class_<Container>(module, "Container")
-      .def("get_identity", &Container::get_identity)
+  nb::class_<Container> container(module, "Container");
+  bind_retention(container);
+  container.def("get_identity", &Container::get_identity)
       .def(
           "start_checkpointer",
           [](const Container& self, uint32_t rank, uint32_t size, nb::object reduce_max, bool force,
@@ -506,15 +556,17 @@ void bind_client(nb::module_& module) {
       .def(
           "create_container",
           [](const Client& self, std::string_view name, std::optional<uint32_t> retain_count,
-             Seconds writer_timeout, Seconds stall_timeout, Seconds epoch_timeout) {
-            const ContainerOptions options{retain_count,
-                                           to_milliseconds("writer_timeout", writer_timeout),
-                                           to_milliseconds("stall_timeout", stall_timeout),
-                                           to_milliseconds("epoch_timeout", epoch_timeout)};
+             Seconds writer_timeout, Seconds stall_timeout, Seconds epoch_timeout,
+             const AgeRuleSeconds& retain_by_age) {
+            const ContainerOptions options{
+                retain_count, to_milliseconds("writer_timeout", writer_timeout),
+                to_milliseconds("stall_timeout", stall_timeout),
+                to_milliseconds("epoch_timeout", epoch_timeout), to_age_rules(retain_by_age)};
             return call_blocking([&] { return self.create_container(name, options); });
           },
           nb::arg("name"), nb::arg("retain_count").none(), nb::arg("writer_timeout").none(),
-          nb::arg("stall_timeout").none(), nb::arg("epoch_timeout").none())
+          nb::arg("stall_timeout").none(), nb::arg("epoch_timeout").none(),
+          nb::arg("retain_by_age"))
       .def("open_container",
            [](const Client& self, std::string_view name) {
              return call_blocking([&] { return self.open_container(name); });

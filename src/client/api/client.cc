@@ -76,6 +76,22 @@ Status Container::delete_named_snapshot(std::string_view name) const {
   return state_->client->run(state_->container.delete_named_snapshot(std::string(name)));
 }
 
+Result<std::vector<NamedSnapshot>> Container::list_named_snapshots() const {
+  return state_->client->run(state_->container.list_named_snapshots());
+}
+
+Result<std::vector<RetainedEpoch>> Container::list_retained_epochs() const {
+  return state_->client->run(state_->container.list_retained_epochs());
+}
+
+Result<RetentionPolicy> Container::get_retention() const {
+  return state_->client->run(state_->container.get_retention());
+}
+
+Status Container::set_retention(const RetentionPolicy& policy) const {
+  return state_->client->run(state_->container.set_retention(policy));
+}
+
 Result<EpochNumber> Container::get_committed_epoch() const {
   return state_->client->run(state_->container.get_committed_epoch());
 }

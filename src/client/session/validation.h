@@ -27,4 +27,9 @@ inline Status validate_timeout(std::string_view parameter,
                     parameter, timeout->count(), kMaxTimeout.count());
 }
 
+// In requests, 0 stands for no timeout.
+inline uint64_t encode_timeout(std::optional<std::chrono::milliseconds> timeout) {
+  return timeout ? static_cast<uint64_t>(timeout->count()) : 0;
+}
+
 }  // namespace epochstore::client

@@ -5,6 +5,7 @@
 
 #include "common/lookup.h"
 #include "coordinator/leader/server_monitor.h"
+#include "coordinator/state/age_rules.h"
 #include "coordinator/state/request_traits.h"
 
 namespace epochstore::coordinator {
@@ -94,12 +95,11 @@ bool SpaceMonitor::is_active(const Container& container) const {
 void SpaceMonitor::add_to_forecasts(const Container& container) const {
   const Retention& retention = container.get_retention();
   const std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
-  const std::vector newest_epochs(retention.get_newest_epochs().begin(),
-                                  retention.get_newest_epochs().end());
+  const std::vector<EpochNumber> policy_epochs = retention.list_policy_epochs();
   const auto held_count = static_cast<double>(std::ranges::count_if(
-      newest_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));
-  const auto unfilled_count =
-      static_cast<double>(container.get_settings().retain_count() - newest_epochs.size());
+      policy_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));
+  const auto unfilled_count = static_cast<double>(
+      count_max_retained_epochs(container.get_settings()) - policy_epochs.size());
   const bool has_next_checkpoint = is_active(container);
   for (uint32_t server = 0; server < spaces_.size(); ++server) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
@@ -113,7 +113,7 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
         kSpaceAmplification * estimate_stored_bytes(*space, retained_epochs);
     forecast.retained_bytes += retained_bytes;
     forecast.unheld_bytes +=
-        next_bytes + kSpaceAmplification * estimate_stored_bytes(*space, newest_epochs);
+        next_bytes + kSpaceAmplification * estimate_stored_bytes(*space, policy_epochs);
     forecast.required_bytes +=
         next_bytes + retained_bytes + kSpaceAmplification * held_count * checkpoint_bytes;
     forecast.unfilled_bytes += kSpaceAmplification * unfilled_count * checkpoint_bytes;
@@ -155,7 +155,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
     const Forecast& forecast = forecasts[server];
     if (forecast.capacity_bytes == 0) continue;
     double free_bytes = usable_fraction * forecast.capacity_bytes - forecast.required_bytes;
-    // A retain_count that can never be reached fills the disk with or without pins.
+    // A retention policy that can never fit fills the disk with or without pins.
     if (is_retention_change || forecast.unfilled_bytes <= forecast.capacity_bytes) {
       free_bytes -= forecast.unfilled_bytes;
     }
@@ -195,8 +195,10 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
   if (request.has_update_container()) {
     // The first pin is never refused, so it needs room too.
     const int64_t reserved_count = retention.get_pins().empty() ? 1 : 0;
-    return find_limit(*container, container->get_settings().retain_count() - reserved_count,
-                      /*is_retention_change=*/true);
+    return find_limit(
+        *container,
+        static_cast<int64_t>(count_max_retained_epochs(container->get_settings())) - reserved_count,
+        /*is_retention_change=*/true);
   }
   if (request.has_acquire_pin()) {
     const wire::AcquirePinRequest& pin = request.acquire_pin();

@@ -17,11 +17,11 @@ class SpaceMonitor {
   struct Forecast {
     double capacity_bytes = 0;  // 0 if the server is down, leaving or has not reported.
     double retained_bytes = 0;  // Of the committed epochs alone.
-    // The retained epochs, the successors of held ones that retain_count would have freed, and the
+    // The retained epochs, the successors of held ones that the policy would have freed, and the
     // next checkpoint.
     double required_bytes = 0;
     double unheld_bytes = 0;    // The same if no epoch were held.
-    double unfilled_bytes = 0;  // What containers add until they have retain_count epochs.
+    double unfilled_bytes = 0;  // What containers add until they reach their policies' limits.
   };
 
   SpaceMonitor(const LeaderContext& context, const ServerMonitor& servers)

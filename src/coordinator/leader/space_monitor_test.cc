@@ -66,6 +66,20 @@ TEST_F(SpaceMonitorTest, RefusesHeldEpochsThatLeaveNoRoomForTheNextCheckpoint) {
   expect_success(make_acquire(100));
 }
 
+TEST_F(SpaceMonitorTest, AgeRulesCountWithAllEpochsThatTheyWillRetain) {
+  start_with_capacity(3, 7);
+  const auto set_duration = [&](int day_count) {
+    return call_leader(
+        parse_text("update_container <container: 1 settings <retain_by_age <rules <interval_ms: "
+                   "86400000 duration_ms: {}>>>>",
+                   day_count * 86'400'000));
+  };
+  EXPECT_THAT(set_duration(2).status().message(),
+              AllOf(HasSubstr("up to 5 epochs"), HasSubstr("the limit is 4")));
+  EXPECT_THAT(set_duration(1), is_ok());
+  EXPECT_EQ(count_granted_pins(), 1);  // Three without the rule.
+}
+
 TEST_F(SpaceMonitorTest, NewLeaderKeepsTheLimitUntilServersReport) {
   start_with_capacity(3, 7);
   EXPECT_EQ(count_granted_pins(), 3);

@@ -63,6 +63,16 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
                     sum.batch_count, expected.batch_count);
 }
 
+std::optional<stored::CommitTime> make_commit_time(EpochNumber epoch, const ApplyContext& context) {
+  // A snapshot of an earlier format has no times, and its entries must lead to the same state.
+  if (context.format_version < 4) return std::nullopt;
+  stored::CommitTime time;
+  time.set_epoch(epoch);
+  time.set_unix_ms(context.unix_ms);
+  time.set_uptime_ms(context.uptime_ms);
+  return time;
+}
+
 }  // namespace
 
 EpochNumber get_last_written(const wire::GroupHistory& history) {
@@ -106,9 +116,12 @@ stored::Container Container::save_state() const {
 
 Status Container::update_settings(const wire::ContainerSettings& settings, ApplyContext& context) {
   RETURN_IF_ERROR(validate_settings(settings));
-  RETURN_IF_ERROR(admit_retain_count(settings.retain_count(), context));
-  info_.mutable_settings()->MergeFrom(settings);  // Copies the fields that are not 0.
-  retention_.trim_newest_epochs(get_settings().retain_count());
+  wire::ContainerSettings updated = get_settings();
+  if (settings.has_retain_by_age()) updated.clear_retain_by_age();
+  updated.MergeFrom(settings);  // Copies the fields that are not 0.
+  RETURN_IF_ERROR(admit_settings(updated, context));
+  *info_.mutable_settings() = std::move(updated);
+  retention_.apply_settings(get_settings());
   context.changes.containers.insert(get_id());
   return {};
 }
@@ -351,7 +364,8 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   }
   info_.set_highest_committed_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);
-  retention_.add_committed_epoch(command.epoch(), get_settings().retain_count());
+  retention_.add_committed_epoch(command.epoch(), make_commit_time(command.epoch(), context),
+                                 get_settings());
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
   record_writes(epoch, info);

@@ -130,7 +130,7 @@ class Container {
   Status check_epoch_is_retained(EpochNumber epoch) const;
   // These two fail with kNoSpace if the request exceeds the leader's space limit.
   Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
-  Status admit_retain_count(uint32_t retain_count, const ApplyContext& context) const;
+  Status admit_settings(const wire::ContainerSettings& settings, const ApplyContext& context) const;
   void note_retention_change(size_t previous_retained_count, ApplyContext& context) const;
 
   wire::ContainerInfo info_;

@@ -3,6 +3,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "coordinator/state/age_rules.h"
 #include "coordinator/state/container.h"
 #include "coordinator/state/validation.h"
 #include "protocol/data/catalog.h"
@@ -201,15 +202,17 @@ Status Container::admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyCo
                     epoch, quote_text(get_name()), limit->server(), retention_.describe_holders());
 }
 
-Status Container::admit_retain_count(uint32_t retain_count, const ApplyContext& context) const {
+Status Container::admit_settings(const wire::ContainerSettings& settings,
+                                 const ApplyContext& context) const {
   if (!context.space_limit) return {};
-  const uint32_t max_count =
-      std::max(context.space_limit->max_epoch_count(), get_settings().retain_count());
-  if (retain_count <= max_count) return {};
+  const uint64_t epoch_count = count_max_retained_epochs(settings);
+  const uint64_t max_count = std::max<uint64_t>(context.space_limit->max_epoch_count(),
+                                                count_max_retained_epochs(get_settings()));
+  if (epoch_count <= max_count) return {};
   return make_error(ErrorCode::kNoSpace,
-                    "retain_count {} would leave server {} no room for the next checkpoint: the "
-                    "limit is {}; {}",
-                    retain_count, context.space_limit->server(), max_count,
+                    "retain_count and retain_by_age would retain up to {} epochs, and leave server "
+                    "{} no room for the next checkpoint: the limit is {}; {}",
+                    epoch_count, context.space_limit->server(), max_count,
                     retention_.describe_holders());
 }
 

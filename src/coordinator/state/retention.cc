@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/lookup.h"
+#include "coordinator/state/age_rules.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -13,7 +14,10 @@ namespace epochstore::coordinator {
 Retention::Retention() : reference_counts_{{0, 1}}, newest_epochs_{0} {}
 
 Retention::Retention(const stored::Retention& saved)
-    : newest_epochs_(saved.newest_epochs().begin(), saved.newest_epochs().end()) {
+    : newest_epochs_(saved.newest_epochs().begin(), saved.newest_epochs().end()),
+      aged_epochs_(saved.aged_epochs().begin(), saved.aged_epochs().end()) {
+  for (const auto& time : saved.commit_times()) commit_times_.emplace(time.epoch(), time);
+  for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
   for (const EpochNumber epoch : newest_epochs_) ++reference_counts_[epoch];
   for (const auto& pin : saved.pins()) add_pin(pin);
   for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
@@ -24,6 +28,8 @@ Retention::Retention(const stored::Retention& saved)
 stored::Retention Retention::save_state() const {
   stored::Retention saved;
   saved.mutable_newest_epochs()->Add(newest_epochs_.begin(), newest_epochs_.end());
+  saved.mutable_aged_epochs()->Add(aged_epochs_.begin(), aged_epochs_.end());
+  for (const auto& [epoch, time] : commit_times_) *saved.add_commit_times() = time;
   for (const auto& [id, pin] : pins_) *saved.add_pins() = pin;
   for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
   for (const uint64_t pin : released_pins_.get_keys()) saved.add_released_pins(pin);
@@ -31,10 +37,33 @@ stored::Retention Retention::save_state() const {
   return saved;
 }
 
-void Retention::add_committed_epoch(EpochNumber epoch, uint32_t retain_count) {
+void Retention::add_committed_epoch(EpochNumber epoch,
+                                    const std::optional<stored::CommitTime>& time,
+                                    const wire::ContainerSettings& settings) {
   newest_epochs_.push_back(epoch);
   ++reference_counts_[epoch];
-  trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : retain_count);
+  if (time) commit_times_.emplace(epoch, *time);
+  update_aged_epochs(settings.retain_by_age(), {epoch});
+  trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : settings.retain_count());
+}
+
+void Retention::apply_settings(const wire::ContainerSettings& settings) {
+  update_aged_epochs(settings.retain_by_age(), newest_epochs_);
+  trim_newest_epochs(settings.retain_count());
+}
+
+void Retention::update_aged_epochs(const wire::AgeRules& rules,
+                                   const std::deque<EpochNumber>& additions) {
+  std::map<EpochNumber, uint64_t> uptimes_ms;
+  const auto add_candidate = [&](EpochNumber epoch) {
+    const stored::CommitTime* time = find_or_null(commit_times_, epoch);
+    if (time) uptimes_ms[epoch] = time->uptime_ms();
+  };
+  std::ranges::for_each(aged_epochs_, add_candidate);
+  std::ranges::for_each(additions, add_candidate);
+  const auto previous_epochs = std::exchange(aged_epochs_, select_aged_epochs(rules, uptimes_ms));
+  for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
+  for (const EpochNumber epoch : previous_epochs) drop_reference(epoch);
 }
 
 void Retention::trim_newest_epochs(uint32_t retain_count) {
@@ -88,6 +117,17 @@ std::vector<EpochNumber> Retention::list_retained_epochs() const {
   return epochs;
 }
 
+std::vector<EpochNumber> Retention::list_policy_epochs() const {
+  std::vector<EpochNumber> epochs;
+  std::ranges::set_union(aged_epochs_, newest_epochs_, std::back_inserter(epochs));
+  return epochs;
+}
+
+uint64_t Retention::get_commit_unix_ms(EpochNumber epoch) const {
+  const stored::CommitTime* time = find_or_null(commit_times_, epoch);
+  return time ? time->unix_ms() : 0;
+}
+
 std::string Retention::describe_holders() const {
   constexpr size_t kListedOldEpochCount = 7;
   if (holder_counts_.empty()) return "no epoch is held";
@@ -126,7 +166,9 @@ void Retention::drop_holder(EpochNumber epoch) {
 }
 
 void Retention::drop_reference(EpochNumber epoch) {
-  if (--reference_counts_.at(epoch) == 0) reference_counts_.erase(epoch);
+  if (--reference_counts_.at(epoch) != 0) return;
+  reference_counts_.erase(epoch);
+  commit_times_.erase(epoch);
 }
 
 }  // namespace epochstore::coordinator

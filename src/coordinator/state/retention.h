@@ -14,8 +14,9 @@
 
 namespace epochstore::coordinator {
 
-// A container's retained set: its newest committed epochs, pins and named snapshots. An epoch
-// enters only by committing, so servers may merge away any view that has left the set.
+// A container's retained set: its newest committed epochs, those that its age rules select, pins
+// and named snapshots. An epoch enters only by committing, so servers may merge away any view that
+// has left the set.
 class Retention {
  public:
   static constexpr size_t kMaxPinCount = size_t{1} << 18;
@@ -25,8 +26,10 @@ class Retention {
   explicit Retention(const stored::Retention& saved);
   stored::Retention save_state() const;
 
-  void add_committed_epoch(EpochNumber epoch, uint32_t retain_count);
-  void trim_newest_epochs(uint32_t retain_count);
+  // An epoch without a `time` is never retained by age.
+  void add_committed_epoch(EpochNumber epoch, const std::optional<stored::CommitTime>& time,
+                           const wire::ContainerSettings& settings);
+  void apply_settings(const wire::ContainerSettings& settings);
 
   // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
@@ -46,7 +49,10 @@ class Retention {
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
   const std::set<std::pair<uint64_t, uint64_t>>& get_expiries() const { return expiries_; }
-  const std::deque<EpochNumber>& get_newest_epochs() const { return newest_epochs_; }
+  // Those that the settings retain, by count or by age. Ascending.
+  std::vector<EpochNumber> list_policy_epochs() const;
+  // Returns 0 if the epoch is not retained, or its time is unknown.
+  uint64_t get_commit_unix_ms(EpochNumber epoch) const;
 
   // A committed epoch is held while it has a pin or a name.
   bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
@@ -63,12 +69,17 @@ class Retention {
   // A duplicate acquire that is delayed past this many releases leaks a pin.
   static constexpr size_t kReleasedPinCount = 8192;
 
+  void trim_newest_epochs(uint32_t retain_count);
+  // Replaces aged_epochs_ with what `rules` select from them and from the retained `additions`.
+  void update_aged_epochs(const wire::AgeRules& rules, const std::deque<EpochNumber>& additions);
   void drop_reference(EpochNumber epoch);
   void add_holder(EpochNumber epoch);
   void drop_holder(EpochNumber epoch);
 
   std::map<EpochNumber, size_t> reference_counts_;
   std::deque<EpochNumber> newest_epochs_;
+  std::set<EpochNumber> aged_epochs_;
+  std::map<EpochNumber, stored::CommitTime> commit_times_;
   std::map<uint64_t, stored::Pin> pins_;
   std::map<std::string, wire::PinInfo> snapshots_;
   BoundedMap<bool, kReleasedPinCount> released_pins_;

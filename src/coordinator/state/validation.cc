@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "common/error.h"
+#include "coordinator/state/age_rules.h"
 #include "epochstore/limits.h"
+#include "epochstore/retention.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -25,10 +27,24 @@ Status validate_identity(const wire::ProcessIdentity& identity) {
   return check_limit("the length of boot_id", identity.boot_id().size(), kMaxNameBytes);
 }
 
+Status validate_age_rules(const wire::AgeRules& rules) {
+  RETURN_IF_ERROR(check_limit("the number of age rules", rules.rules_size(), kMaxAgeRuleCount));
+  for (const wire::AgeRule& rule : rules.rules()) {
+    RETURN_IF_ERROR(check_limit("an age rule's duration_ms", rule.duration_ms(), kMaxDurationMs));
+    if (rule.interval_ms() != 0 && rule.interval_ms() <= rule.duration_ms()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an age rule's interval is {} ms; it must be from 1 ms to its duration {} ms",
+                      rule.interval_ms(), rule.duration_ms());
+  }
+  return check_limit("the number of epochs that the age rules retain", count_max_aged_epochs(rules),
+                     kMaxAgedEpochCount);
+}
+
 }  // namespace
 
 Status validate_settings(const wire::ContainerSettings& settings) {
   RETURN_IF_ERROR(check_limit("retain_count", settings.retain_count(), kMaxRetainCount));
+  RETURN_IF_ERROR(validate_age_rules(settings.retain_by_age()));
   RETURN_IF_ERROR(check_limit("writer_timeout_ms", settings.writer_timeout_ms(), kMaxDurationMs));
   RETURN_IF_ERROR(check_limit("stall_timeout_ms", settings.stall_timeout_ms(), kMaxDurationMs));
   return check_limit("epoch_timeout_ms", settings.epoch_timeout_ms(), kMaxDurationMs);

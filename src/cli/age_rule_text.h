@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "epochstore/status.h"
+#include "protocol/schema/coordinator_service.pb.h"
+
+// The command line's notation for retention by age: "1h:1d,1d:30d", or "none".
+namespace epochstore::cli {
+
+Result<wire::AgeRules> parse_age_rules(std::string_view text);
+// Uses the largest unit that is exact, so parse_age_rules() restores the rules.
+std::string format_age_rules(const wire::AgeRules& rules);
+
+}  // namespace epochstore::cli

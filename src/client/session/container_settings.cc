@@ -1,0 +1,31 @@
+#include "client/session/container_settings.h"
+
+#include "client/session/validation.h"
+
+namespace epochstore::client {
+
+Result<wire::ContainerSettings> encode_settings(const ContainerOptions& options) {
+  if (options.retain_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "retain_count is 0; it must be at least 1");
+  }
+  RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
+  RETURN_IF_ERROR(validate_timeout("stall_timeout", options.stall_timeout));
+  RETURN_IF_ERROR(validate_timeout("epoch_timeout", options.epoch_timeout));
+  wire::ContainerSettings settings;
+  settings.set_retain_count(options.retain_count.value_or(0));
+  settings.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
+  settings.set_stall_timeout_ms(encode_timeout(options.stall_timeout));
+  settings.set_epoch_timeout_ms(encode_timeout(options.epoch_timeout));
+  if (!options.retain_by_age) return settings;
+  wire::AgeRules& rules = *settings.mutable_retain_by_age();
+  for (const auto& [interval, duration] : *options.retain_by_age) {
+    RETURN_IF_ERROR(validate_timeout("an age rule's interval", interval));
+    RETURN_IF_ERROR(validate_timeout("an age rule's duration", duration));
+    wire::AgeRule& rule = *rules.add_rules();
+    rule.set_interval_ms(encode_timeout(interval));
+    rule.set_duration_ms(encode_timeout(duration));
+  }
+  return settings;
+}
+
+}  // namespace epochstore::client
