@@ -11,6 +11,8 @@ add_dependencies(epochstore-workload epochstore epochstore-agent hang_disk)
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME history_checker
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_check_history.py)
+add_test(NAME launch_checker
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_check_launches.py)
 add_test(NAME fault_harness
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
                  --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1)

@@ -1,0 +1,266 @@
+"""Starts, suspends and kills launches, runs the recovery commands, and records audits."""
+
+import json
+import random
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from deployment import Deployment, HarnessError
+from disjoint_corruption import flip_bit
+from launch_contents import CONTAINER, History, find_tag, make_value, read_contents
+from network import DIE_WITH_PARENT
+
+import epochstore
+
+RETAIN_COUNT = 12
+# A launch that waits for one of the container's timeouts is then reported as hung.
+TIMEOUT_MS = 3_600_000
+
+
+class ModelLaunch:
+    """A process of launch_model.py."""
+
+    def __init__(self, driver: "LaunchDriver") -> None:
+        self.driver = driver
+        self.name = driver.make_name("model")
+        arguments = [driver.deployment.config_path, driver.history_directory, self.name]
+        arguments += [driver.random.random(), driver.random.randint(1, 3)]
+        script = Path(__file__).with_name("launch_model.py")
+        self.process = driver.start_process(self.name, [sys.executable, script, *arguments])
+        driver.history.record_event("start", launch=self.name, pid=self.process.pid)
+
+    def run_steps(self, steps: Sequence[str]) -> None:
+        """Does nothing after an error, which the launch has recorded."""
+        assert self.process.stdin and self.process.stdout
+        for step in steps:
+            if self.process.returncode is not None:
+                return
+            self.process.stdin.write(f"{step}\n".encode())
+            timeout_seconds = self.driver.deployment.options.timeout_seconds
+            if not select.select([self.process.stdout], [], [], timeout_seconds)[0]:
+                raise HarnessError(f"{self.name} is in {step} after {timeout_seconds} s")
+            if not self.process.stdout.read(1):
+                if self.process.wait() != 0:
+                    raise HarnessError(f"{self.name} exited with {self.process.returncode}")
+                self.kill()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        self.driver.history.record_event("exit", launch=self.name)
+
+
+class ToolLaunch:
+    """The processes of one `put-files`, `import` or `rollback`, with an input of their own."""
+
+    def __init__(
+        self,
+        driver: "LaunchDriver",
+        tool: str,
+        rank_count: int,
+        run_id: str,
+        source_epoch: int | None = None,
+    ) -> None:
+        self.driver = driver
+        self.name = driver.make_name(tool)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        directory = driver.deployment.directory / self.name
+        if tool == "put-files":
+            items = self.write_trees(directory, rank_count)
+            commands = [[tool, CONTAINER, directory / str(rank)] for rank in range(rank_count)]
+        else:
+            epoch = source_epoch or driver.random.choice(driver.list_intact_epochs())
+            items = driver.contents[epoch]["items"]
+            command = ["container", tool, CONTAINER, "--epoch", epoch]
+            if tool == "import":
+                driver.run_command("export", CONTAINER, directory, "--epoch", epoch)
+                command = [tool, CONTAINER, directory]
+            commands = [[*command, "--force"]] * rank_count
+        options = ["--json", "--threads", 2, "--config", driver.deployment.config_path]
+        self.commands = [
+            [*command, *options, "--rank", rank, "--rank-count", rank_count, "--run-id", run_id]
+            for rank, command in enumerate(commands)
+        ]
+        driver.history.record_event("tool", launch=self.name, tool=tool, items=items)
+
+    def write_trees(self, directory: Path, rank_count: int) -> dict[str, str]:
+        items = {}
+        for rank in range(rank_count):
+            (directory / str(rank)).mkdir(parents=True)
+            for name in [f"restart-{rank}", f"{self.name}-{rank}"]:
+                items[f"tree/{name}"] = tag = f"{self.name}:{name}"
+                (directory / str(rank) / name).write_bytes(make_value(tag))
+        return items
+
+    def start_ranks(self, ranks: Sequence[int]) -> None:
+        """Leaves time between the ranks, in which the earlier ones can join another launch."""
+        executable = self.driver.deployment.options.bin_directory / "epochstore"
+        for rank in ranks:
+            command = [executable, *self.commands[rank]]
+            self.processes[rank] = self.driver.start_process(f"{self.name}-{rank}", command)
+            time.sleep(self.driver.random.uniform(0.1, 0.4) if len(self.commands) > 1 else 0)
+
+    def send_signal(self, signal_number: int) -> None:
+        for process in self.processes.values():
+            process.send_signal(signal_number)
+
+    def wait_for_exit(self, should_succeed: bool, timeout_seconds: float) -> None:
+        deadline = time.monotonic() + timeout_seconds
+        for rank, process in self.processes.items():
+            try:
+                output = process.communicate(timeout=max(0, deadline - time.monotonic()))[0]
+            except subprocess.TimeoutExpired:
+                process.kill()
+                output = process.communicate()[0]
+            launch = self.name
+            if process.returncode == 0:
+                epoch = json.loads(output)["epoch"]
+                self.driver.history.record_event(
+                    "outcome", launch=launch, epoch=epoch, is_committed=True
+                )
+            elif should_succeed:
+                log = (self.driver.deployment.log_directory / f"{launch}-{rank}.log").read_text()
+                message = f"rank {rank} exited with {process.returncode}: {log.strip()}"
+                self.driver.history.record_event("tool_failure", launch=launch, message=message)
+
+
+class LaunchDriver:
+    def __init__(self, deployment: Deployment) -> None:
+        self.deployment = deployment
+        self.random = random.Random(deployment.options.seed)
+        self.history_directory = deployment.directory / "history"
+        self.history_directory.mkdir()
+        self.history = History(self.history_directory, "driver")
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.name_count = 0
+        self.contents: dict[int, dict[str, Any]] = {}  # Of the retained epochs, at the last audit.
+
+    def make_name(self, kind: str) -> str:
+        self.name_count += 1
+        return f"{kind}{self.name_count}"
+
+    def start_process(self, name: str, command: Sequence[object]) -> subprocess.Popen[bytes]:
+        with (self.deployment.log_directory / f"{name}.log").open("wb") as log:
+            process = subprocess.Popen(
+                [*DIE_WITH_PARENT, *map(str, command)],
+                bufsize=0,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log,
+            )
+        self.processes.append(process)
+        return process
+
+    def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return self.deployment.run_cli(
+            *arguments, "--json", "--config", self.deployment.config_path
+        )
+
+    def run_command(self, *arguments: object) -> Any:
+        if (result := self.try_command(*arguments)).returncode != 0:
+            raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr}")
+        return json.loads(result.stdout)
+
+    def create_container(self) -> None:
+        timeouts = [f"--{kind}-timeout-ms={TIMEOUT_MS}" for kind in ("writer", "stall")]
+        self.run_command(
+            "container", "create", CONTAINER, "--retain-count", RETAIN_COUNT, *timeouts
+        )
+        self.connect_analyst()
+
+    def connect_analyst(self) -> None:
+        self.container = epochstore.connect(self.deployment.config_path).open_container(CONTAINER)
+
+    def list_intact_epochs(self) -> list[int]:
+        return [epoch for epoch, contents in self.contents.items() if not contents["lost_objects"]]
+
+    def read_epoch(self, epoch: int) -> dict[str, Any]:
+        with self.container.acquire_snapshot(epoch) as snapshot:
+            contents = read_contents(snapshot)
+            if list(snapshot.list_objects("_epochstore/")):
+                directory = self.deployment.directory / "restored"
+                self.run_command("get-files", CONTAINER, directory, "--epoch", epoch)
+                for path in directory.iterdir():
+                    contents["items"][f"tree/{path.name}"] = find_tag(path.read_bytes())
+                shutil.rmtree(directory)
+        self.history.record_event("read", epoch=epoch, **contents)
+        return contents
+
+    def audit_container(self, should_read_all: bool = False) -> None:
+        """Must run at least once per RETAIN_COUNT commits, so that every epoch is read."""
+        known = {} if should_read_all else self.contents
+        epochs = self.run_command("container", "show", CONTAINER)["retained_epochs"]
+        self.contents = {
+            epoch: known.get(epoch) or self.read_epoch(epoch) for epoch in epochs if epoch
+        }
+        pins = [pin["pid"] for pin in self.run_command("snapshot", "list", CONTAINER) if pin["pin"]]
+        self.history.record_event("audit", retained_epochs=list(self.contents), pin_pids=pins)
+
+    def restart_random_node(self) -> None:
+        self.deployment.wait_until_healthy()
+        node = self.random.choice(self.deployment.processes)
+        node.kill()
+        node.start()
+
+    def rebuild_log(self) -> None:
+        """Follows the runbook after the loss of all coordinators' disks."""
+        self.deployment.wait_until_healthy()
+        servers = self.deployment.list_processes("server") if self.random.random() < 0.5 else []
+        for server in servers:
+            server.send_signal(signal.SIGTERM)
+            server.wait_for_success(self.deployment.options.timeout_seconds)
+        coordinators = self.deployment.list_processes("coordinator")
+        for coordinator in coordinators:
+            assert coordinator.data_directory
+            coordinator.kill()
+            shutil.rmtree(coordinator.data_directory)
+        self.history.record_event("log_loss")
+        for node in servers + coordinators:
+            node.start()
+
+        def has_all_nodes() -> bool:
+            nodes = self.deployment.query_cluster("cluster", "status").get("nodes")
+            return bool(nodes) and all(node["state"] != "down" for node in nodes)
+
+        self.deployment.wait_until("answer of every node", has_all_nodes)
+        # All servers answer, so --force only aborts the epochs that have batches but no decision.
+        self.run_command("cluster", "rebuild-log", "--force")
+        self.deployment.wait_until_healthy()
+        self.connect_analyst()
+        self.audit_container(should_read_all=True)
+        for snapshot in self.run_command("snapshot", "list", CONTAINER):
+            if (snapshot["name"] or "").startswith("recovered-"):
+                self.run_command("snapshot", "delete", CONTAINER, snapshot["name"])
+        self.audit_container()
+
+    def lose_value(self, epoch: int, item: str) -> None:
+        """Damages every copy of the item's value at `epoch`, and accepts the loss."""
+        self.deployment.wait_until_healthy()
+        tag = self.contents[epoch]["items"][item]
+        container_id = self.run_command("container", "show", CONTAINER)["id"]
+        self.history.record_event("damage", tag=tag)
+
+        def has_accepted_loss() -> bool:
+            # A compaction or a repair may have copied the value since the last call.
+            for server in self.deployment.list_processes("server"):
+                assert server.data_directory
+                flip_bit(server.data_directory, container_id, make_value(tag)[-64:])
+            self.try_command("verify", CONTAINER, "--epoch", epoch)
+            return self.try_command("loss", "accept", CONTAINER).returncode == 0
+
+        self.deployment.wait_until("accepted loss", has_accepted_loss)
+        self.deployment.wait_until_healthy()
+        self.audit_container(should_read_all=True)
+
+    def kill_processes(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        self.processes.clear()
