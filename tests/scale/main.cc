@@ -22,6 +22,7 @@ void define_options(CLI::App& application, ScaleOptions& options) {
   add_positive_option("--coordinators", options.coordinator_count);
   application.add_option("--groups", options.group_count, "0: ten per server");
   application.add_option("--rank-bytes", options.rank_bytes, "Bytes per rank and epoch");
+  add_positive_option("--fields", options.field_count, "Arrays that each rank declares");
   add_positive_option("--server-mbit", options.server_mbit, "Link rate per server");
   add_positive_option("--coordinator-mbit", options.coordinator_mbit);
   add_positive_option("--client-host-mbit", options.client_host_mbit);
@@ -29,31 +30,44 @@ void define_options(CLI::App& application, ScaleOptions& options) {
   add_positive_option("--cost-factor", options.cost_factor,
                       "Multiplies the coordinators' CPU costs");
   add_positive_option("--timeout-seconds", options.timeout_seconds, "Simulated limit per step");
-  const std::map<std::string, CoordinatorFault> faults = {{"none", CoordinatorFault::kNone},
-                                                          {"kill", CoordinatorFault::kKill},
-                                                          {"pause", CoordinatorFault::kPause},
-                                                          {"isolate", CoordinatorFault::kIsolate}};
-  application.add_option("--fault", options.fault, "Of the leader, as a second epoch commits")
+  const std::map<std::string, Fault> faults = {{"none", Fault::kNone},
+                                               {"kill", Fault::kKill},
+                                               {"pause", Fault::kPause},
+                                               {"isolate", Fault::kIsolate}};
+  application.add_option("--fault", options.fault, "Begins as a second epoch commits")
       ->transform(CLI::CheckedTransformer(faults));
-  application.add_flag_callback(
-      "--follower", [&] { options.is_fault_on_leader = false; }, "The fault hits a follower");
+  const std::map<std::string, FaultTarget> targets = {{"leader", FaultTarget::kLeader},
+                                                      {"follower", FaultTarget::kFollower},
+                                                      {"server", FaultTarget::kServer}};
+  application.add_option("--fault-target", options.fault_target)
+      ->transform(CLI::CheckedTransformer(targets));
+  application.add_flag("--fault-before-writes", options.is_fault_before_writes);
   application.add_flag_callback(
       "--verbose", [&] { options.log_level = LogLevel::kInfo; }, "Print the nodes' logs");
 }
 
+void print_step(std::string_view name, const StepCost& cost) {
+  if (cost.seconds == 0) return;
+  fmt::print(
+      "{} seconds {:.3f} log_entries {} leader_cpu_seconds {:.3f} leader_received_frames {} "
+      "leader_received_bytes {}\n",
+      name, cost.seconds, cost.log_entry_count, cost.leader_cpu_seconds,
+      cost.leader_received_frame_count, cost.leader_received_bytes);
+}
+
 void print_report(const ScaleReport& report) {
-  const auto print_seconds = [](std::string_view name, std::optional<double> seconds) {
-    if (seconds) fmt::print("{} {:.3f}\n", name, *seconds);
-  };
   fmt::print("status {}\n", report.status.to_string());
-  print_seconds("launch_seconds", report.launch_seconds);
-  print_seconds("commit_seconds", report.commit_seconds);
-  print_seconds("fault_commit_seconds", report.fault_commit_seconds);
-  print_seconds("max_coordinator_cpu_seconds", report.max_coordinator_cpu_seconds);
+  print_step("idle", report.idle);
+  print_step("launch", report.launch);
+  print_step("wait", report.wait);
+  print_step("commit", report.commit);
+  print_step("fault_commit", report.fault_commit);
+  fmt::print("max_coordinator_cpu_seconds {:.3f}\n", report.max_coordinator_cpu_seconds);
   fmt::print("max_coordinator_sent_bytes {}\n", report.max_coordinator_sent_bytes);
   fmt::print("election_count {}\n", report.election_count);
   fmt::print("reconnect_count {}\n", report.reconnect_count);
   fmt::print("server_session_count {}\n", report.server_session_count);
+  fmt::print("degraded_commit_count {}\n", report.degraded_commit_count);
 }
 
 }  // namespace

@@ -25,11 +25,18 @@ class ScaleScenario {
   explicit ScaleScenario(const ScaleOptions& options)
       : options_(options), simulation_(options.seed) {
     if (options.log_level) simulation_.enable_logging(*options.log_level);
+    simulation_.get_network().set_frame_observer(
+        [this](const Host& /*source*/, const Host& target, std::string_view header) {
+          if (!leader_node_ || &target != &leader_node_->get_host()) return;
+          ++leader_received_frame_count_;
+          leader_received_bytes_ += header.size();
+        });
   }
 
   ScaleReport run_scenario() {
     ScaleReport report{.status = start_cluster()};
     if (!report.status.is_ok()) return report;
+    report.idle = measure_wait();
     Metrics::Values initial_metrics = simulation_.sum_metrics();
     report.status = run_job(report);
     simulation_.run_for(1s);  // A commit can return before every server has found a new leader.
@@ -40,6 +47,7 @@ class ScaleScenario {
     report.election_count = get_increase("raft_elections_total");
     report.reconnect_count = get_increase("leader_reconnects_total");
     report.server_session_count = get_increase("server_sessions_total");
+    report.degraded_commit_count = get_increase("degraded_commits_total");
     for (const SimulatedNode* node : coordinator_nodes_) {
       const Host& host = node->get_host();
       report.max_coordinator_sent_bytes =
@@ -80,8 +88,8 @@ class ScaleScenario {
   Status start_cluster() {
     coordinator_nodes_ =
         add_nodes("coordinator", options_.coordinator_count, 1, options_.coordinator_mbit);
-    const Nodes server_nodes = add_nodes("server", options_.server_count, options_.servers_per_host,
-                                         options_.servers_per_host * options_.server_mbit);
+    server_nodes_ = add_nodes("server", options_.server_count, options_.servers_per_host,
+                              options_.servers_per_host * options_.server_mbit);
     cluster_.group_count =
         options_.group_count != 0 ? options_.group_count : 10 * options_.server_count;
     ProcessorCosts costs;
@@ -93,7 +101,7 @@ class ScaleScenario {
       node->limit_processor(costs);
       cluster_.coordinator_addresses.push_back(node->get_name());
     }
-    for (SimulatedNode* node : server_nodes) {
+    for (SimulatedNode* node : server_nodes_) {
       node->limit_processor({});
       cluster_.initial_servers.push_back({node->get_name(), get_host_name(*node)});
     }
@@ -103,7 +111,7 @@ class ScaleScenario {
       RETURN_IF_ERROR(coordinator);
       coordinators_.push_back(*std::move(coordinator));
     }
-    for (uint32_t index = 0; SimulatedNode* const node : server_nodes) {
+    for (uint32_t index = 0; SimulatedNode* const node : server_nodes_) {
       auto server = simulation_.run_task(server::Server::start(
           *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()}));
       RETURN_IF_ERROR(server);
@@ -112,6 +120,9 @@ class ScaleScenario {
     client::ClientCore administrator(simulation_.add_node("administrator"), cluster_, {});
     RETURN_IF_ERROR(simulation_.run_task(administrator.create_container(kContainerName)));
     simulation_.run_for(5s);
+    leader_node_ = *std::ranges::max_element(coordinator_nodes_, {}, [](SimulatedNode* node) {
+      return node->get_metrics().get_series("log_entries_total");
+    });
     return {};
   }
 
@@ -124,23 +135,48 @@ class ScaleScenario {
       core_options.process.set_boot_id(std::string(36, 'b'));  // The length of a real one.
       ranks_.push_back({std::make_unique<client::ClientCore>(*node, cluster_, core_options)});
     }
-    std::optional<double> unreported_seconds;
-    RETURN_IF_ERROR(run_step("launch", &ScaleScenario::launch_rank, report.launch_seconds));
-    RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported_seconds));
-    simulation_.run_for(1s);
-    RETURN_IF_ERROR(run_step("commit", &ScaleScenario::commit_rank, report.commit_seconds));
-    if (options_.fault == CoordinatorFault::kNone) return {};
+    StepCost unreported;
+    RETURN_IF_ERROR(run_step("launch", &ScaleScenario::launch_rank, report.launch));
+    RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported));
+    report.wait = measure_wait();
+    RETURN_IF_ERROR(run_step("commit", &ScaleScenario::commit_rank, report.commit));
+    if (options_.fault == Fault::kNone) return {};
     ++epoch_;
-    RETURN_IF_ERROR(run_step("join", &ScaleScenario::join_rank, unreported_seconds));
-    RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported_seconds));
+    RETURN_IF_ERROR(run_step("join", &ScaleScenario::join_rank, unreported));
+    if (!options_.is_fault_before_writes)
+      RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported));
     simulation_.run_for(1s);
     inject_fault();
-    return run_step("commit", &ScaleScenario::commit_rank, report.fault_commit_seconds);
+    return run_step("commit",
+                    options_.is_fault_before_writes ? &ScaleScenario::write_and_commit_rank
+                                                    : &ScaleScenario::commit_rank,
+                    report.fault_commit);
   }
 
-  // Runs `step` on all ranks at once, and sets `seconds` if all succeed.
-  Status run_step(std::string_view name, RankStep step, std::optional<double>& seconds) {
-    const Duration start_time = simulation_.get_elapsed();
+  StepCost get_total_cost() const {
+    return {convert_to_seconds(simulation_.get_elapsed()),
+            static_cast<uint64_t>(leader_node_->get_metrics().get_series("log_entries_total")),
+            convert_to_seconds(leader_node_->get_host().processor->get_total_cost()),
+            leader_received_frame_count_, leader_received_bytes_};
+  }
+
+  StepCost get_cost_since(const StepCost& start) const {
+    const StepCost end = get_total_cost();
+    return {end.seconds - start.seconds, end.log_entry_count - start.log_entry_count,
+            end.leader_cpu_seconds - start.leader_cpu_seconds,
+            end.leader_received_frame_count - start.leader_received_frame_count,
+            end.leader_received_bytes - start.leader_received_bytes};
+  }
+
+  StepCost measure_wait() {
+    const StepCost start = get_total_cost();
+    simulation_.run_for(1s);
+    return get_cost_since(start);
+  }
+
+  // Runs `step` on all ranks at once, and sets `cost` if all succeed.
+  Status run_step(std::string_view name, RankStep step, StepCost& cost) {
+    const StepCost start = get_total_cost();
     size_t finished_count = 0;
     Status error;
     TaskScope tasks;
@@ -155,7 +191,7 @@ class ScaleScenario {
       return make_error(ErrorCode::kTimeout, "{} of {} ranks finished the {} of epoch {} in {} s",
                         finished_count, ranks_.size(), name, epoch_, options_.timeout_seconds);
     }
-    if (error.is_ok()) seconds = convert_to_seconds(simulation_.get_elapsed() - start_time);
+    if (error.is_ok()) cost = get_cost_since(start);
     return error;
   }
 
@@ -183,6 +219,8 @@ class ScaleScenario {
                          .shape = {ranks_.size() * byte_count},
                          .chunk_shape = {byte_count},
                          .compression = false};
+    for (uint32_t field = 1; field < options_.field_count; ++field)
+      CO_RETURN_IF_ERROR(co_await writer.require_array(fmt::format("field-{}", field), spec));
     const auto array = co_await writer.require_array("temperature", spec);
     CO_RETURN_IF_ERROR(array);
     std::string bytes(byte_count, 0);
@@ -196,22 +234,34 @@ class ScaleScenario {
     co_return (co_await ranks_[rank].writer->commit()).status();
   }
 
+  Task<Status> write_and_commit_rank(uint32_t rank) {
+    CO_RETURN_IF_ERROR(co_await write_rank(rank));
+    co_return co_await commit_rank(rank);
+  }
+
+  SimulatedNode& select_fault_target() const {
+    if (options_.fault_target == FaultTarget::kServer) return *server_nodes_.front();
+    if (options_.fault_target == FaultTarget::kLeader) return *leader_node_;
+    return *(coordinator_nodes_.front() == leader_node_ ? coordinator_nodes_.back()
+                                                        : coordinator_nodes_.front());
+  }
+
   void inject_fault() {
-    Nodes nodes = coordinator_nodes_;
-    std::ranges::sort(nodes, {}, [](SimulatedNode* node) {
-      return node->get_metrics().get_series("committed_epochs_total");
-    });
-    SimulatedNode& target = *(options_.is_fault_on_leader ? nodes.back() : nodes.front());
+    SimulatedNode& target = select_fault_target();
     target.log(LogLevel::kWarning, "the fault begins");
-    if (options_.fault == CoordinatorFault::kKill) target.crash(CrashKind::kProcess);
-    if (options_.fault == CoordinatorFault::kPause) target.pause();
-    if (options_.fault == CoordinatorFault::kIsolate) simulation_.isolate_node(target);
+    if (options_.fault == Fault::kKill) target.crash(CrashKind::kProcess);
+    if (options_.fault == Fault::kPause) target.pause();
+    if (options_.fault == Fault::kIsolate) simulation_.isolate_node(target);
   }
 
   const ScaleOptions options_;
   Simulation simulation_;
   ClusterDefinition cluster_;
   Nodes coordinator_nodes_;
+  Nodes server_nodes_;
+  SimulatedNode* leader_node_ = nullptr;  // The first one.
+  uint64_t leader_received_frame_count_ = 0;
+  uint64_t leader_received_bytes_ = 0;
   std::vector<std::unique_ptr<coordinator::Coordinator>> coordinators_;
   std::vector<std::unique_ptr<server::Server>> servers_;
   std::deque<Rank> ranks_;

@@ -10,7 +10,8 @@
 // load is that of the control plane. All times are simulated.
 namespace epochstore::simulation {
 
-enum class CoordinatorFault : uint8_t { kNone, kKill, kPause, kIsolate };
+enum class Fault : uint8_t { kNone, kKill, kPause, kIsolate };
+enum class FaultTarget : uint8_t { kLeader, kFollower, kServer };
 
 struct ScaleOptions {
   uint64_t seed = 1;
@@ -21,30 +22,44 @@ struct ScaleOptions {
   uint32_t coordinator_count = 5;
   uint32_t group_count = 0;  // 0: ten per server.
   uint32_t rank_bytes = 0;   // What each rank writes. With 0, ranks declare no array either.
+  uint32_t field_count = 1;  // The arrays that a rank declares. It writes to the first.
   double server_mbit = 200;
   double coordinator_mbit = 1000;
   double client_host_mbit = 1000;
   uint64_t queue_bytes = 2'000'000;
   // Multiplies the coordinators' processor costs, so that fewer processes cause the same load.
   uint32_t cost_factor = 1;
-  // Begins in the last epoch, when the ranks start to commit, and does not end.
-  CoordinatorFault fault = CoordinatorFault::kNone;
-  bool is_fault_on_leader = true;
-  uint32_t timeout_seconds = 60;  // For the launch, and for each later step.
+  // Begins in a second epoch, and does not end.
+  Fault fault = Fault::kNone;
+  FaultTarget fault_target = FaultTarget::kLeader;
+  bool is_fault_before_writes = false;  // Otherwise it begins when the ranks start to commit.
+  uint32_t timeout_seconds = 60;        // For the launch, and for each later step.
   std::optional<LogLevel> log_level;
+};
+
+// What one step took. Frames count pings too, and TCP's acknowledgements are not modelled.
+struct StepCost {
+  double seconds = 0;
+  uint64_t log_entry_count = 0;
+  double leader_cpu_seconds = 0;
+  uint64_t leader_received_frame_count = 0;
+  uint64_t leader_received_bytes = 0;  // Of headers.
 };
 
 struct ScaleReport {
   Status status;
-  // Until every process has connected and joined. Empty, like the next two, after a timeout.
-  std::optional<double> launch_seconds;
-  // From the moment at which all ranks commit at once, until each has the decision.
-  std::optional<double> commit_seconds;
-  std::optional<double> fault_commit_seconds;
+  StepCost idle;    // Without a client.
+  StepCost launch;  // Until every process has connected and joined.
+  StepCost wait;    // With an open epoch, between the writes and the commit.
+  // From the moment at which all ranks commit at once, until each has the decision. The second
+  // epoch's includes the writes if the fault precedes them.
+  StepCost commit;
+  StepCost fault_commit;
   // These count from the start of the launch until a second after the last step.
   uint64_t election_count = 0;
   uint64_t reconnect_count = 0;
   uint64_t server_session_count = 0;
+  uint64_t degraded_commit_count = 0;
   uint64_t max_coordinator_sent_bytes = 0;
   double max_coordinator_cpu_seconds = 0;
 };

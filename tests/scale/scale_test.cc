@@ -13,15 +13,43 @@ TEST(ScaleTest, RanksThatWriteCommitWithoutAnElection) {
   EXPECT_EQ(report.server_session_count, 0);
 }
 
+class FailoverTest : public testing::TestWithParam<std::tuple<Fault, FaultTarget, bool>> {};
+
+// The seeds vary the time since the last heartbeats, and the election timeouts.
+TEST_P(FailoverTest, OneFaultAddsAtMostOneSecond) {
+  const auto [fault, target, is_before_writes] = GetParam();
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    const ScaleReport report = run_scale_scenario({.seed = seed,
+                                                   .process_count = 60,
+                                                   .server_count = 12,
+                                                   .rank_bytes = 2000,
+                                                   .fault = fault,
+                                                   .fault_target = target,
+                                                   .is_fault_before_writes = is_before_writes});
+    ASSERT_EQ(report.status.to_string(), "ok");
+    EXPECT_LT(report.fault_commit.seconds - report.commit.seconds, 1);
+    EXPECT_EQ(report.election_count != 0, target == FaultTarget::kLeader);
+    EXPECT_EQ(report.degraded_commit_count, target == FaultTarget::kServer ? 1 : 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, FailoverTest,
+    testing::Combine(testing::Values(Fault::kKill, Fault::kPause, Fault::kIsolate),
+                     testing::Values(FaultTarget::kLeader, FaultTarget::kFollower,
+                                     FaultTarget::kServer),
+                     testing::Bool()));
+
 // A tenth of the 20,000 processes, with a tenth of the coordinators' speed and the whole map.
-ScaleOptions make_overload_options(CoordinatorFault fault, bool is_fault_on_leader) {
+ScaleOptions make_overload_options(Fault fault, bool is_fault_on_leader) {
   return {.process_count = 2000,
           .server_count = 40,
           .group_count = 4000,
           .coordinator_mbit = 100,
           .cost_factor = 10,
           .fault = fault,
-          .is_fault_on_leader = is_fault_on_leader,
+          .fault_target = is_fault_on_leader ? FaultTarget::kLeader : FaultTarget::kFollower,
           .timeout_seconds = 20};
 }
 
@@ -38,24 +66,23 @@ TEST(ScaleTest, SaturatedCoordinatorsFinishTheLaunch) {
   EXPECT_EQ(report.server_session_count, 0);
 }
 
-class OverloadTest : public testing::TestWithParam<std::tuple<CoordinatorFault, bool>> {};
+class OverloadTest : public testing::TestWithParam<std::tuple<Fault, bool>> {};
 
 TEST_P(OverloadTest, OnlyAFailedLeaderCausesAnElection) {
   const auto [fault, is_fault_on_leader] = GetParam();
   const ScaleOptions options = make_overload_options(fault, is_fault_on_leader);
   const ScaleReport report = run_scale_scenario(options);
   ASSERT_EQ(report.status.to_string(), "ok");
-  EXPECT_LT(report.launch_seconds, 5);
-  EXPECT_LT(report.fault_commit_seconds, 2);
+  EXPECT_LT(report.launch.seconds, 5);
+  EXPECT_LT(report.fault_commit.seconds, 2);
   EXPECT_EQ(report.election_count, is_fault_on_leader ? 1 : 0);
   EXPECT_EQ(report.server_session_count, is_fault_on_leader ? options.server_count : 0);
   EXPECT_LT(report.reconnect_count, options.process_count / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, OverloadTest,
-                         testing::Combine(testing::Values(CoordinatorFault::kKill,
-                                                          CoordinatorFault::kPause,
-                                                          CoordinatorFault::kIsolate),
+                         testing::Combine(testing::Values(Fault::kKill, Fault::kPause,
+                                                          Fault::kIsolate),
                                           testing::Bool()));
 
 }  // namespace
