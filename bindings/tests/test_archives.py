@@ -1,5 +1,6 @@
 """The commands export and import."""
 
+import contextlib
 import os
 import shutil
 import sys
@@ -82,6 +83,90 @@ def test_xarray_reads_an_export_as_it_reads_the_snapshot(client, container, outp
     run_cli("import", f"{container.name}-restored", output_directory)
     restored = client.open_container(f"{container.name}-restored")
     assert read_contents(restored) == read_contents(container)
+
+
+def test_missing_text_is_missing_in_zarr(container, output_directory):
+    values = {"text": ["é", None, "north"], "empty": ["", None, "_"], "bytes": [b"\xff", None, b""]}
+    with write_epoch(container) as epoch:
+        variables = {name: ("x", np.array(items, object)) for name, items in values.items()}
+        write_dataset(epoch, xarray.Dataset(variables))
+        for name, marker in ("unwritten", "n/a"), ("unwritten_bytes", b"\xe9"):
+            array = epoch.require_array(name, 3, "S3", chunk_shape=2, dimension_names=["x"])
+            array[0] = b"a"
+            array.attrs["_FillValue"] = marker
+        epoch.open_array("unwritten").attrs["_Encoding"] = "utf-8"
+    run_cli("export", container.name, output_directory)
+    actual = xarray.open_zarr(output_directory).load()
+    assert {name: item.fillna("?").values.tolist() for name, item in actual.items()} == {
+        "text": ["é", "?", "north"],
+        "empty": ["", "?", "_"],
+        "bytes": ["\xff", "?", ""],
+        "unwritten": ["a", "?", "?"],
+        "unwritten_bytes": ["a", "?", "?"],
+    }
+    assert actual.isnull().equals(xarray.load_dataset(container.acquire_snapshot()).isnull())
+
+
+def test_references_follow_escaped_names(container, output_directory):
+    node_names = {
+        "ice_%": "ice_%25",
+        "t/ime": "t%2Fime",
+        "__bounds": "%5F_bounds",
+        ".crs": "%2Ecrs",
+    }
+    node_names |= {"area%": "area%25", "other%": "other%25"}
+    attributes = {"grid_mapping": ".crs: ice_%", "cell_measures": "area: area%"}
+    time_attributes = {"units": "days since 2000-01-01", "bounds": "__bounds"}
+    dataset = xarray.Dataset(
+        {
+            "growth": (("t/ime", "cell"), [[0.1, 0.2]], attributes),
+            "__bounds": (("t/ime", "side"), [[0, 1]]),
+            ".crs": 0,
+            "area%": ("cell", [1, 2]),
+            "unrelated": ("ice_%25", [1, 2, 3]),
+        },
+        {"ice_%": ("cell", [15, 80]), "t/ime": ("t/ime", [0], time_attributes)},
+        {"coordinates": "other%"},
+    ).assign({"other%": ("side", [1, 2])})
+    with write_epoch(container) as epoch:
+        write_dataset(epoch, dataset)
+    run_cli("export", container.name, output_directory)
+    with warnings.catch_warnings(action="error"):
+        actual = xarray.open_zarr(output_directory, decode_coords="all").load()
+    assert set(actual.coords) == set(node_names.values())
+    expected = xarray.load_dataset(container.acquire_snapshot(), decode_coords="all")
+    expected = expected.rename_dims({"ice_%25": "ice_%25_"}).rename(node_names)
+    xarray.testing.assert_identical(actual, expected)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_zarr_and_the_engine_agree_on_random_markers(container, output_directory, seed):
+    generator = np.random.default_rng(seed)
+    dtypes = ["i1", "i4", "u2", "f2", "f4", "f8", "?"]
+
+    def draw_number(dtype):
+        with np.errstate(all="ignore"):
+            return generator.choice([0, 1, -9, 0.1, 300, 2**24 + 1, 1e20, np.nan]).astype(dtype)
+
+    with write_epoch(container) as epoch:
+        for index in range(60):
+            dtype = generator.choice(dtypes)
+            name = generator.choice(["x", "x_6", "level"])
+            length = int(generator.integers(5, 7))
+            fill_value = draw_number(dtype) if index % 2 else None
+            array = epoch.require_array(
+                f"v{index}", length, dtype, fill_value=fill_value, dimension_names=[name]
+            )
+            array[:4] = [draw_number(dtype) for _ in range(4)]
+            for attribute in "_FillValue", "missing_value":
+                if generator.random() < 0.5:
+                    with contextlib.suppress(ValueError):  # It contradicts `fill_value`.
+                        array.attrs[attribute] = draw_number(generator.choice(dtypes))
+        epoch.require_array("level", ())
+    run_cli("export", container.name, output_directory)
+    with warnings.catch_warnings(action="ignore"):
+        actual = xarray.open_zarr(output_directory).load()
+        xarray.testing.assert_equal(actual, xarray.load_dataset(container.acquire_snapshot()))
 
 
 def test_incomplete_export_is_refused_and_resumed(container, output_directory):

@@ -4,9 +4,11 @@ import math
 import os
 import uuid
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
+import scipy.io
 import xarray
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -179,6 +181,110 @@ def test_export_reproduces_generated_file(
         assert describe_file(output_path) == describe_file(input_path)
 
     check_round_trip()
+
+
+def test_variable_that_is_shorter_than_its_dimensions_is_padded(client, input_path, monkeypatch):
+    shapes = st.lists(st.integers(0, 4), min_size=3, max_size=3)
+
+    @settings(max_examples=80)
+    @given(st.data(), shapes, st.sampled_from(["i4", ">f8", "S1", str]), st.booleans())
+    def check_import(data, stored_shape, data_type, has_fill_value):
+        monkeypatch.setattr("epochstore.dataset._SLAB_BYTES", data.draw(st.sampled_from([9, 9999])))
+        dtype = np.dtype("S2" if data_type is str else data_type)
+        fill_value = np.array(9).astype(dtype)[()] if has_fill_value else None
+        # The name of a dimension has another name in HDF5.
+        name = data.draw(st.sampled_from(["age", "b", "ocean/age", "ocean/b"]))
+        with netCDF4.Dataset(input_path, "w") as file:
+            group = file.createGroup("ocean") if "/" in name else file
+            for axis, dimension in enumerate("abc"):
+                is_unlimited = data.draw(st.booleans())
+                group.createDimension(dimension, None if is_unlimited else 4)
+                group.createVariable(f"{dimension}_index", "i1", dimension)[:4] = range(4)
+                stored_shape[axis] = stored_shape[axis] if is_unlimited else 4
+            variable = group.createVariable(
+                name.removeprefix("ocean/"),
+                data_type,
+                tuple("abc"),
+                fill_value=fill_value.decode() if fill_value and data_type is str else fill_value,
+                endian="big" if data_type == ">f8" else "native",
+            )
+            values = (np.arange(math.prod(stored_shape)) % 9).astype(dtype).reshape(stored_shape)
+            box = tuple(map(slice, stored_shape))
+            if values.size > 0:
+                variable[box] = values.astype(str).astype(object) if data_type is str else values
+        if fill_value is None:
+            fill_value = netCDF4.default_fillvals.get(dtype.str[1:], b"")
+        expected = np.full((4, 4, 4), fill_value, dtype)
+        expected[box] = values
+        container = client.create_container(uuid.uuid4().hex)
+        import_file(container, input_path)
+        with container.acquire_snapshot() as snapshot:
+            assert_array_equal(snapshot.open_array(name)[...], expected)
+
+    check_import()
+
+
+def test_unwritten_elements_without_fill_mode_are_not_uninitialized(container, input_path):
+    with netCDF4.Dataset(input_path, "w") as file:
+        file.createDimension("x", 100)
+        file.createVariable("depth", "i4", "x", fill_value=False, chunksizes=[2])[:2] = [1, 2]
+    import_file(container, input_path)
+    expected = [1, 2] + [netCDF4.default_fillvals["i4"]] * 98
+    assert container.acquire_snapshot().open_array("depth")[...].tolist() == expected
+
+
+@pytest.mark.parametrize("file_format", DTYPES_BY_FORMAT)
+def test_format_does_not_depend_on_earlier_files(container, input_path, output_path, file_format):
+    netCDF4.Dataset(input_path, "w", format=file_format).close()
+    import_file(container, input_path)
+    for other_format in DTYPES_BY_FORMAT:
+        netCDF4.Dataset(input_path, "w", format=other_format).close()
+        export_file(container, output_path)
+        assert describe_file(output_path)["name"] == ("/", file_format)
+
+
+@pytest.mark.parametrize("version", [1, 2, "hdf5"])
+@pytest.mark.parametrize(
+    "dtype, fill_value",
+    [
+        ("f4", np.float64(1e20)),
+        ("i2", np.float32("nan")),
+        ("f8", np.bytes_("-999")),
+        ("S1", np.int32(0)),
+    ],
+)
+def test_fill_value_of_another_type_is_reproduced(
+    container, input_path, output_path, version, dtype, fill_value
+):
+    values = np.arange(3).astype(dtype)
+    attributes = {"units": b"m", "_FillValue": fill_value, "comment": b"last"}
+    if version == "hdf5":
+        with netCDF4.Dataset(input_path, "w") as file:
+            file.createDimension("x", 3)
+            file.createVariable("height", dtype, "x")[:] = values
+        with h5py.File(input_path, "a") as file:
+            for name, value in attributes.items():
+                file["height"].attrs[name] = np.array(value)
+    else:
+        with scipy.io.netcdf_file(input_path, "w", version=version) as file:
+            file.createDimension("x", 3)
+            variable = file.createVariable("height", "c" if dtype == "S1" else dtype, ["x"])
+            variable[:] = values
+            for name, value in attributes.items():
+                setattr(variable, name, bytes(value) if isinstance(value, bytes) else value)
+    import_file(container, input_path)
+    export_file(container, output_path)
+    assert describe_file(output_path) == describe_file(input_path)
+
+
+def test_fill_value_that_is_set_after_the_import_is_cast(container, input_path, output_path):
+    with netCDF4.Dataset(input_path, "w", format="NETCDF3_CLASSIC") as file:
+        file.createVariable("height", "f4", fill_value=1e20)
+    import_file(container, input_path)
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("height").attrs["_FillValue"] = 1e20
+    export_file(container, output_path)
+    assert describe_file(output_path) == describe_file(input_path)
 
 
 def test_groups_become_name_prefixes(container, input_path):

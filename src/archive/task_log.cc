@@ -89,8 +89,10 @@ bool RecordedTasks::has_version(uint64_t version) const {
 
 Result<ScopedDescriptor> TaskLogWriter::create_log(const fs::path& directory) {
   RETURN_IF_ERROR(ensure_directory(directory / kLogDirectory));
-  return open_file(directory / kLogDirectory / generate_unique_name(), O_WRONLY | O_CREAT | O_EXCL,
-                   0666);
+  // The last log in name order wins. The prefix sorts after the hexadecimal names of release 0.3.0,
+  // whose files for the same task can differ in their unwritten elements.
+  return open_file(directory / kLogDirectory / ("log-" + generate_unique_name()),
+                   O_WRONLY | O_CREAT | O_EXCL, 0666);
 }
 
 Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, uint64_t version) {

@@ -26,6 +26,20 @@ class BasicIndex:
 
 def parse_basic_index(key: object, array_shape: Sequence[int]) -> BasicIndex | None: ...
 
+# Each array is (name, shape, dimension_names).
+def assign_dimension_names(
+    arrays: Sequence[tuple[str, Sequence[int], Sequence[str]]], avoids_scalar_names: bool, /
+) -> list[list[str]]: ...
+
+# Returns (fill_values, missing_values, is_fill_value_implied, marker), with concatenated elements.
+def find_missing_values(
+    data_type: int,
+    element_bytes: int,
+    fill_value: bytes,
+    attributes: dict[str, tuple[int, bool, bytes]],
+    /,
+) -> tuple[bytes, bytes, bool, bytes]: ...
+
 class ArrayWriter:
     def get_spec(self) -> ArraySpec: ...
     def write(self, selection: Selection, source: NDArray[Any], /) -> None: ...

@@ -20,35 +20,6 @@ def check_dimension_lengths(arrays: Iterable[ArrayDescription], names: Collectio
                 )
 
 
-def assign_dimension_names(arrays: Collection[ArrayDescription]) -> dict[str, tuple[str, ...]]:
-    """Returns the dimension names of each array, such that every name has one length.
-
-    The store does not relate the shapes of different arrays, but xarray and NetCDF do. A name keeps
-    the length of its coordinate variable, or else of the first array; another length gets the name
-    `<name>_<length>`.
-    """
-    declared_names = {
-        array.name: array.dimension_names or [f"{array.name}_dim_{i}" for i in range(array.ndim)]
-        for array in arrays
-    }
-    used_names = set(declared_names).union(*declared_names.values())
-    first_lengths: dict[str, int] = {}
-    replacements: dict[tuple[str, int], str] = {}
-
-    def assign_name(name: str, length: int) -> str:
-        if first_lengths.setdefault(name, length) == length:
-            return name
-        if (name, length) not in replacements:
-            replacements[name, length] = make_unique_name(f"{name}_{length}", used_names)
-            used_names.add(replacements[name, length])
-        return replacements[name, length]
-
-    return {
-        array.name: tuple(map(assign_name, declared_names[array.name], array.shape))
-        for array in sorted(arrays, key=lambda array: array.dimension_names != (array.name,))
-    }
-
-
 def make_unique_name(name: str, used_names: Collection[str]) -> str:
     while name in used_names:
         name += "_"

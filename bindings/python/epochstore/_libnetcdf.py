@@ -6,6 +6,7 @@ and non-UTF-8 bytes from them, resolve dimensions by name, and skip variables of
 
 import contextlib
 import ctypes
+import os
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -28,11 +29,12 @@ NC_FORMAT_NETCDF4, NC_FORMAT_NETCDF4_CLASSIC = 3, 4
 _NC_EHDFERR = -101
 
 HDF5_FORMATS = (NC_FORMAT_NETCDF4, NC_FORMAT_NETCDF4_CLASSIC)
-# The mode of nc_create() for each NC_FORMAT_* value.
-CREATION_MODES = {1: 0, 2: 0x200, 3: 0x1000, 4: 0x1100, 5: 0x20}
 ATOMIC_DTYPES: dict[int, np.dtype[Any]] = dict(
     enumerate(map(np.dtype, "i1 S1 i2 i4 f4 f8 u1 u2 u4 i8 u8".split()), start=1)  # noqa: SIM905
 )
+# The HDF5 name of a variable starts with this if a dimension that it does not define has its name.
+NON_COORDINATE_PREFIX = "_nc4_non_coord_"
+_MAX_HDF5_DIMENSION_COUNT = 32
 # The fields of a complex number, as h5py and xarray name them.
 COMPLEX_FIELD_NAMES = ("r", "i")
 
@@ -70,6 +72,48 @@ def call(function: str, *arguments: Any) -> None:
         status = getattr(_library, function)(*converted)
     if status != 0:
         raise _LibraryError(status)
+
+
+def create_file(path: str, file_format: int) -> int:
+    """Returns the id of a new file. `file_format` is an NC_FORMAT_* value."""
+    # No mode of nc_create() selects the classic format: 0 means the process's default format, which
+    # the netCDF4 package changes with each file that it creates.
+    file_id, previous_format = ctypes.c_int(), ctypes.c_int()
+    with NETCDF4_PYTHON_LOCK:
+        status = _library.nc_set_default_format(file_format, ctypes.byref(previous_format))
+        if status == 0:
+            status = _library.nc_create(os.fsencode(path), 0, ctypes.byref(file_id))
+            _library.nc_set_default_format(previous_format, None)
+    if status != 0:
+        raise _LibraryError(status)
+    return file_id.value
+
+
+def query_stored_shape(path: str, variable_path: str, dimension_count: int) -> tuple[int, ...]:
+    """Returns the shape of a variable's HDF5 dataset, which the NetCDF API does not expose."""
+    with NETCDF4_PYTHON_LOCK, contextlib.ExitStack() as stack:
+
+        def open_handle(function: str, close_function: str, *arguments: Any) -> ctypes.c_int64:
+            open_object = _library[function]
+            open_object.restype = ctypes.c_int64
+            handle = ctypes.c_int64(open_object(*arguments))
+            if handle.value < 0:
+                raise _LibraryError(_NC_EHDFERR)
+            stack.callback(_library[close_function], handle)
+            return handle
+
+        defaults = ctypes.c_int64(0)
+        file = open_handle("H5Fopen", "H5Fclose", os.fsencode(path), 0, defaults)
+        group, _, base_name = variable_path.rpartition("/")
+        name = f"{group}/{NON_COORDINATE_PREFIX}{base_name}".encode()
+        if _library.H5Lexists(file, name, defaults) <= 0:
+            name = variable_path.encode()
+        dataset = open_handle("H5Dopen2", "H5Dclose", file, name, defaults)
+        space = open_handle("H5Dget_space", "H5Sclose", dataset)
+        lengths = (ctypes.c_uint64 * _MAX_HDF5_DIMENSION_COUNT)()
+        if _library.H5Sget_simple_extent_dims(space, lengths, None) != dimension_count:
+            raise _LibraryError(_NC_EHDFERR)
+        return tuple(lengths[:dimension_count])
 
 
 def _convert_argument(argument: Any) -> Any:
@@ -115,6 +159,10 @@ def query_strings(function: str, count: int, *arguments: Any) -> list[bytes]:
     strings = [string or b"" for string in pointers]
     call("nc_free_string", ctypes.c_size_t(count), pointers)
     return strings
+
+
+def get_default_fill_value(dtype: np.dtype[Any]) -> Any:
+    return netCDF4.default_fillvals.get(dtype.str[1:], 0)
 
 
 def create_name_buffer() -> "ctypes.Array[ctypes.c_char]":

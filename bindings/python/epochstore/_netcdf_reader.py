@@ -37,7 +37,7 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
     with nc.translate_errors(f"cannot read the NetCDF file {path!r}"):
         file_id = nc.query_int("nc_open", os.fsencode(path), 0)
         try:
-            yield _SchemaReader(file_id, slab_bytes).read_schema(path)
+            yield _SchemaReader(path, file_id, slab_bytes).read_schema()
         finally:
             nc.call("nc_close", file_id)
 
@@ -49,22 +49,44 @@ class _VariableData:
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
     is_string: bool
+    # For the elements that the library does not set: those beyond `stored_shape`, and the unwritten
+    # ones of a variable without fill mode.
+    fill_value: Any = 0
+    # Set if an unlimited dimension other than the first can be longer than the variable. The
+    # library misplaces the values of a read that exceeds the variable in such a dimension.
+    stored_shape: tuple[int, ...] | None = None
 
     def __getitem__(self, slab: Slab) -> NDArray[Any]:
         """Strings are returned with the width of the longest one in `slab`."""
+        lengths = zip(slab, self.stored_shape or self.shape, strict=True)
+        stored_slab = tuple(
+            slice(min(item.start, end), min(item.stop, end)) for item, end in lengths
+        )
+        if self.stored_shape is None or stored_slab == slab:
+            return self._read_slab(slab)
+        stored = self._read_slab(stored_slab)
+        dtype = np.promote_types(stored.dtype, np.asarray(self.fill_value).dtype)
+        values = np.full(nc.encode_slab(slab)[1], self.fill_value, dtype)
+        values[tuple(map(slice, stored.shape))] = stored
+        return values
+
+    def _read_slab(self, slab: Slab) -> NDArray[Any]:
         start, count = nc.encode_slab(slab)
+        if 0 in count:
+            return np.empty(count, self.dtype)
         with nc.translate_errors(f"cannot read variable {self.name!r}"):
             if self.is_string:
                 size = int(count.prod())
                 strings = nc.query_strings("nc_get_vara", size, *self.ids, start, count)
                 return np.array(strings, "S").reshape(count)
-            values = np.empty(count, self.dtype)
+            values = np.full(count, self.fill_value, self.dtype)
             nc.call("nc_get_vara", *self.ids, start, count, values)
             return values
 
 
 class _SchemaReader:
-    def __init__(self, file_id: int, slab_bytes: int) -> None:
+    def __init__(self, path: str, file_id: int, slab_bytes: int) -> None:
+        self._path = path
         self._file_id = file_id
         self._slab_bytes = slab_bytes
         self._file_format = nc.query_int("nc_inq_format", file_id)
@@ -73,7 +95,7 @@ class _SchemaReader:
         self._user_types: dict[int, UserType] = {}
         self._unsupported_type_names: dict[int, str] = {}
 
-    def read_schema(self, path: str) -> Schema:
+    def read_schema(self) -> Schema:
         group_ids = dict(_list_groups("", self._file_id))
         # A variable may use a type of any group.
         for index, (group, group_id) in enumerate(group_ids.items()):
@@ -84,10 +106,10 @@ class _SchemaReader:
         for group, group_id in group_ids.items():
             self._read_group(group, group_id)
         for type_id in self._unsupported_type_names:
-            self._get_dtype(f"the file {path!r}", type_id)
+            self._get_dtype(f"the file {self._path!r}", type_id)
         self._schema.groups[""]["file_format"] = self._file_format
         if self._file_format not in nc.HDF5_FORMATS:
-            check_classic_file_size(path)
+            check_classic_file_size(self._path)
         return self._schema
 
     def _read_dimensions(self, group: str, group_id: int) -> None:
@@ -148,11 +170,21 @@ class _SchemaReader:
             layout["storage"] = _read_storage(ids, len(shape))
 
         type_id = nc.query_int("nc_inq_vartype", *ids)
+        if (
+            "_FillValue" in attributes
+            and nc.query_int("nc_inq_atttype", *ids, "_FillValue") != type_id
+        ):
+            attribute_layouts["_FillValue"]["has_other_type"] = True
         if type_id in self._user_types:
             layout["user_type"] = self._user_types[type_id]
         is_string = type_id == nc.NC_STRING
         dtype = np.dtype("S") if is_string else self._get_dtype(f"variable {name!r}", type_id)
         data = _VariableData(name, ids, shape, dtype, is_string)
+        if self._file_format in nc.HDF5_FORMATS:
+            with nc.translate_errors(f"cannot read variable {name!r}"):
+                data.fill_value = _read_fill_value(data, attributes.get("_FillValue"))
+                if any(self._schema.dimensions[item]["is_unlimited"] for item, _ in dimensions[1:]):
+                    data.stored_shape = nc.query_stored_shape(self._path, name, len(shape))
         if is_string:
             layout["is_string"] = True
             attributes.setdefault("_Encoding", "utf-8")
@@ -266,6 +298,20 @@ def _read_storage(ids: tuple[int, int], dimension_count: int) -> StorageLayout:
         "is_big_endian": nc.query_int("nc_inq_var_endian", *ids) == nc.NC_ENDIAN_BIG,
         "has_no_fill": bool(has_no_fill),
     }
+
+
+def _read_fill_value(data: _VariableData, attribute: Any) -> NDArray[Any]:
+    """Returns the variable's valid _FillValue `attribute`, or else the library's fill value."""
+    if data.is_string:
+        text = attribute.encode() if isinstance(attribute, str) else attribute
+        return np.array(text if isinstance(text, bytes) else b"")
+    value = np.asarray(attribute)
+    if value.shape == () and value.dtype == data.dtype:
+        return value
+    # Without fill mode, the library returns no value.
+    value = np.array(nc.get_default_fill_value(data.dtype), data.dtype)
+    nc.call("nc_inq_var_fill", *data.ids, None, value)
+    return value
 
 
 def _is_key_value_group(group_id: int) -> bool:

@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import json
 import math
-import os
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
@@ -37,6 +36,10 @@ _WIDER_DTYPES: dict[np.dtype[Any], np.dtype[Any]] = {
 _KEY_VALUE_CHUNK_LENGTH = 16384
 # The approximate memory of the Python objects of one key-value pair.
 _PAIR_OVERHEAD_BYTES = 128
+# Files exist whose _FillValue is not one element of the variable's type. The library refuses to
+# define such an attribute in HDF5, and to write the variable's values in a classic file. It is
+# therefore created under this name, of equal length, and then renamed.
+_PENDING_FILL_NAME = "_PendingFV"
 
 
 def write_netcdf(path: str, schema: Schema, slab_bytes: int) -> None:
@@ -63,12 +66,13 @@ class _FileWriter:
         """Creates the file and defines all of its metadata."""
         self._schema = schema
         self._is_hdf5 = file_format in nc.HDF5_FORMATS
-        self._file_id = nc.query_int("nc_create", os.fsencode(path), nc.CREATION_MODES[file_format])
+        self._file_id = nc.create_file(path, file_format)
         self._group_ids = {"": self._file_id}
         self._dimension_ids: dict[str, int] = {}
         self._fixed_lengths: dict[str, int] = {}  # 0 for an unlimited dimension.
         self._user_type_ids: dict[str, int] = {}  # By the JSON text of the UserType.
         self._user_type_names: set[str] = set()
+        self._pending_fill_names: dict[str, str] = {}  # By variable name.
         with self._close_on_failure():
             if not self._is_hdf5:
                 nc.query_int("nc_set_fill", self._file_id, nc.NC_NOFILL)
@@ -89,10 +93,15 @@ class _FileWriter:
                 with nc.translate_errors(f"cannot export variable {name!r}"):
                     for slab in list_slabs(data.shape, data.dtype.itemsize, slab_bytes):
                         _write_slab(name, target, slab, np.asarray(data[slab], data.dtype))
+                    self._rename_pending_fill_value(name, target.ids)
             for name, column_ids in self._key_value_ids.items():
                 with nc.translate_errors(f"cannot export object {name!r}"):
                     _write_pairs(column_ids, self._schema.key_value_objects[name].pairs, slab_bytes)
         nc.call("nc_close", self._file_id)
+
+    def _rename_pending_fill_value(self, name: str, ids: tuple[int, int]) -> None:
+        if pending_name := self._pending_fill_names.pop(name, None):
+            nc.call("nc_rename_att", *ids, pending_name, "_FillValue")
 
     @contextlib.contextmanager
     def _close_on_failure(self) -> Iterator[None]:
@@ -213,6 +222,8 @@ class _FileWriter:
             if type_id == nc.NC_STRING:
                 layouts = {**layouts, "_FillValue": {"is_string": True}}
             self._write_attributes(name, ids, self._convert_attributes(name, variable), layouts)
+            if self._is_hdf5:  # A later rename would change the order of the attributes.
+                self._rename_pending_fill_value(name, ids)
         return _FileVariable(ids, type_id, has_character_dimension)
 
     def _convert_attributes(self, name: str, variable: Variable) -> dict[str, Any]:
@@ -222,11 +233,15 @@ class _FileWriter:
             attributes.setdefault("dtype", "bool")  # The convention of xarray.
         if _is_text(variable) and "_Encoding" not in imported_names:
             attributes.pop("_Encoding", None)
-        # Only a classic file can have a _FillValue of another type than its variable.
-        is_cast_required = self._is_hdf5 or "_FillValue" not in imported_names
-        if "_FillValue" in attributes and dtype.kind != "S" and is_cast_required:
+        has_other_type = imported_names.get("_FillValue", {}).get("has_other_type")
+        if "_FillValue" in attributes and dtype.kind != "S" and not has_other_type:
             subject = describe_attribute(name, "_FillValue")
-            attributes["_FillValue"] = cast_scalar(subject, attributes["_FillValue"], dtype)
+            try:
+                attributes["_FillValue"] = cast_scalar(subject, attributes["_FillValue"], dtype)
+            except InvalidArgumentError:
+                # The layouts of release 0.3.0 lack `has_other_type`.
+                if "_FillValue" not in imported_names:
+                    raise
         return attributes
 
     def _write_attributes(
@@ -243,6 +258,9 @@ class _FileWriter:
                 type_id, data = self._encode_attribute(attributes[name], layouts.get(name, {}))
                 if name == "_FillValue" and type_id == nc.NC_CHAR:
                     data = data or b"\0"
+                if name == "_FillValue" and not _is_valid_fill_value(ids, type_id, len(data)):
+                    name = make_unique_name(_PENDING_FILL_NAME, attributes)
+                    self._pending_fill_names[owner_name] = name
                 nc.call("nc_put_att", *ids, name, type_id, ctypes.c_size_t(len(data)), data)
 
     def _encode_attribute(self, value: Any, layout: AttributeLayout) -> tuple[int, Any]:
@@ -278,9 +296,13 @@ def _check_name(subject: str, name: str) -> None:
     if (
         not 0 < len(name.encode()) < nc.NC_MAX_NAME
         or not unicodedata.is_normalized("NFC", name)
-        or name.startswith("_nc4_non_coord_")
+        or name.startswith(nc.NON_COORDINATE_PREFIX)
     ):
         raise InvalidArgumentError(f"cannot export {subject}: {name!r} is not a valid NetCDF name")
+
+
+def _is_valid_fill_value(ids: tuple[int, int], type_id: int, length: int) -> bool:
+    return ids[1] == nc.NC_GLOBAL or (length, type_id) == (1, nc.query_int("nc_inq_vartype", *ids))
 
 
 def _sort_names(layouts: Mapping[str, Mapping[str, Any]]) -> list[str]:

@@ -6,18 +6,15 @@ stored as JSON in a reserved attribute. Every layout may be absent or outdated, 
 API and the other languages do not maintain it.
 """
 
-import contextlib
 import dataclasses
 import json
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, NotRequired, TypeAlias, TypedDict
+from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import numpy as np
 
-from ._casting import cast_values, is_missing_value_marker
-from ._conversion import RESERVED_PREFIX
-from ._dimensions import assign_dimension_names
-from .errors import InvalidArgumentError
+from . import _core
+from ._conversion import RESERVED_PREFIX, encode_attribute, encode_dtype
 from .reader import ArrayReader, Snapshot
 
 Slab: TypeAlias = tuple[slice, ...]
@@ -40,6 +37,7 @@ class UserType(TypedDict):
 class AttributeLayout(TypedDict, total=False):
     is_string: bool  # NC_STRING instead of NC_CHAR.
     trailing_nul_count: int
+    has_other_type: bool  # A _FillValue whose type differed from that of its variable.
     user_type: UserType
 
 
@@ -76,6 +74,14 @@ class GroupLayout(TypedDict, total=False):
     file_format: int  # Of the root group: an NC_FORMAT_* value.
 
 
+class MissingValues(NamedTuple):
+    """See src/archive/dataset_rules.h."""
+
+    attributes: dict[str, Any]  # The MISSING_VALUE_ATTRIBUTES that the dtype represents, in it.
+    is_fill_value_implied: bool
+    marker: Any  # The element that stands for a missing value, or None.
+
+
 @dataclasses.dataclass
 class Variable:
     dimensions: tuple[str, ...]
@@ -89,18 +95,25 @@ class Variable:
         reserved = {_VARIABLE_LAYOUT_ATTRIBUTE: json.dumps(self.layout)} if self.layout else {}
         return self.attributes | reserved
 
-    def cast_missing_values(self) -> dict[str, Any]:
-        """Returns the MISSING_VALUE_ATTRIBUTES that the data's dtype represents, in that dtype."""
-        values = {}
-        for name in MISSING_VALUE_ATTRIBUTES:
-            with contextlib.suppress(KeyError, InvalidArgumentError):
-                values[name] = cast_values(name, self.attributes[name], self.data.dtype)[()]
-        return values
-
-    def find_missing_value(self) -> Any:
-        """Returns the element that stands for a missing value, or None."""
-        values = self.cast_missing_values().values()
-        return next((element for value in values for element in np.ravel(value)), None)
+    def find_missing_values(self, fill_value: Any = None) -> MissingValues:
+        """`fill_value` is that of the stored array."""
+        data_type, dtype = encode_dtype("a variable", self.data.dtype)
+        fill_values, missing_values, is_implied, marker = _core.find_missing_values(
+            data_type,
+            dtype.itemsize,
+            b"" if fill_value is None else np.array(fill_value, dtype).tobytes(),
+            {
+                name: encode_attribute("", name, self.attributes[name])
+                for name in self.attributes.keys() & MISSING_VALUE_ATTRIBUTES
+            },
+        )
+        attributes = {}
+        for name, data in zip(MISSING_VALUE_ATTRIBUTES, (fill_values, missing_values), strict=True):
+            if data:
+                values = np.frombuffer(data, dtype).copy()
+                attributes[name] = values if np.ndim(self.attributes.get(name)) else values[0]
+        element = np.frombuffer(marker, dtype)[0] if marker else None
+        return MissingValues(attributes, is_implied, element)
 
 
 @dataclasses.dataclass
@@ -134,9 +147,12 @@ def join_path(group: str, name: str) -> str:
 
 
 def read_snapshot_schema(
-    snapshot: Snapshot, excluded_names: str | Iterable[str] | None, include_key_values: bool
+    snapshot: Snapshot, excluded_names: str | Iterable[str] | None, is_for_xarray: bool
 ) -> Schema:
-    """Reads the metadata of `snapshot`. The result reads values on demand."""
+    """Reads the metadata of `snapshot`. The result reads values on demand.
+
+    xarray has no key-value objects, and refuses a dimension that has the name of a scalar array.
+    """
     excluded = {excluded_names} if isinstance(excluded_names, str) else set(excluded_names or ())
     schema = Schema()
     for name, value in snapshot._read_all_attributes("").items():
@@ -153,12 +169,14 @@ def read_snapshot_schema(
             continue
         if is_array:
             arrays.append(snapshot.open_array(name))
-        elif include_key_values:
+        elif not is_for_xarray:
             reader = snapshot.open_key_value(name)
             schema.key_value_objects[name] = KeyValueObject(reader.list_items(), dict(reader.attrs))
-    dimensions = assign_dimension_names(arrays)
-    for array in arrays:
-        schema.variables[array.name] = _read_variable(array, dimensions[array.name])
+    dimensions = _core.assign_dimension_names(
+        [(array.name, array.shape, array.dimension_names) for array in arrays], is_for_xarray
+    )
+    for array, names in zip(arrays, dimensions, strict=True):
+        schema.variables[array.name] = _read_variable(array, tuple(names))
     _add_global_coordinates(schema.attributes, schema.variables)
     return schema
 
@@ -168,12 +186,11 @@ def _read_variable(array: ArrayReader, dimensions: tuple[str, ...]) -> Variable:
     attributes = array._snapshot._read_all_attributes(array.name)
     layout = json.loads(attributes.pop(_VARIABLE_LAYOUT_ATTRIBUTE, "{}"))
     variable = Variable(dimensions, array, attributes, layout)
-    if is_missing_value_marker(array.fill_value):
-        marker = variable.find_missing_value()
-        if marker is None or not np.array_equal(marker, array.fill_value, equal_nan=True):
-            attributes.setdefault("_FillValue", array.fill_value)
-    if (marker := variable.find_missing_value()) is not None:
-        variable.data = array._override_fill_value(marker)
+    missing_values = variable.find_missing_values(array.fill_value)
+    if missing_values.is_fill_value_implied:
+        attributes["_FillValue"] = array.fill_value
+    if missing_values.marker is not None:
+        variable.data = array._override_fill_value(missing_values.marker)
     return variable
 
 

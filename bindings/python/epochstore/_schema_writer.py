@@ -82,7 +82,7 @@ def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWrite
         name,
         shape=variable.data.shape,
         dtype=variable.data.dtype,
-        fill_value=variable.find_missing_value(),
+        fill_value=variable.find_missing_values().marker,
         dimension_names=variable.dimensions,
     )
     epoch._dataset_dimensions.update(variable.dimensions)

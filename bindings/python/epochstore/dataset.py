@@ -96,7 +96,7 @@ def export_netcdf(
     """
     from ._netcdf_writer import write_netcdf
 
-    schema = read_snapshot_schema(snapshot, drop_variables, include_key_values=True)
+    schema = read_snapshot_schema(snapshot, drop_variables, is_for_xarray=False)
     with _replace_file(_resolve_path(path)) as temporary_path:
         write_netcdf(temporary_path, schema, _SLAB_BYTES)
 

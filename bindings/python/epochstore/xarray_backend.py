@@ -19,7 +19,6 @@ from xarray.backends import (
 from xarray.core import indexing
 
 from ._casting import cast_values
-from ._dimensions import make_unique_name
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._vectorized_read import read_vectorized
 from .client import Container, connect
@@ -108,20 +107,8 @@ class _SchemaStore(AbstractDataStore):
         return self._schema.attributes
 
     def get_variables(self) -> dict[str, xarray.Variable]:
-        variables = self._schema.variables
-        used_names = set(variables).union(*(item.dimensions for item in variables.values()))
-        # Unlike NetCDF, xarray refuses a dimension that has the name of a scalar variable.
-        replacements = {
-            name: make_unique_name(f"{name}_dim", used_names)
-            for name, variable in variables.items()
-            if not variable.dimensions
-        }
-        return {
-            name: _open_variable(
-                item, self.arrays[name], [replacements.get(key, key) for key in item.dimensions]
-            )
-            for name, item in variables.items()
-        }
+        variables = self._schema.variables.items()
+        return {name: _open_variable(item, self.arrays[name]) for name, item in variables}
 
     def get_encoding(self) -> dict[str, Any]:
         layouts, variables = self._schema.dimensions, self._schema.variables.values()
@@ -141,14 +128,14 @@ def _choose_dask_chunk_shape(reader: ArrayReader) -> list[int]:
     return shape
 
 
-def _open_variable(variable: Variable, array: _LazyArray, dimensions: list[str]) -> xarray.Variable:
-    reader, attributes = variable.data, variable.attributes
+def _open_variable(variable: Variable, array: _LazyArray) -> xarray.Variable:
+    reader, attributes, dimensions = variable.data, variable.attributes, variable.dimensions
     encoding: dict[str, Any] = {
         "preferred_chunks": dict(zip(dimensions, _choose_dask_chunk_shape(reader), strict=True))
     }
     if reader.dtype.kind in "fc":
         # xarray compares by value, and 1e20 in float64 differs from 1e20 in float32.
-        attributes = attributes | variable.cast_missing_values()
+        attributes = attributes | variable.find_missing_values().attributes
     user_type = variable.layout.get("user_type")
     if user_type is not None and "members" in user_type:
         metadata = {"enum": user_type["members"], "enum_name": user_type["name"]}
@@ -238,7 +225,7 @@ def _decode_snapshot(
     concat_characters: bool | Mapping[str, bool],
     **decoders: Any,
 ) -> xarray.Dataset:
-    schema = read_snapshot_schema(snapshot, drop_variables, include_key_values=False)
+    schema = read_snapshot_schema(snapshot, drop_variables, is_for_xarray=True)
     should_concatenate = {
         name: concat_characters is not False and not variable.layout.get("is_single_bytes")
         for name, variable in schema.variables.items()
@@ -251,6 +238,7 @@ def _decode_snapshot(
     )
     for name, array in store.arrays.items():
         if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
-            array.require_exact_masking(schema.variables[name].cast_missing_values().values())
+            missing_values = schema.variables[name].find_missing_values()
+            array.require_exact_masking(missing_values.attributes.values())
     dataset.encoding["epoch"] = snapshot.epoch
     return dataset

@@ -15,6 +15,7 @@
 
 #include "basic_index.h"
 #include "blocking_call.h"
+#include "dataset_rules.h"
 #include "epochstore/client.h"
 #include "epochstore/limits.h"
 #include "epochstore/rollback.h"
@@ -590,6 +591,7 @@ NB_MODULE(_core, module) {
   nb::set_leak_warnings(false);
   bind_limits(module);
   bind_index(module);
+  bind_dataset_rules(module);
   bind_writers(module);
   bind_epoch(module);
   bind_readers(module);

@@ -4,44 +4,14 @@
 #include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "common/error.h"
 #include "epochstore/limits.h"
+#include "protocol/data/data_types.h"
 
 namespace epochstore {
 namespace {
-
-struct DataTypeInfo {
-  std::string_view name;
-  uint32_t element_bytes = 0;
-};
-
-// Indexed by DataType.
-constexpr auto kDataTypes = std::to_array<DataTypeInfo>({{"invalid", 0},
-                                                         {"int8", 1},
-                                                         {"int16", 2},
-                                                         {"int32", 4},
-                                                         {"int64", 8},
-                                                         {"uint8", 1},
-                                                         {"uint16", 2},
-                                                         {"uint32", 4},
-                                                         {"uint64", 8},
-                                                         {"float16", 2},
-                                                         {"float32", 4},
-                                                         {"float64", 8},
-                                                         {"complex64", 8},
-                                                         {"complex128", 16},
-                                                         {"bool", 1},
-                                                         {"bytes", 0}});
-
-bool is_data_type(size_t value) { return value != 0 && value < kDataTypes.size(); }
-
-const DataTypeInfo& get_data_type_info(DataType data_type) {
-  const auto index = static_cast<size_t>(data_type);
-  return kDataTypes[is_data_type(index) ? index : 0];
-}
 
 Status validate_element_type(const ArraySpec& spec) {
   if (!is_data_type(static_cast<size_t>(spec.data_type))) {

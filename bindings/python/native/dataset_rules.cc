@@ -1,0 +1,60 @@
+#include "dataset_rules.h"
+
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
+
+#include "archive/dataset_rules.h"
+
+namespace epochstore::python {
+namespace {
+
+namespace nb = nanobind;
+using ArrayTuple = std::tuple<std::string, Shape, archive::DimensionNames>;
+using AttributeTuple = std::tuple<uint8_t, bool, nb::bytes>;
+
+std::string to_string(const nb::bytes& bytes) { return {bytes.c_str(), bytes.size()}; }
+
+nb::bytes join_elements(const std::vector<std::string>& elements) {
+  std::string bytes;
+  for (const std::string& element : elements) bytes += element;
+  return nb::bytes(bytes.data(), bytes.size());
+}
+
+std::vector<archive::DimensionNames> assign_dimension_names(const std::vector<ArrayTuple>& tuples,
+                                                            bool avoids_scalar_names) {
+  std::vector<ObjectInfo> arrays;
+  arrays.reserve(tuples.size());
+  for (const auto& [name, shape, dimension_names] : tuples) {
+    arrays.push_back({name, ArraySpec{.shape = shape, .dimension_names = dimension_names}});
+  }
+  return archive::assign_dimension_names(arrays, avoids_scalar_names);
+}
+
+nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
+                              const nb::bytes& fill_value,
+                              const std::map<std::string, AttributeTuple>& tuples) {
+  Attributes attributes;
+  for (const auto& [name, fields] : tuples) {
+    const auto& [attribute_type, is_scalar, bytes] = fields;
+    attributes[name] = {.is_scalar = is_scalar, .bytes = to_string(bytes)};
+    if (attribute_type != 0) attributes[name].data_type = static_cast<DataType>(attribute_type);
+  }
+  const archive::MissingValues values =
+      archive::find_missing_values({.data_type = static_cast<DataType>(data_type),
+                                    .fill_value = to_string(fill_value),
+                                    .element_bytes = element_bytes},
+                                   attributes);
+  return nb::make_tuple(join_elements(values.fill_values), join_elements(values.missing_values),
+                        values.is_fill_value_implied, join_elements({values.marker.value_or("")}));
+}
+
+}  // namespace
+
+void bind_dataset_rules(nb::module_& module) {
+  module.def("assign_dimension_names", assign_dimension_names);
+  module.def("find_missing_values", find_missing_values);
+}
+
+}  // namespace epochstore::python

@@ -1,0 +1,116 @@
+#include "archive/dataset_rules.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "archive/elements.h"
+#include "protocol/data/data_types.h"
+
+namespace epochstore::archive {
+namespace {
+
+std::vector<std::string> cast_attribute(const ArraySpec& spec, const Attributes& attributes,
+                                        const std::string& name) {
+  const auto position = attributes.find(name);
+  if (position == attributes.end()) return {};
+  const DataType type = position->second.data_type.value_or(DataType::kBytes);
+  if ((type == DataType::kBytes) != (spec.data_type == DataType::kBytes)) return {};
+  std::vector<std::string> elements = split_attribute(position->second);
+  for (std::string& element : elements) {
+    if (type == DataType::kBytes) {
+      if (element.find_first_not_of('\0', spec.element_bytes) != std::string::npos) return {};
+      element.resize(spec.element_bytes);
+    } else if (auto result = cast_element(type, element, spec.data_type)) {
+      element = *std::move(result);
+    } else {
+      return {};
+    }
+  }
+  return elements;
+}
+
+// The default fill value of 0 is data.
+bool is_marker(const ArraySpec& spec) {
+  return spec.data_type != DataType::kBytes && spec.data_type != DataType::kBool &&
+         !spec.fill_value.empty() && decode_number(spec.data_type, spec.fill_value) != Number();
+}
+
+bool is_same_number(DataType type, std::string_view left_element, std::string_view right_element) {
+  const Number left = decode_number(type, left_element);
+  const Number right = decode_number(type, right_element);
+  const auto is_nan = [](Number number) {
+    return std::isnan(number.real()) || std::isnan(number.imag());
+  };
+  return left == right || (is_nan(left) && is_nan(right));
+}
+
+}  // namespace
+
+std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> arrays,
+                                                   bool avoids_scalar_names) {
+  std::vector<DimensionNames> names;
+  std::set<std::string> used_names;
+  std::set<std::string> avoided_names;
+  std::map<std::string, uint64_t> first_lengths;  // A coordinate variable's length comes first.
+  for (const auto& [array_name, spec] : arrays) {
+    const Shape& shape = spec.value().shape;
+    DimensionNames& declared_names = names.emplace_back(spec.value().dimension_names);
+    if (declared_names == DimensionNames{array_name}) first_lengths[array_name] = shape.at(0);
+    for (size_t index = declared_names.size(); index < shape.size(); ++index) {
+      declared_names.push_back(array_name + "_dim_" + std::to_string(index));
+    }
+    used_names.insert(array_name);
+    used_names.insert(declared_names.begin(), declared_names.end());
+    if (avoids_scalar_names && shape.empty()) avoided_names.insert(array_name);
+  }
+
+  std::map<std::pair<std::string, uint64_t>, std::string> replacements;
+  for (size_t array_index = 0; array_index < arrays.size(); ++array_index) {
+    for (size_t index = 0; index < names[array_index].size(); ++index) {
+      std::string& name = names[array_index][index];
+      const uint64_t length = arrays[array_index].array.value().shape.at(index);
+      const bool is_first_length = first_lengths.try_emplace(name, length).first->second == length;
+      if (is_first_length && !avoided_names.contains(name)) continue;
+      std::string& replacement = replacements[{name, length}];
+      if (replacement.empty()) {
+        replacement = name + '_' + (is_first_length ? "dim" : std::to_string(length));
+        while (!used_names.insert(replacement).second) replacement += '_';
+      }
+      name = replacement;
+    }
+  }
+  return names;
+}
+
+MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attributes) {
+  MissingValues values{cast_attribute(spec, attributes, kFillValueAttribute),
+                       cast_attribute(spec, attributes, kMissingValueAttribute)};
+  values.is_fill_value_implied =
+      values.fill_values.empty() && is_marker(spec) &&
+      (values.missing_values.empty() ||
+       !is_same_number(spec.data_type, values.missing_values.front(), spec.fill_value));
+  if (values.is_fill_value_implied) values.fill_values = {spec.fill_value};
+  const auto& markers = values.fill_values.empty() ? values.missing_values : values.fill_values;
+  if (!markers.empty()) values.marker = markers.front();
+  return values;
+}
+
+std::vector<std::string> split_attribute(const Attribute& attribute) {
+  const std::string& bytes = attribute.bytes;
+  const size_t size =
+      get_data_type_info(attribute.data_type.value_or(DataType::kBytes)).element_bytes;
+  if (!attribute.data_type || (size == 0 && attribute.is_scalar)) return {bytes};
+  std::vector<std::string> elements;
+  for (size_t offset = 0; size > 0 && offset + size <= bytes.size(); offset += size) {
+    elements.push_back(bytes.substr(offset, size));
+  }
+  // In a list of strings, each is terminated by NUL.
+  for (size_t start = 0, end = 0; size == 0 && start < bytes.size(); start = end + 1) {
+    end = std::min(bytes.find('\0', start), bytes.size());
+    elements.push_back(bytes.substr(start, end - start));
+  }
+  return elements;
+}
+
+}  // namespace epochstore::archive

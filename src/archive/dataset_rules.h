@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "epochstore/types.h"
+
+// The rules of docs/reference/datasets.md for dimension names and missing values. The Zarr export
+// uses them, and the Python extension compiles this file for xarray and NetCDF, so it depends on no
+// library.
+namespace epochstore::archive {
+
+using DimensionNames = std::vector<std::string>;
+
+// Returns the dimension names of each array, such that every name has one length. The store does
+// not relate the shapes of different arrays, but xarray and NetCDF do. Unlike NetCDF, xarray also
+// refuses a dimension that has the name of a scalar, which `avoids_scalar_names` prevents.
+std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> arrays,
+                                                   bool avoids_scalar_names);
+
+inline constexpr const char* kFillValueAttribute = "_FillValue";
+inline constexpr const char* kMissingValueAttribute = "missing_value";
+
+struct MissingValues {
+  // The elements of the two attributes in the array's data type. Each list is empty unless that
+  // type represents all of them.
+  std::vector<std::string> fill_values;
+  std::vector<std::string> missing_values;
+  // The array's own fill_value appears as _FillValue, and is the one element of `fill_values`.
+  bool is_fill_value_implied = false;
+  // Stands for a missing value, and replaces the unwritten elements.
+  std::optional<std::string> marker;
+};
+
+// An empty `spec.fill_value` counts as zero.
+MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attributes);
+
+// Returns the attribute's strings, or its numbers as elements of its own type.
+std::vector<std::string> split_attribute(const Attribute& attribute);
+
+}  // namespace epochstore::archive

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <complex>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "epochstore/types.h"
+
+// Converts between numbers and the elements of arrays and attributes.
+namespace epochstore::archive {
+
+// Represents every element of every numeric DataType exactly.
+using Number = std::complex<long double>;
+
+inline bool is_signed(DataType type) { return type >= DataType::kInt8 && type <= DataType::kInt64; }
+inline bool is_float(DataType type) {
+  return type >= DataType::kFloat16 && type <= DataType::kFloat64;
+}
+inline bool is_complex(DataType type) {
+  return type == DataType::kComplex64 || type == DataType::kComplex128;
+}
+
+// In the following, no type is kBytes.
+
+Number decode_number(DataType type, std::string_view element);
+// Returns nothing if `type` cannot represent the value. The only permitted change is the rounding
+// of a floating-point number to a narrower floating-point type.
+std::optional<std::string> cast_element(DataType source_type, std::string_view element,
+                                        DataType type);
+
+}  // namespace epochstore::archive
