@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/error.h"
+
 namespace epochstore::bench {
 
 Shape choose_chunk_shape(const ArrayDefinition& array, uint64_t chunk_bytes) {
@@ -16,6 +18,14 @@ Shape choose_chunk_shape(const ArrayDefinition& array, uint64_t chunk_bytes) {
   const uint64_t height = std::min(area / width, shape[shape.size() - 2]);
   if (shape.size() == 2) return {height, width};
   return {level_count, height, width};
+}
+
+Status SnapshotReader::read_arrays(std::span<const ArrayAccess> reads,
+                                   std::span<const std::span<uint64_t>> elements) {
+  for (size_t index = 0; index < reads.size(); ++index) {
+    RETURN_IF_ERROR(read_array(reads[index], elements[index]));
+  }
+  return {};
 }
 
 }  // namespace epochstore::bench

@@ -47,6 +47,9 @@ class SnapshotReader {
   // Precedes the reads. Fails with kCorruption if the stored shapes differ from `arrays`.
   virtual Status open_objects(const std::vector<ArrayDefinition>& arrays, bool has_keys) = 0;
   virtual Status read_array(const ArrayAccess& read, std::span<uint64_t> elements) = 0;
+  // Like read_array() for each of `reads`, but concurrently where the system has a call for that.
+  virtual Status read_arrays(std::span<const ArrayAccess> reads,
+                             std::span<const std::span<uint64_t>> elements);
   virtual Result<Values> read_keys(std::span<const uint64_t> key_ids) = 0;
   virtual Status release() = 0;
 };

@@ -124,7 +124,8 @@ class Reader {
                       : hash_numbers(options.workload.seed,
                                      random_.generate_below(options.hot_position_count)));
     if (verifier.has_arrays()) {
-      return verifier.verify_array(workload_.choose_read(random, verifier.get_step()), result);
+      const ArrayAccess read = workload_.choose_read(random, verifier.get_step());
+      return verifier.verify_arrays({&read, 1}, result);
     }
     return verifier.verify_keys(workload_.get_key_space().choose_keys(random, kKeyRunCount),
                                 result);

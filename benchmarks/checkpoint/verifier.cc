@@ -45,25 +45,35 @@ Result<Verifier> Verifier::create(const Workload& workload,
   return verifier;
 }
 
-Result<double> Verifier::verify_array(const ArrayAccess& read, Arrival& result) {
-  const ArrayDefinition& array = arrays_[read.array];
+Result<double> Verifier::verify_arrays(std::span<const ArrayAccess> reads, Arrival& result) {
+  size_t element_count = 0;
+  for (const ArrayAccess& read : reads) element_count += count_elements(read.selection);
   // A read that skips an element must not pass with the fill value or an earlier result.
-  actual_.assign(count_elements(read.selection), ~uint64_t{0});
+  actual_.assign(element_count, ~uint64_t{0});
+  std::vector<std::span<uint64_t>> destinations;
+  for (std::span<uint64_t> rest = actual_; const ArrayAccess& read : reads) {
+    destinations.push_back(rest.first(count_elements(read.selection)));
+    rest = rest.subspan(destinations.back().size());
+  }
   const double start_time = get_time();
-  RETURN_IF_ERROR(snapshot_->read_array(read, actual_));
+  RETURN_IF_ERROR(snapshot_->read_arrays(reads, destinations));
   const double seconds = get_time() - start_time;
 
-  const auto mismatch = workload_->find_mismatch(history_, read, array.shape, actual_);
-  if (!mismatch) {
-    result.set_verified_bytes(result.verified_bytes() + actual_.size() * kElementBytes);
-    return seconds;
+  for (size_t index = 0; const ArrayAccess& read : reads) {
+    const std::span<const uint64_t> actual = destinations[index++];
+    const ArrayDefinition& array = arrays_[read.array];
+    const auto mismatch = workload_->find_mismatch(history_, read, array.shape, actual);
+    if (!mismatch) {
+      result.set_verified_bytes(result.verified_bytes() + actual.size_bytes());
+      continue;
+    }
+    const auto& box = std::get<Hyperslab>(read.selection);
+    record_violation(
+        result,
+        fmt::format("epoch {}, array {}, start {}, count {}: element {} is {:#x}, expected {:#x}",
+                    history_.back(), array.name, box.start, box.count, mismatch->offset,
+                    actual[mismatch->offset], mismatch->expected_element));
   }
-  const auto& box = std::get<Hyperslab>(read.selection);
-  record_violation(
-      result,
-      fmt::format("epoch {}, array {}, start {}, count {}: element {} is {:#x}, expected {:#x}",
-                  history_.back(), array.name, box.start, box.count, mismatch->offset,
-                  actual_[mismatch->offset], mismatch->expected_element));
   return seconds;
 }
 

@@ -23,7 +23,7 @@ class Verifier {
   bool has_arrays() const { return !arrays_.empty(); }
 
   // These add verified bytes or a violation to `result`, and return the latency of the read.
-  Result<double> verify_array(const ArrayAccess& read, Arrival& result);
+  Result<double> verify_arrays(std::span<const ArrayAccess> reads, Arrival& result);
   Result<double> verify_keys(std::span<const uint64_t> key_ids, Arrival& result);
   Status release_snapshot() { return snapshot_->release(); }
 

@@ -72,7 +72,7 @@ Arrival verify_snapshot(const Workload& workload, const MemorySnapshot& snapshot
   for (uint32_t rank = 0; rank < rank_count; ++rank) {
     for (const ArrayAccess& read :
          workload.list_restart_reads(history.size() - 1, rank, rank_count)) {
-      EXPECT_TRUE(verifier->verify_array(read, result).is_ok());
+      EXPECT_TRUE(verifier->verify_arrays({&read, 1}, result).is_ok());
     }
   }
   std::vector<uint64_t> key_ids(workload.get_key_space().get_key_count());

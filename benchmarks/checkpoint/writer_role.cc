@@ -14,6 +14,8 @@ namespace epochstore::bench {
 namespace {
 
 constexpr uint32_t kRestartThreadCount = 4;
+// A rank reads its arrays together. This limit keeps the benchmark's memory small.
+constexpr uint64_t kRestartBatchBytes = uint64_t{32} << 20;
 constexpr uint64_t kRestartKeyBatchCount = 4096;
 
 class WriterRole final : public WorkerRole {
@@ -203,9 +205,14 @@ class WriterRole final : public WorkerRole {
 
   Status read_rank(Verifier& verifier, uint32_t rank, Arrival& result) const {
     const uint32_t rank_count = options_.restart_rank_count;
-    for (const ArrayAccess& read :
-         workload_.list_restart_reads(verifier.get_step(), rank, rank_count)) {
-      RETURN_IF_ERROR(verifier.verify_array(read, result));
+    const std::vector<ArrayAccess> reads =
+        workload_.list_restart_reads(verifier.get_step(), rank, rank_count);
+    for (auto begin = reads.begin(); begin != reads.end();) {
+      auto end = begin;
+      for (uint64_t byte_count = 0; end != reads.end() && byte_count < kRestartBatchBytes; ++end) {
+        byte_count += count_elements(end->selection) * kElementBytes;
+      }
+      RETURN_IF_ERROR(verifier.verify_arrays({std::exchange(begin, end), end}, result));
     }
     const Range keys = get_even_part(workload_.get_key_space().get_key_count(), rank_count, rank);
     for (uint64_t first_id = keys.begin; first_id < keys.end; first_id += kRestartKeyBatchCount) {

@@ -54,7 +54,8 @@ class ReadMemoryTest : public ServerFixture {
 };
 
 TEST_F(ReadMemoryTest, UnsentChunksStayWithinTheBudget) {
-  const std::string payload(30'000, 'x');
+  std::string payload(30'000, '\0');  // Random, because a compressed reply would take no memory.
+  for (char& byte : payload) byte = static_cast<char>(get_node(0).generate_random());
   const std::string region = encode_region({{0, 30'000}});
   commit_chunk(region, payload);
   check_read_beside_stalled_readers(make_chunk_read(region), payload);

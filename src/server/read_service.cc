@@ -29,6 +29,8 @@ constexpr size_t kMaxListEntryCount = size_t{1} << 16;
 // The merge discards all keys above the lowest end of a group's page, so those must not be short.
 constexpr size_t kMinGroupPageEntryCount = 16;
 constexpr size_t kMaxListKeyBytes = size_t{16} << 20;
+// Compression empties the queue of replies that started it, so it goes on for this long.
+constexpr auto kCompressionPeriod = std::chrono::seconds(1);
 
 Status check_key_size(std::string_view parameter, std::string_view key, size_t max_bytes) {
   if (key.size() <= max_bytes) return {};
@@ -154,10 +156,15 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   // Small requests have a higher limit, so that they still pass while large ones are deferred.
   const size_t max_request_bytes =
       context_.limits.read_bytes / 4 * (request_bytes <= kSmallValueBytes ? 3 : 2);
-  if (request_bytes_ > max_request_bytes) {
-    context_.increment_metric("deferred_reads_total");
-    Reply reply;  // Without items, which makes the client repeat them later.
-    reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
+  const bool is_declined =
+      request.has_max_backlog_bytes() && backlog_bytes_ > request.max_backlog_bytes();
+  if (is_declined || request_bytes_ > max_request_bytes) {
+    context_.increment_metric(is_declined ? "declined_reads_total" : "deferred_reads_total");
+    Reply reply;  // Without items, which makes the client repeat them elsewhere or later.
+    wire::ReadResponse& response = *reply.message.mutable_read_response();
+    response.set_map_version(context_.cluster.get_map().version());
+    response.set_backlog_bytes(backlog_bytes_);
+    response.set_is_declined(is_declined);
     co_return reply;
   }
   request_bytes_ += request_bytes;
@@ -166,18 +173,26 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   const Result<std::vector<ReadCost>> costs = validate_read(request);
   CO_RETURN_IF_ERROR(costs);
   std::vector<uint32_t> groups;
-  for (const auto& item : request.items()) groups.push_back(item.group());
   ReadCost total_cost;
-  for (const ReadCost& cost : *costs) {
+  size_t requested_bytes = 0;
+  for (size_t index = 0; const auto& item : request.items()) {
+    const ReadCost& cost = (*costs)[index++];
+    groups.push_back(item.group());
     total_cost.response_bytes += cost.response_bytes;
     total_cost.work_bytes += cost.work_bytes;
+    requested_bytes += item.region().empty() ? kItemOverheadBytes : cost.response_bytes;
   }
+  backlog_bytes_ += requested_bytes;
+  const absl::Cleanup release_backlog = [&] { backlog_bytes_ -= requested_bytes; };
 
   Result<ReadScope> scope =
       co_await admit_request(connection, request.view(), std::move(groups), total_cost);
   CO_RETURN_IF_ERROR(scope);
   Reply reply = co_await read_items(request, *costs, *scope);
+  ++waiting_reply_count_;
+  const absl::Cleanup end_wait = [&] { --waiting_reply_count_; };
   co_await replies_.wait_for_turn(connection, get_total_size(reply.payload));
+  reply.message.mutable_read_response()->set_backlog_bytes(backlog_bytes_ - requested_bytes);
   memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
   co_return reply;
 }
@@ -300,7 +315,13 @@ Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request
                                                  item.region(), request.fill_value());
   if (!data.is_ok()) co_return convert_store_error(data.status());
   if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
-  co_return data;
+  // Records that the region cuts are decoded. Compressing them again pays only while the link is
+  // the limit, and not the processor (journal/restart-reads.md).
+  const Time now = context_.runtime.get_time();
+  if (waiting_reply_count_ != 0) compression_end_time_ = now + kCompressionPeriod;
+  if (now >= compression_end_time_) co_return data;
+  co_return compress_region_data(*std::move(data), item.region(), request.fill_value(),
+                                 context_.runtime.get_buffer_pool());
 }
 
 Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,

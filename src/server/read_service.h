@@ -55,7 +55,10 @@ class ReadService {
   ServerContext& context_;
   ReadMemory memory_;
   ReplyScheduler replies_{context_};
-  size_t request_bytes_ = 0;  // The memory of the unanswered ReadRequests.
+  size_t request_bytes_ = 0;        // The memory of the unanswered ReadRequests.
+  size_t backlog_bytes_ = 0;        // The data that they ask for.
+  size_t waiting_reply_count_ = 0;  // Their replies that wait for the link.
+  Time compression_end_time_ = Time::min();
 };
 
 }  // namespace epochstore::server

@@ -138,6 +138,18 @@ class StoreReader final : public SnapshotReader {
     return arrays_[read.array].read(read.selection, {elements.data(), elements.size_bytes()});
   }
 
+  Status read_arrays(std::span<const ArrayAccess> reads,
+                     std::span<const std::span<uint64_t>> elements) override {
+    if (reads.size() == 1) return read_array(reads.front(), elements.front());
+    std::vector<ArrayRead> array_reads;
+    for (size_t index = 0; index < reads.size(); ++index) {
+      array_reads.push_back({arrays_[reads[index].array],
+                             reads[index].selection,
+                             {elements[index].data(), elements[index].size_bytes()}});
+    }
+    return snapshot_.read_many(array_reads);
+  }
+
   Result<Values> read_keys(std::span<const uint64_t> key_ids) override {
     EPOCHSTORE_CHECK(keys_.has_value());
     std::vector<std::string> keys(key_ids.size());

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 #include "common/error.h"
@@ -23,13 +24,11 @@ constexpr size_t kWakeBytes = size_t{4} << 20;
 // Bounds the item count of windows and requests, and estimates the size of a value.
 constexpr size_t kItemOverheadBytes = 1024;
 
-// A request is hedged after this many times the average latency. Hedges of requests to responsive
-// servers are limited to a fraction of all requests, so that they cannot add to an overload.
+// A request is hedged after this many times the average latency.
 constexpr int kHedgeLatencyFactor = 4;
-constexpr double kHedgeFraction = 0.05;
-constexpr double kMaxHedgeBudget = 10;
-// A larger request counts as several, so that the fraction also holds for bytes.
-constexpr double kHedgeUnitBytes = 64 << 10;
+// A server with this backlog counts as idle.
+constexpr size_t kIdleBacklogBytes = size_t{64} << 10;
+constexpr size_t kUnlimitedBacklog = std::numeric_limits<size_t>::max();
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
 
@@ -66,6 +65,10 @@ struct ReadScheduler::Item {
   Time admission_time;
   Status last_error;
   bool is_awaiting_retry = false;
+  // Of the tried servers that declined the item, the one with the smallest backlog.
+  std::optional<ServerId> fallback_server;
+  size_t fallback_backlog_bytes = 0;
+  bool may_be_declined = true;
 
   size_t get_cost() const {
     return request.byte_count + request.key.size() + request.region.size() + kItemOverheadBytes;
@@ -78,7 +81,7 @@ struct ReadScheduler::Request {
   Items items;
   Time send_time;
   std::unique_ptr<Timer> hedge_timer;
-  double hedge_cost = 0;
+  bool is_hedge = false;
 };
 
 Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
@@ -159,7 +162,7 @@ void ReadScheduler::admit_items() {
   }
 }
 
-void ReadScheduler::dispatch_items(const Items& items) {
+void ReadScheduler::dispatch_items(const Items& items, bool is_hedge) {
   if (items.empty()) return;
   selector_.update_map(monitor_.get_map());
   const Time now = runtime_.get_time();
@@ -170,23 +173,41 @@ void ReadScheduler::dispatch_items(const Items& items) {
       complete_item(item);
       continue;
     }
-    const std::optional<ServerId> server = choose_replica(*item, requests, now);
+    std::optional<ServerId> server = choose_replica(*item, requests, now);
+    const bool is_usable = server && !transport_.is_bypassed(*server);
+    if (is_hedge && !is_usable) continue;
+    if (!is_usable && item->fallback_server) {
+      server = std::exchange(item->fallback_server, std::nullopt);
+      erase_server(item->tried_servers, *server);
+      item->may_be_declined = false;
+    }
     if (!server) {
       handle_exhausted_item(item);
       continue;
     }
+    UnsentRequest& request = requests[*server];
+    if (request.byte_count != 0 && request.byte_count + item->get_cost() > kRequestBytes) {
+      send_request(*server, std::exchange(request, {}), is_hedge);
+    }
     item->tried_servers.push_back(*server);
     item->outstanding_servers.push_back(*server);
     selector_.add_outstanding_bytes(*server, item->get_cost());
-    auto& [request_items, byte_count] = requests[*server];
-    if (byte_count != 0 && byte_count + item->get_cost() > kRequestBytes) {
-      send_request(*server, std::exchange(request_items, {}));
-      byte_count = 0;
-    }
-    request_items.push_back(item);
-    byte_count += item->get_cost();
+    request.items.push_back(item);
+    request.byte_count += item->get_cost();
+    request.max_backlog_bytes =
+        is_hedge ? kIdleBacklogBytes
+                 : std::max(request.max_backlog_bytes, get_max_backlog_bytes(*item, *server));
   }
-  for (auto& [server, request] : requests) send_request(server, std::move(request.items));
+  for (auto& [server, request] : requests) send_request(server, std::move(request), is_hedge);
+}
+
+// The margin keeps most reads on the preferred replica, whose cache their neighbours share.
+size_t ReadScheduler::get_max_backlog_bytes(const Item& item, ServerId server) const {
+  if (!item.may_be_declined || !average_backlog_bytes_) return kUnlimitedBacklog;
+  if (item.fallback_server) return item.fallback_backlog_bytes;
+  return std::max(*average_backlog_bytes_ / 8 * 9 + item.get_cost(),
+                  selector_.get_outstanding_bytes(server)) +
+         kIdleBacklogBytes;
 }
 
 std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
@@ -207,9 +228,11 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
   return selector_.choose_server(query, is_bypassed, can_share_request);
 }
 
-void ReadScheduler::send_request(ServerId server, Items items) {
-  auto request = std::make_unique<Request>(server, items.front()->operation, std::move(items),
-                                           runtime_.get_time());
+void ReadScheduler::send_request(ServerId server, UnsentRequest unsent, bool is_hedge) {
+  auto request = std::make_unique<Request>(server, unsent.items.front()->operation,
+                                           std::move(unsent.items), runtime_.get_time());
+  request->is_hedge = is_hedge;
+  hedge_count_ += is_hedge ? 1 : 0;
   wire::Message message;
   wire::ReadRequest& body = *message.mutable_read();
   request->operation->target.fill_request(body);
@@ -219,10 +242,10 @@ void ReadScheduler::send_request(ServerId server, Items items) {
     entry.set_group(item->request.group.value);
     entry.set_key(item->request.key);
     entry.set_region(item->request.region);
-    request->hedge_cost += static_cast<double>(item->get_cost()) / kHedgeUnitBytes;
   }
-  request->hedge_cost = std::clamp(request->hedge_cost, 1.0, kMaxHedgeBudget);
-  hedge_budget_ = std::min(kMaxHedgeBudget, hedge_budget_ + kHedgeFraction * request->hedge_cost);
+  if (unsent.max_backlog_bytes != kUnlimitedBacklog) {
+    body.set_max_backlog_bytes(unsent.max_backlog_bytes);
+  }
   start_hedge_timer(*request, get_hedge_delay());
   runtime_.get_metrics().increment("client_read_requests_total");
   transport_.call_server(server, std::move(message), wire::Message::kReadResponse,
@@ -240,29 +263,41 @@ void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
   delay = std::min(delay, Duration(settings_.suspect_timeout) / 4);
   request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Time now = runtime_.get_time();
-    const Duration age = now - request.send_time;
     // A server that answers earlier requests is not stuck, however long its queue is.
     const Time progress_time = std::max(request.send_time, response_times_[request.server]);
-    if (!transport_.is_bypassed(request.server) && now - progress_time < settings_.lag_timeout) {
-      if (hedge_budget_ < request.hedge_cost || age < get_hedge_delay()) {
-        start_hedge_timer(request, 2 * delay);
-        return;
-      }
-      hedge_budget_ -= request.hedge_cost;
+    const bool is_stuck =
+        transport_.is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout;
+    // While the servers are busy, a hedge would only be declined.
+    const bool should_hedge = now - request.send_time >= get_hedge_delay() && hedge_count_ == 0 &&
+                              average_backlog_bytes_.value_or(0) <= kIdleBacklogBytes;
+    Items items;
+    for (const ItemPointer& item : request.items) {
+      if (is_stuck || (should_hedge && item->outstanding_servers.size() == 1))
+        items.push_back(item);
     }
+    if (!is_stuck) start_hedge_timer(request, 2 * delay);
+    if (items.empty()) return;
     runtime_.get_metrics().increment("client_read_hedges_total");
-    dispatch_items(request.items);
+    dispatch_items(items, /*is_hedge=*/!is_stuck);
     wake_caller(request.operation);
   });
 }
 
 void ReadScheduler::handle_response(Request& request, const Response& response) {
   request.hedge_timer.reset();
+  hedge_count_ -= request.is_hedge ? 1 : 0;
   for (const ItemPointer& item : request.items) {
     selector_.remove_outstanding_bytes(request.server, item->get_cost());
     erase_server(item->outstanding_servers, request.server);
   }
   if (response.is_ok()) {
+    const size_t backlog_bytes = response->message.read_response().backlog_bytes();
+    average_backlog_bytes_ =
+        average_backlog_bytes_.value_or(backlog_bytes) / 8 * 7 + backlog_bytes / 8;
+  }
+  if (response.is_ok() && response->message.read_response().is_declined()) {
+    handle_decline(request, response->message.read_response().backlog_bytes());
+  } else if (response.is_ok()) {
     const Time now = runtime_.get_time();
     if (now - request.send_time < get_hedge_delay()) {
       selector_.record_timely_response(request.server, request.send_time);
@@ -286,6 +321,21 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     dispatch_items(request.items);
   }
   wake_caller(request.operation);
+}
+
+void ReadScheduler::handle_decline(const Request& request, size_t backlog_bytes) {
+  Items items;
+  for (const ItemPointer& item : request.items) {
+    if (request.is_hedge) {
+      erase_server(item->tried_servers, request.server);
+      if (!item->outstanding_servers.empty()) continue;
+    } else if (!item->fallback_server || backlog_bytes < item->fallback_backlog_bytes) {
+      item->fallback_server = request.server;
+      item->fallback_backlog_bytes = backlog_bytes;
+    }
+    items.push_back(item);
+  }
+  dispatch_items(items);
 }
 
 ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envelope& response) {

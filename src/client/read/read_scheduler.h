@@ -27,6 +27,10 @@ struct ReadItem {
 
 // Reads items from replicas, with per-server requests, bounded bytes in flight, hedging and
 // failover.
+//
+// One client cannot see the load of the others, so each request states the largest backlog at which
+// its server should accept it. A declined item goes to the next replica, and at last to the one
+// with the smallest backlog. Only an idle server accepts a hedge, so hedges add to no overload.
 class ReadScheduler {
  public:
   // Returns false after the last item. Items are numbered from 0.
@@ -60,6 +64,7 @@ class ReadScheduler {
   struct UnsentRequest {
     Items items;
     size_t byte_count = 0;
+    size_t max_backlog_bytes = 0;
   };
   using UnsentRequests = std::map<ServerId, UnsentRequest>;
 
@@ -67,13 +72,15 @@ class ReadScheduler {
   Task<Status> exchange_items(std::shared_ptr<Operation> operation, Items& items);
   void admit_items();
   // Sends each item, all of one operation, to a replica that it has not tried.
-  void dispatch_items(const Items& items);
+  void dispatch_items(const Items& items, bool is_hedge = false);
   std::optional<ServerId> choose_replica(const Item& item, const UnsentRequests& requests,
                                          Time now);
-  void send_request(ServerId server, Items items);
+  size_t get_max_backlog_bytes(const Item& item, ServerId server) const;
+  void send_request(ServerId server, UnsentRequest unsent, bool is_hedge);
   Duration get_hedge_delay() const;
   void start_hedge_timer(Request& request, Duration delay);
   void handle_response(Request& request, const Response& response);
+  void handle_decline(const Request& request, size_t backlog_bytes);
   // Returns the items that need another attempt.
   Items accept_results(Request& request, const Envelope& response);
   void handle_exhausted_item(const ItemPointer& item);
@@ -92,8 +99,9 @@ class ReadScheduler {
   std::deque<ItemPointer> waiting_items_;
   size_t admitted_bytes_ = 0;
   Duration average_latency_{};
-  std::map<ServerId, Time> response_times_;  // The last of each server.
-  double hedge_budget_ = 1;
+  std::map<ServerId, Time> response_times_;      // The last of each server.
+  std::optional<size_t> average_backlog_bytes_;  // Of the servers that answered recently.
+  size_t hedge_count_ = 0;                       // Unanswered ones.
   Items retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.
   int retry_delay_factor_ = 1;

@@ -45,6 +45,9 @@ class ReplicaSelector {
   // Counts one read of the chunk or key with `item_hash`. Returns whether it is read repeatedly.
   bool count_access(uint64_t item_hash);
 
+  size_t get_outstanding_bytes(ServerId server) const {
+    return servers_[server.value].outstanding_bytes;
+  }
   void add_outstanding_bytes(ServerId server, size_t byte_count);
   void remove_outstanding_bytes(ServerId server, size_t byte_count);
   // Another server answered the hedge of a request before `server` answered the original.

@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
+#include <rapidcheck.h>
 
 #include <cmath>
+#include <random>
 
 #include "protocol/compression/region_data.h"
 #include "protocol/data/batch.h"
@@ -198,6 +200,29 @@ TEST_F(PayloadCodecTest, RegionDataPlacesRecordsAndRefusesThoseThatDoNotFit) {
   EXPECT_EQ(decode_text(runs, "vwxyz"), "malformed");
   EXPECT_EQ(decode_text({{3, 600}}, ""), "malformed");
   EXPECT_EQ(decode_text({{0, 499}}, ""), "malformed");
+}
+
+TEST(RegionDataTest, CompressedRegionDecodesToItsDataAndIsNeverLarger) {
+  BufferPool pool(size_t{16} << 20);
+  size_t smaller_count = 0;
+  EXPECT_TRUE(rc::check([&] {
+    const auto element_bytes = *rc::gen::element<uint32_t>(1, 2, 3, 4, 8, 16, 24);
+    const auto row_bytes = element_bytes * *rc::gen::inRange<uint32_t>(1, 200);
+    const auto row_count = *rc::gen::inRange<uint32_t>(2, 40);
+    const std::string region = encode_box_region({0, row_bytes}, {{{row_count, 2 * row_bytes}}});
+    std::mt19937 generator(*rc::gen::arbitrary<uint32_t>());
+    std::string data(row_bytes * row_count, '.');
+    std::generate_n(data.begin(), generator() % (data.size() + 1), std::ref(generator));
+    const std::string fill_value(element_bytes, '.');
+    const RegionData compressed =
+        compress_region_data({Buffer::copy_from(data)}, region, fill_value, pool);
+    RC_ASSERT(compressed.bytes.size() <= data.size());
+    smaller_count += compressed.bytes.size() < data.size() ? 1 : 0;
+    RC_ASSERT(decode_region_data(compressed, region, fill_value, pool)->view() == data);
+    RC_ASSERT(compressed.compressed_records.empty() ||
+              !decode_region_data(compressed, encode_region({{0, 1}}), fill_value, pool).is_ok());
+  }));
+  EXPECT_GT(smaller_count, 20);
 }
 
 }  // namespace

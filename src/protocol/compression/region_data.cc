@@ -1,11 +1,14 @@
 #include "protocol/compression/region_data.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/radix_sort.h"
+#include "epochstore/limits.h"
 #include "protocol/compression/payload_codec.h"
+#include "protocol/data/region_slice.h"
 
 namespace epochstore {
 namespace {
@@ -38,6 +41,16 @@ bool merge_runs(const RunList& runs, std::span<const DecodedRun> decoded_runs,
   return decoded == decoded_runs.end() && !remaining.has_failed() && remaining.is_at_end();
 }
 
+// Servers know only an element's size. A wrong guess lowers the ratio, and nothing else.
+ElementLayout guess_layout(std::string_view region, size_t element_bytes) {
+  RunList runs;
+  std::ignore = decode_region_slice(region, {0, kMaxChunkBytes}, 1, runs);
+  const uint32_t row_bytes = runs.empty() ? 0 : runs.front().length;
+  if (element_bytes == 2 * sizeof(double)) return {sizeof(double), 2, row_bytes};
+  if (element_bytes > sizeof(double) || !std::has_single_bit(element_bytes)) return {};
+  return {static_cast<uint8_t>(element_bytes), 1, row_bytes};
+}
+
 }  // namespace
 
 size_t RegionData::get_decoded_bytes() const {
@@ -56,8 +69,19 @@ Result<Buffer> decode_region_data(const RegionData& data, std::string_view regio
     return make_error(ErrorCode::kCorruption, "{} compressed records of {} bytes are malformed",
                       data.compressed_records.size(), data.bytes.size());
   };
+  const wire::CompressedRecord& first_record = data.compressed_records.front();
+  if (data.compressed_records.size() == 1 && first_record.payload_bytes() == data.bytes.size() &&
+      (first_record.region().empty() || first_record.region() == region)) {
+    const std::optional<Buffer> payload =
+        decode_payload(first_record.block_table(), data.bytes.view(), pool);
+    if (!payload) return make_malformed_error();
+    if (region.empty()) return *payload;
+    const Result<RegionBounds> bounds = get_region_bounds(region);
+    if (!bounds.is_ok() || bounds->byte_count != payload->size()) return make_malformed_error();
+    return *payload;
+  }
   RunList runs;
-  if (!region.empty() && !decode_region(region, runs)) return make_malformed_error();
+  if (!decode_region(region, runs)) return make_malformed_error();
   const size_t region_bytes = count_bytes(runs);
 
   ByteReader reader(data.bytes.view());
@@ -69,10 +93,6 @@ Result<Buffer> decode_region_data(const RegionData& data, std::string_view regio
     const std::optional<Buffer> payload =
         decode_payload(record.block_table(), reader.read_bytes(record.payload_bytes()), pool);
     if (!payload || reader.has_failed()) return make_malformed_error();
-    if (record.region() == region && data.compressed_records.size() == 1 && reader.is_at_end() &&
-        (region.empty() || payload->size() == region_bytes)) {
-      return *payload;
-    }
     decoded_bytes += payload->size();
     if (decoded_bytes > region_bytes || !decode_region(record.region(), record_runs) ||
         count_bytes(record_runs) != payload->size()) {
@@ -91,6 +111,25 @@ Result<Buffer> decode_region_data(const RegionData& data, std::string_view regio
     return make_malformed_error();
   }
   return output;
+}
+
+RegionData compress_region_data(RegionData data, std::string_view region,
+                                std::string_view fill_value, BufferPool& pool) {
+  size_t compressed_bytes = 0;
+  for (const auto& record : data.compressed_records) compressed_bytes += record.payload_bytes();
+  if (data.bytes.size() - compressed_bytes < kMinCompressedBytes) return data;
+  const Result<Buffer> plain_data = decode_region_data(data, region, fill_value, pool);
+  if (!plain_data.is_ok()) return data;
+  const std::optional<CompressedPayload> encoded =
+      compress_payload(plain_data->view(), guess_layout(region, fill_value.size()), pool);
+  if (!encoded || encoded->payload.size() >= data.bytes.size()) return data;
+  wire::CompressedRecord record;
+  record.set_block_table(encoded->block_table);
+  record.set_payload_bytes(static_cast<uint32_t>(encoded->payload.size()));
+  // The encoder's buffer has the decoded size, but a queued reply is charged for its own.
+  const Buffer payload = pool.allocate(encoded->payload.size());
+  write_bytes(payload.data(), encoded->payload.view());
+  return {payload, {std::move(record)}};
 }
 
 }  // namespace epochstore

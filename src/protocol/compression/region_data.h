@@ -12,7 +12,8 @@ namespace epochstore {
 
 // The result of a read, in which wholly visible records stay compressed. Without such records,
 // `bytes` is the plain data. Otherwise it holds their payloads, and then the data of the rest of
-// the region, which is omitted if none of it is written. A value is one record without a region.
+// the region, which is omitted if none of it is written. A record without a region is the whole
+// value or region.
 struct RegionData {
   Buffer bytes;
   std::vector<wire::CompressedRecord> compressed_records;
@@ -37,5 +38,10 @@ void visit_data_offsets(const RunList& enclosing_runs, const RunList& runs, Visi
 // Returns the plain data of `region`, or of a value if `region` is empty. Fails with kCorruption.
 Result<Buffer> decode_region_data(const RegionData& data, std::string_view region,
                                   std::string_view fill_value, BufferPool& pool);
+
+// Returns `data` with the whole of `region` as one compressed record if that is smaller, and
+// otherwise unchanged. Unwritten elements then take one bit each, or less.
+RegionData compress_region_data(RegionData data, std::string_view region,
+                                std::string_view fill_value, BufferPool& pool);
 
 }  // namespace epochstore

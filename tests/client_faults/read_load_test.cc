@@ -1,0 +1,94 @@
+// Reads from servers that other clients keep busy. All durations are simulated.
+#include "tests/client_faults/client_fixture.h"
+
+namespace epochstore::client {
+namespace {
+
+class ReadLoadTest : public ClientFaultsTest {
+ protected:
+  static constexpr uint32_t kReaderCount = 96;
+  static constexpr size_t kDataBytes = size_t{48} << 20;
+  static constexpr size_t kReadBytes = 40'000;
+
+  // Returns the seconds in which the readers take their parts of the array, in cut chunks.
+  double run_restart() {
+    std::vector<Task<Status>> reads;
+    for (uint32_t index = 0; index < kReaderCount; ++index) {
+      SimulatedNode& node = simulation_.add_node(fmt::format("reader-{}", readers_.size()));
+      reads.push_back(read_part(readers_.emplace_back(node, cluster_, CoreOptions()), index));
+    }
+    const Duration duration = measure_duration([&] {
+      for (const Status& status : run(wait_for_all(std::move(reads)))) {
+        EXPECT_EQ(status.to_string(), "ok");
+      }
+    });
+    return std::chrono::duration<double>(duration).count();
+  }
+
+  void commit_data(std::string data, bool compression) {
+    data_ = std::move(data);
+    ArraySpec spec = kSpec;
+    spec.shape = {kDataBytes};
+    spec.compression = compression;
+    const auto writer = open_epoch(1);
+    const auto array = *run(writer->require_array("array", spec));
+    ASSERT_TRUE(
+        run(writer->write(*array, Hyperslab{{0}, {kDataBytes}}, {data_.data(), data_.size()}))
+            .is_ok());
+    ASSERT_TRUE(run(writer->commit()).is_ok());
+  }
+
+  void start_limited_cluster(const std::vector<uint64_t>& link_bytes_per_second) {
+    start_cluster(link_bytes_per_second.size());
+    for (size_t index = 0; const uint64_t rate : link_bytes_per_second) {
+      server_nodes_[index++]->attach_link(
+          std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{rate, 2'000'000}));
+    }
+  }
+
+  double get_sent_bytes(uint32_t server) {
+    return server_nodes_[server]->get_metrics().get_series("client_read_bytes_total");
+  }
+
+ private:
+  Task<Status> read_part(ClientCore& core, uint32_t index) {
+    auto container = *co_await core.open_container("test");
+    const auto snapshot = *co_await container.acquire_snapshot({});
+    const ReadableObject array = *co_await snapshot->open_array("array");
+    const size_t end = (index + 1) * (kDataBytes / kReaderCount);
+    for (size_t offset = index * (kDataBytes / kReaderCount); offset < end; offset += kReadBytes) {
+      std::string bytes(std::min(kReadBytes, end - offset), '\0');
+      const Selection selection = Hyperslab{{offset}, {bytes.size()}};
+      CO_RETURN_IF_ERROR(co_await snapshot->read(array, selection, {bytes.data(), bytes.size()}));
+      EXPECT_TRUE(bytes == data_.substr(offset, bytes.size()));
+    }
+    co_return Status();
+  }
+
+  std::string data_;
+  std::deque<ClientCore> readers_;
+};
+
+TEST_F(ReadLoadTest, OtherReplicasTakeTheReadsOfAServerWithABacklog) {
+  start_limited_cluster({6'250'000, 25'000'000, 25'000'000});
+  std::string data(kDataBytes, '\0');
+  for (char& byte : data) byte = static_cast<char>(client_node_.generate_random());
+  commit_data(std::move(data), false);
+  simulation_.run_for(1min);
+  // A third of the bytes would take the first server 2.7 s; all links together need 0.9 s.
+  EXPECT_LT(run_restart(), 1.7);
+  EXPECT_GT(simulation_.sum_metrics()["declined_reads_total"], 0);
+  EXPECT_LT(get_sent_bytes(0) + get_sent_bytes(1) + get_sent_bytes(2), 1.05 * kDataBytes);
+}
+
+TEST_F(ReadLoadTest, CutRecordsAreCompressedWhileTheLinksAreTheLimit) {
+  start_limited_cluster({12'500'000, 12'500'000, 12'500'000});
+  std::string data(kDataBytes, '\0');
+  for (char& byte : data) byte = static_cast<char>(client_node_.generate_random() % 4);
+  commit_data(std::move(data), true);
+  run_restart();
+  EXPECT_LT(get_sent_bytes(0) + get_sent_bytes(1) + get_sent_bytes(2), 0.65 * kDataBytes);
+}
+
+}  // namespace
+}  // namespace epochstore::client
