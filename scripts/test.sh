@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Installs what is missing, builds and runs the tests. A failed stage does not stop the later ones.
-# Usage: test.sh [STAGE...]    Stages: release, bindings, asan, tsan, fuzz, lint. Default: all.
+# Usage: test.sh [STAGE...]    Stages: release, bindings, portable, asan, tsan, fuzz, lint.
+# The default is all of them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly all_stages=(release bindings asan tsan fuzz lint)
+readonly all_stages=(release bindings portable asan tsan fuzz lint)
 readonly fuzz_seconds=${EPOCHSTORE_FUZZ_SECONDS:-15}
 # Many tests start a cluster of several processes.
 readonly test_job_count=$((($(nproc) + 3) / 4))
@@ -36,6 +37,7 @@ has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
 # repeats a failed build, and reports it.
 prepare_later_stages() {
   {
+    ! has_stage portable || nice -n 19 scripts/package.sh || true
     ! has_stage asan || nice -n 19 scripts/build.sh --preset asan || true
     ! has_stage tsan || nice -n 19 scripts/build.sh --preset tsan || true
     ! has_stage fuzz || nice -n 19 scripts/build.sh --preset fuzz fuzzers || true
@@ -57,6 +59,11 @@ run_stage() {
       scripts/build.sh --tests &&
         scripts/python.sh -m pytest --quiet --numprocesses "$test_job_count" --dist worksteal
       ;;
+    portable)
+      scripts/package.sh &&
+        "$(scripts/python.sh --print-executable)" -B -m pytest --quiet -rs tests/portable \
+          --numprocesses "$((test_job_count < 3 ? test_job_count : 3))"
+      ;;
     asan) run_tests asan --label-exclude release_only ;;
     tsan) run_tests tsan --label-exclude release_only --exclude-regex "$single_threaded_tests" ;;
     fuzz) run_fuzzers ;;
@@ -72,14 +79,20 @@ for stage in "${stages[@]}"; do
   fi
 done
 
+exit_code=0
+summary=()
+if (($# == 0)) && ! command -v micromamba mamba conda >/dev/null; then
+  summary+=("portable: SKIPPED, since its sysroot needs micromamba, mamba or conda")
+  mapfile -t stages < <(printf '%s\n' "${stages[@]}" | grep -vx portable)
+fi
+
 # Installs the dependencies before two processes can try to.
 scripts/install_dependencies.sh test
+! has_stage portable || scripts/install_dependencies.sh portable
 ! has_stage lint || scripts/python.sh -c ''
 prepare_later_stages &
 readonly preparation_pid=$!
 
-exit_code=0
-summary=()
 for stage in "${stages[@]}"; do
   echo "=== $stage ==="
   SECONDS=0

@@ -4,28 +4,33 @@
 !>
 !> Usage: mpiexec -n RANK_COUNT ocean_model CONTAINER STEP_COUNT [KILL_STEP]
 !> With KILL_STEP, the last rank sends itself SIGKILL in the middle of that step's checkpoint.
+!> After SIGUSR2 to any rank, the model writes a last checkpoint and stops.
+!> The namelist `ocean` in the file ocean.nml, if that exists, sets the grid and the interval.
 program ocean_model
-  use, intrinsic :: iso_fortran_env, only: int64, real64
+  use, intrinsic :: iso_fortran_env, only: int64, output_unit, real64
   use epochstore
   use epochstore_mpi
   use mpi_f08
+  use signals
   implicit none
 
-  integer, parameter :: nx = 48, ny = 37, nz = 6, checkpoint_interval = 10
-  integer(int64), parameter :: global_shape(3) = [nx, ny, nz]
+  integer :: nx = 48, ny = 37, nz = 6, checkpoint_interval = 10
+  namelist /ocean/ nx, ny, nz, checkpoint_interval
   ! This rank owns the rows first_row to last_row, and has a halo of one cell in x and y.
   real(real64), allocatable :: temperature(:, :, :), salinity(:, :, :)
   integer :: rank, rank_count, first_row, last_row, step, step_count, kill_step
   integer(int64) :: tile_start(3)
-  logical :: is_aborted
+  logical :: is_aborted, is_stopping = .false.
   character(256) :: container_name
   type(epochstore_client) :: client
   type(epochstore_container) :: container
   type(epochstore_checkpointer) :: checkpointer
 
+  call install_stop_handler()
   call MPI_Init()
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
   call MPI_Comm_size(MPI_COMM_WORLD, rank_count)
+  call read_namelist()
   call read_arguments()
   call initialize_state()
   call client%connect()
@@ -33,18 +38,23 @@ program ocean_model
   call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD, checkpointer)
   if (checkpointer%get_restart_epoch() > 0) call read_checkpoint()
 
-  do while (step < step_count)
+  do while (step < step_count .and. .not. is_stopping)
     call advance_tracer(temperature)
     call advance_tracer(salinity)
     step = step + 1
-    if (mod(step, checkpoint_interval) == 0 .or. step == step_count) call write_checkpoint()
+    ! The ranks receive the signal at different steps, and must stop at the same one.
+    is_stopping = is_stop_requested .or. step == step_count
+    call MPI_Allreduce(MPI_IN_PLACE, is_stopping, 1, MPI_LOGICAL, MPI_LOR, MPI_COMM_WORLD)
+    if (mod(step, checkpoint_interval) == 0 .or. is_stopping) call write_checkpoint()
   end do
 
   ! No later checkpoint replaces the last one, so it gets a second attempt.
   call checkpointer%wait_for_checkpoint(is_aborted)
   if (is_aborted) call write_checkpoint()
   call checkpointer%finish_run()
-  if (rank == 0) print '(a, i0)', 'Finished step ', step
+  call report_agents()
+  if (rank == 0 .and. step < step_count) print '(a, i0)', 'Stopped after step ', step
+  if (rank == 0 .and. step >= step_count) print '(a, i0)', 'Finished step ', step
   call checkpointer%close()
   call container%close()
   call client%close()
@@ -52,12 +62,22 @@ program ocean_model
 
 contains
 
+  subroutine read_namelist()
+    integer :: file_unit
+    logical :: file_exists
+    inquire (file='ocean.nml', exist=file_exists)
+    if (.not. file_exists) return
+    open (newunit=file_unit, file='ocean.nml', action='read')
+    read (file_unit, nml=ocean)
+    close (file_unit)
+  end subroutine
+
   subroutine read_arguments()
     character(32) :: argument
     if (command_argument_count() < 2) then
       error stop 'Usage: ocean_model CONTAINER STEP_COUNT [KILL_STEP]'
     end if
-    if (rank_count > ny) error stop 'The rank count exceeds the row count, 37'
+    if (rank_count > ny) error stop 'The rank count exceeds the row count ny'
     call get_command_argument(1, container_name)
     call get_command_argument(2, argument)
     read (argument, *) step_count
@@ -92,6 +112,7 @@ contains
     call snapshot%release()
     call checkpointer%finish_restart()
     if (rank == 0) print '(a, i0)', 'Resuming after step ', step
+    flush (output_unit)
   end subroutine
 
   !> Returns once the state is copied; the epoch commits while the model computes.
@@ -111,21 +132,27 @@ contains
     character(*), intent(in) :: name
     real(real64), intent(in) :: tracer(0:, first_row - 1:, :)
     type(epochstore_array_writer) :: array
-    call epoch%require_array(name, epochstore_float64, global_shape, array, &
+    call epoch%require_array(name, epochstore_float64, [integer(int64) :: nx, ny, nz], array, &
       dimension_names=['x', 'y', 'z'])
     call array%write(tracer(1:nx, first_row:last_row, :), tile_start)
   end subroutine
 
-  subroutine kill_process()
-    use, intrinsic :: iso_c_binding, only: c_int
-    integer(c_int), parameter :: sigkill = 9
-    interface
-      integer(c_int) function raise(signal_number) bind(c)
-        import
-        integer(c_int), value :: signal_number
-      end function
-    end interface
-    if (raise(sigkill) /= 0) error stop 'raise(SIGKILL) failed'
+  !> A job should have one agent per host. Each is counted by the first of its ranks.
+  subroutine report_agents()
+    type(MPI_Comm) :: host
+    integer :: pid, host_rank, host_rank_count, counts(2)
+    integer, allocatable :: pids(:)
+    call client%get_agent_pid(pid)
+    call MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, host)
+    call MPI_Comm_rank(host, host_rank)
+    call MPI_Comm_size(host, host_rank_count)
+    allocate (pids(host_rank_count))
+    call MPI_Allgather(pid, 1, MPI_INTEGER, pids, 1, MPI_INTEGER, host)
+    call MPI_Comm_free(host)
+    counts = merge(1, 0, [pid /= 0, pid /= 0 .and. all(pids(:host_rank) /= pid)])
+    call MPI_Allreduce(MPI_IN_PLACE, counts, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD)
+    if (rank == 0) print '(3(a, i0))', 'Ranks: ', rank_count, ', with an agent: ', counts(1), &
+      ', agents: ', counts(2)
   end subroutine
 
   subroutine advance_tracer(tracer)
