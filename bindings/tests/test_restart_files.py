@@ -119,6 +119,18 @@ def test_empty_directory_of_one_rank_fails_all_ranks(container, output_directory
     assert container.get_committed_epoch() == 0
 
 
+@pytest.mark.parametrize("absent_rank", [0, 1])
+def test_shared_directory_that_one_rank_lacks_fails_all_ranks(
+    container, output_directory, absent_rank
+):
+    paths = make_host_directories(output_directory, 1) * 2
+    paths[absent_rank] = output_directory / "absent"
+    commands = [["put-files", container.name, path, "--shared", "--run-id", 1] for path in paths]
+    errors = run_ranks(commands, should_succeed=False)
+    assert "does not exist" in errors[absent_rank]
+    assert "aborted it" in run_cli("epoch", "show", container.name, 1)["detail"]
+
+
 def check_upload_is_refused(container, directories, make_change, expected_error):
     """Calls `make_change` after rank 0 has scanned its directory, and before it reads the files."""
     commands = [["put-files", container.name, path, "--run-id", 1] for path in directories]
@@ -188,19 +200,28 @@ def test_second_read_detects_a_write_that_keeps_the_file_times(container):
             assert "changed during" in collect_results([process], should_succeed=False)[0]
 
 
-@pytest.mark.parametrize("kind", ["file", "directory", "link"])
+@pytest.mark.parametrize("kind", ["file", "link"])
 def test_tree_without_content_is_restored(container, output_directory, kind):
     source, target = output_directory / "source", output_directory / "target"
     source.mkdir()
-    create = {
-        "file": Path.touch,
-        "directory": Path.mkdir,
-        "link": lambda path: path.symlink_to("x"),
-    }
-    create[kind](source / "entry")
+    (source / "entry").touch() if kind == "file" else (source / "entry").symlink_to("absent")
     run_cli("put-files", container.name, source)
-    assert run_cli("get-files", container.name, target)["file_count"] == (kind != "directory")
+    assert run_cli("get-files", container.name, target)["file_count"] == 1
     assert read_tree(target) == read_tree(source)
+
+
+def test_tree_of_directories_is_refused_but_a_stored_one_is_restored(container, output_directory):
+    source, target = output_directory / "source", output_directory / "target"
+    (source / "lost+found/sub").mkdir(parents=True)
+    command = ["put-files", container.name, source]
+    assert "empty except for directories" in run_cli(*command, exit_code=2)
+    expected = read_tree(source)
+    (source / "file").touch()
+    run_cli(*command)
+    with write_epoch(container) as epoch:  # Release 0.3.0 stored such trees.
+        del epoch.require_key_value("_epochstore/files")["file"]
+    run_cli("get-files", container.name, target)
+    assert read_tree(target) == expected
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -276,6 +297,19 @@ def test_deleted_temporary_file_fails_the_download(container, output_directory):
         process.send_signal(signal.SIGCONT)
         assert "No such file" in collect_results([process], should_succeed=False)[0]
     assert [path.name for path in (output_directory / "target").rglob("*")] == ["sub"]
+
+
+@pytest.mark.parametrize("kind", ["file", "link"])
+def test_other_entry_at_the_path_of_an_empty_directory_is_an_error(
+    container, output_directory, kind
+):
+    source, target = output_directory / "source", output_directory / "target"
+    (source / "output").mkdir(parents=True)
+    (source / "file").touch()
+    target.mkdir()
+    (target / "output").touch() if kind == "file" else (target / "output").symlink_to(source)
+    run_cli("put-files", container.name, source)
+    assert "Not a directory" in run_cli("get-files", container.name, target, exit_code=1)
 
 
 def test_nothing_is_written_outside_the_directory(container, output_directory):

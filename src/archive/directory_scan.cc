@@ -102,14 +102,14 @@ Result<DirectoryScan> scan_directory(const fs::path& directory) {
     return {};
   };
   RETURN_IF_ERROR(add_entries(""));
-  if (scan.tree.empty()) {  // Such as the mount point of a drive that is not mounted.
-    return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty", directory.native());
-  }
   // NOLINTNEXTLINE(modernize-loop-convert): the loop appends to the tree.
   for (size_t index = 0; index < scan.tree.size(); ++index) {
     if (S_ISDIR(scan.tree[index].mode)) RETURN_IF_ERROR(add_entries(scan.tree[index].path + '/'));
   }
-  return scan;
+  if (compute_totals(scan.tree).file_count > 0) return scan;
+  // An unmounted or replaced drive can still show directories: lost+found, or a job's `mkdir -p`.
+  return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty{}", directory.native(),
+                    scan.tree.empty() ? "" : " except for directories");
 }
 
 Status check_unchanged(const fs::path& directory, const DirectoryScan& scan) {

@@ -19,8 +19,9 @@ struct DirectoryScan {
   std::vector<FileState> states;  // One per entry of `tree`.
 };
 
-// Does not follow the symbolic links below `directory`. Refuses a tree that may be incomplete: an
-// empty one, one with a file that is open for writing, and the output of an unfinished get_files().
+// Does not follow the symbolic links below `directory`. Refuses a tree that may be incomplete: one
+// without files or links, one with a file that is open for writing, and the output of an unfinished
+// get_files().
 Result<DirectoryScan> scan_directory(const std::filesystem::path& directory);
 // Scans again, and fails unless the result equals `scan`.
 Status check_unchanged(const std::filesystem::path& directory, const DirectoryScan& scan);

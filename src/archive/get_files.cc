@@ -103,18 +103,20 @@ class TreeWriter {
   // The owner keeps access, since other processes may still be writing there. An inherited setgid
   // bit stays, so that the files get the group of the output directory.
   Status create_directory(const FileEntry& entry) const {
-    return run_in_parent(entry, "create directory", [&](int parent, const char* name, auto) {
+    const auto create = [&](int parent, const char* name, auto /*temporary*/) {
       const uint32_t mode = get_permission_bits(entry.mode) | S_IRWXU;
-      if (::mkdirat(parent, name, mode) != 0) return errno == EEXIST;
-      const ScopedDescriptor directory(
-          ::openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      const bool is_new = ::mkdirat(parent, name, mode) == 0;
+      if (!is_new && errno != EEXIST) return false;
+      const ScopedDescriptor directory(::openat(
+          parent, name, (is_new ? O_RDONLY : O_PATH) | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
       struct stat status{};
       if (!directory.is_open() || ::fstat(directory.get(), &status) != 0) return false;
       const uint32_t final_mode = mode | (status.st_mode & S_ISGID);
       // Linux clears setgid in every chmod by a user outside the directory's group.
-      return final_mode == get_permission_bits(status.st_mode) ||
+      return !is_new || final_mode == get_permission_bits(status.st_mode) ||
              ::fchmod(directory.get(), final_mode) == 0;
-    });
+    };
+    return run_in_parent(entry, "create, without following a symbolic link, directory", create);
   }
 
   Result<ScopedDescriptor> open_temporary_file(const FileEntry& entry, int flags) const {

@@ -133,14 +133,16 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
 
 Status run_put_files(Session& session, const UploadArguments& arguments) {
   const auto scan = archive::scan_directory(arguments.directory);
-  const bool is_whole_tree = arguments.is_shared || arguments.write.share.rank_count == 1;
-  // A process whose own tree is refused still joins, so that its abort ends the others at once.
-  if (is_whole_tree) RETURN_IF_ERROR(scan);
+  const bool is_only_process = arguments.write.share.rank_count == 1;
+  const bool is_whole_tree = arguments.is_shared || is_only_process;
+  // A process whose tree is refused still joins, so that its abort ends the others at once.
+  if (is_only_process) RETURN_IF_ERROR(scan);
   const auto commit = commit_shared_epoch(
       session, arguments.write,
       {.command = "put-files",
        .container = arguments.container,
-       .input_fingerprint = is_whole_tree ? archive::compute_fingerprint(scan->tree) : 0,
+       .input_fingerprint =
+           is_whole_tree && scan.is_ok() ? archive::compute_fingerprint(scan->tree) : 0,
        .write_share = [&](auto ranks, const auto& share) -> Status {
          RETURN_IF_ERROR(scan);
          return archive::put_files(ranks, arguments.directory, *scan, is_whole_tree, share);
