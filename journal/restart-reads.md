@@ -52,3 +52,6 @@ reply waited for the link and none was compressed. Concurrent reads let the even
   uncompressed on a full link.
 - **Bypassing the 36 KiB pages for small array records.** It read 14 to 17% fewer disk bytes in 7 to 18% more requests, with no clear
   change in time, and repeated reads of small records lost their cache. Disk bytes stay near twice the user bytes at this size.
+- **Retrying deferred reads by a timer alone.** Its delay doubled although other reads were being served, so 120 small reads
+  from servers with little memory took 14.7 simulated seconds, and one simulator seed missed its progress limit. Each served item
+  now releases a deferred one, and they take under a second.

@@ -4,6 +4,12 @@
 namespace epochstore::client {
 namespace {
 
+Task<Status> read_element(const SnapshotReader& snapshot, const ReadableObject& array,
+                          size_t offset, char& element) {
+  const Selection selection = Hyperslab{{offset}, {1}};
+  co_return co_await snapshot.read(array, selection, {&element, 1});
+}
+
 class ReadLoadTest : public ClientFaultsTest {
  protected:
   static constexpr uint32_t kReaderCount = 96;
@@ -88,6 +94,25 @@ TEST_F(ReadLoadTest, CutRecordsAreCompressedWhileTheLinksAreTheLimit) {
   commit_data(std::move(data), true);
   run_restart();
   EXPECT_LT(get_sent_bytes(0) + get_sent_bytes(1) + get_sent_bytes(2), 0.65 * kDataBytes);
+}
+
+TEST_F(ReadLoadTest, DeferredReadsDoNotBackOffWhileOthersAreServed) {
+  cluster_.settings.server_memory_bytes = 65536;  // One request at a time.
+  start_cluster(3);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  const ReadableObject array = *run(snapshot->open_array("array"));
+  std::string bytes(120, '\0');
+  const auto read_byte = [&](size_t index) {
+    return read_element(*snapshot, array, index << 16, bytes[index]);
+  };
+  std::vector<Task<Status>> reads;
+  for (size_t index = 0; index < bytes.size(); ++index) reads.push_back(read_byte(index));
+  const Duration duration =
+      measure_duration([&] { EXPECT_TRUE(run(wait_for_success(std::move(reads))).is_ok()); });
+  EXPECT_LT(duration, 1s);
+  EXPECT_EQ(bytes, std::string(bytes.size(), 1));
+  EXPECT_GT(simulation_.sum_metrics()["deferred_reads_total"], 0);
 }
 
 }  // namespace

@@ -308,7 +308,12 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     average_latency_ += (latency - average_latency_) / 16;
     response_times_[request.server] = now;
     monitor_.observe_map_version(response->message.read_response().map_version());
-    dispatch_items(accept_results(request, *response));
+    const Items unfinished_items = accept_results(request, *response);
+    dispatch_items(unfinished_items);
+    // The served items have made room for as many deferred ones.
+    if (has_deferred_items_ || retry_delay_factor_ > 1) {
+      retry_items(request.items.size() - unfinished_items.size());
+    }
   } else {
     const Status error = response.status();
     runtime_.get_metrics().increment("client_read_failovers_total");
@@ -418,14 +423,18 @@ void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
                               : 1;
     if (retry_delay_factor_ > 1)
       delay *= 1 + static_cast<int>(runtime_.generate_random() % retry_delay_factor_);
-    retry_timer_ = runtime_.start_timer(delay, [this] { retry_items(); });
+    retry_timer_ = runtime_.start_timer(delay, [this] {
+      retry_timer_.reset();
+      runtime_.get_metrics().increment("client_read_retries_total");
+      retry_items(retry_items_.size());
+    });
   }
 }
 
-void ReadScheduler::retry_items() {
-  retry_timer_.reset();
-  runtime_.get_metrics().increment("client_read_retries_total");
-  const Items items = std::exchange(retry_items_, {});
+void ReadScheduler::retry_items(size_t max_count) {
+  const auto end = retry_items_.begin() + std::min<ptrdiff_t>(max_count, std::ssize(retry_items_));
+  const Items items(retry_items_.begin(), end);
+  retry_items_.erase(retry_items_.begin(), end);
   for (auto begin = items.begin(); begin != items.end();) {
     const std::shared_ptr<Operation> operation = (*begin)->operation;
     Items operation_items;

@@ -84,7 +84,8 @@ class ReadScheduler {
   // Returns the items that need another attempt.
   Items accept_results(Request& request, const Envelope& response);
   void handle_exhausted_item(const ItemPointer& item);
-  void retry_items();
+  // Retries the `max_count` items that have waited longest.
+  void retry_items(size_t max_count);
   void complete_item(const ItemPointer& item);
   static void fail_operation(Operation& operation, Status error);
   void wake_caller(const std::shared_ptr<Operation>& operation);
@@ -102,7 +103,7 @@ class ReadScheduler {
   std::map<ServerId, Time> response_times_;      // The last of each server.
   std::optional<size_t> average_backlog_bytes_;  // Of the servers that answered recently.
   size_t hedge_count_ = 0;                       // Unanswered ones.
-  Items retry_items_;
+  std::deque<ItemPointer> retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.
   int retry_delay_factor_ = 1;
   std::unique_ptr<Timer> retry_timer_;
