@@ -183,6 +183,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
   contacts_.record_contact(requester.principal, heartbeat.client_id());
   leases_.record_heartbeat(requester.principal, heartbeat);
+  for (const uint32_t server : heartbeat.silent_servers()) prober_.handle_complaint(server);
   wire::Message message;
   wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();
   response.set_map_version(map_version_);
@@ -322,7 +323,9 @@ void Leader::step_down(const Status& error) {
 void Leader::handle_tick() {
   context_.clock.handle_tick();
   monitor_.handle_tick();
-  contacts_.handle_tick(monitor_.is_every_server_silent() ||
+  prober_.handle_tick(commits_.get_longest_wait());
+  sessions_.handle_tick();
+  contacts_.handle_tick(monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         context_.connections.is_relay_interrupted());
   leases_.handle_tick();
   verifier_.handle_tick();

@@ -11,6 +11,7 @@
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
+#include "coordinator/leader/server_prober.h"
 #include "coordinator/leader/timer_recorder.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
@@ -65,6 +66,7 @@ class Leader {
   LogVerifier verifier_{context_};
   ServerMonitor monitor_;
   ServerSessions sessions_;
+  ServerProber prober_{context_, monitor_, sessions_};
   CommitDriver commits_;
   DigestPruner pruner_;
   ContactTable contacts_{context_};

@@ -98,10 +98,11 @@ Timeouts::Timeouts(const Settings& settings) {
 
   max_gateway_stall = scale(suspect, 4, 4, 6);
 
-  // The report of a server that the leader awaits is due within one heartbeat_interval.
   overdue_report = std::max(suspect - heartbeat, suspect / 2);
   idle_report_interval = scale(heartbeat, 10, 3, 20);
-  busy_report_interval = std::min(overdue_report, idle_report_interval);
+  // The detection of slow servers needs eight samples per slow_server_timeout.
+  busy_report_interval =
+      std::min({overdue_report, idle_report_interval, limit(settings.slow_server_timeout) / 8});
   peer_call = 6 * lag;
   disk_recovery = lag;
   disk_operation = 6 * lag;

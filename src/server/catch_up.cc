@@ -342,6 +342,7 @@ Task<Status> CatchUp::install_transfer(ReplicaId replica,
                                        const wire::OpenTransferResponse& transfer,
                                        storage::Import& target) {
   // With an older retained set this server would serve views that the source has merged away.
+  context_.awaited_log_index = std::max(context_.awaited_log_index, transfer.log_index());
   const auto is_current = [&] { return context_.cluster.get_log_index() >= transfer.log_index(); };
   if (!is_current()) context_.increment_metric("transfers_waiting_for_directive_total");
   if (!co_await context_.wait_until(is_current, context_.limits.peer_timeout)) {

@@ -58,6 +58,7 @@ struct ServerContext {
   DeliveryWindow inbound_window;    // Shared by write credit and fetches from peers.
   size_t credit_transit_bytes = 0;  // The part of it that write credit takes.
   uint64_t progress_counter = 0;
+  uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.
 
   void increment_metric(std::string_view name, size_t amount = 1) const {

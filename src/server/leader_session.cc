@@ -15,6 +15,13 @@ bool unpack_directive_map(wire::Directive& directive) {
   return true;
 }
 
+// The free space also changes through other users of the file system, so it waits for a heartbeat.
+std::array<uint64_t, 6> get_counters(const wire::ServerReport& report) {
+  const wire::InboundLoad& load = report.inbound_load();
+  return {report.used_bytes(),       report.transferred_bytes(), report.remaining_transfer_bytes(),
+          report.progress_counter(), load.byte_count(),          load.backlog_time_us()};
+}
+
 // Empty if the config does not list this server; the cluster map then keeps its entry.
 ServerLocation find_location(const ServerOptions& options) {
   const std::vector<ServerLocation>& servers = options.cluster.initial_servers;
@@ -39,13 +46,12 @@ LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& option
 
 void LeaderSession::schedule_report() {
   if (report_timer_) return;
-  report_timer_ = context_.runtime.start_timer({}, [this] { send_report(false); });
+  report_timer_ = context_.runtime.start_timer({}, [this] { send_report(/*is_tick=*/false); });
 }
 
 void LeaderSession::handle_tick() {
   if (phase_ == Phase::kDisconnected) register_server();
-  if (phase_ != Phase::kRegistered) return;
-  send_report(true);
+  send_report(/*is_tick=*/true);
 }
 
 void LeaderSession::describe_registration(wire::NodeStatus& status) const {
@@ -117,6 +123,9 @@ void LeaderSession::handle_registration(Response& response) {
   phase_ = Phase::kRegistered;
   incarnation_ = directive.incarnation();
   is_first_report_ = true;
+  // All servers register at once after an election, so their heartbeats are spread.
+  heartbeat_time_ = context_.runtime.get_time() - Duration(context_.runtime.generate_random() %
+                                                           timeouts_.idle_report_interval.count());
   handlers_.on_directive(directive);
   schedule_report();
 }
@@ -142,6 +151,9 @@ void LeaderSession::handle_message(Envelope& envelope) {
     return;
   }
   handlers_.on_directive(directive);
+  if (!directive.requests_report()) return;
+  is_report_requested_ = true;
+  schedule_report();
 }
 
 void LeaderSession::handle_move() {
@@ -154,17 +166,35 @@ void LeaderSession::abandon_stale_session() {
   leader_.leave_stale_leader();
 }
 
-void LeaderSession::send_report(bool is_heartbeat) {
+void LeaderSession::send_report(bool is_tick) {
   report_timer_.reset();
   if (phase_ != Phase::kRegistered) return;
   wire::Message message;
   wire::ServerReport& report = *message.mutable_server_report();
   const bool is_first = std::exchange(is_first_report_, false);
   handlers_.fill_report(is_first, report);
-  report.set_is_heartbeat(is_heartbeat);
-  if (is_heartbeat) {
+  const Time now = context_.runtime.get_time();
+  report.set_is_heartbeat(is_tick &&
+                          (now - heartbeat_time_ >= timeouts_.idle_report_interval ||
+                           context_.cluster.get_log_index() < context_.awaited_log_index));
+  const bool is_periodic =
+      report.is_heartbeat() ||
+      (is_tick && now - periodic_report_time_ >= timeouts_.busy_report_interval &&
+       get_counters(report) != sent_counters_);
+  const bool has_news = !report.seals().empty() || !report.containers().empty() ||
+                        report.map_version() != sent_map_version_ ||
+                        report.disk_error() != sent_disk_error_;
+  if (!std::exchange(is_report_requested_, false) && !is_first && !is_periodic && !has_news) return;
+  sent_map_version_ = report.map_version();
+  sent_disk_error_ = report.disk_error();
+  if (is_periodic) {
+    periodic_report_time_ = now;
+    sent_counters_ = get_counters(report);
+  }
+  if (report.is_heartbeat()) {
+    heartbeat_time_ = now;
     leader_.call(std::move(message), [](const Response& /*response*/) {});
-  } else if (is_first || !report.seals().empty() || !report.containers().empty()) {
+  } else {
     leader_.send(std::move(message));
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 
@@ -21,7 +22,7 @@ class LeaderSession {
 
   LeaderSession(ServerContext& context, const ServerOptions& options, Handlers handlers);
 
-  // Sends one report after the events that are ready now.
+  // Reports what has changed, after the events that are ready now.
   void schedule_report();
   // Called every heartbeat_interval.
   void handle_tick();
@@ -38,9 +39,10 @@ class LeaderSession {
   void handle_message(Envelope& envelope);
   void handle_move();
   void abandon_stale_session();
-  void send_report(bool is_heartbeat);
+  void send_report(bool is_tick);
 
   ServerContext& context_;
+  const Timeouts timeouts_{context_.settings};
   Handlers handlers_;
   const uint64_t start_nonce_;
   const uint32_t pid_;
@@ -50,6 +52,13 @@ class LeaderSession {
   uint64_t incarnation_ = 0;
   uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;
+  bool is_report_requested_ = false;
+  uint64_t sent_map_version_ = 0;
+  std::string sent_disk_error_;
+  Time heartbeat_time_;
+  // Of the last heartbeat, or report of changed counters.
+  Time periodic_report_time_;
+  std::array<uint64_t, 6> sent_counters_{};
   std::unique_ptr<Timer> report_timer_;
   LeaderSearch leader_;
 };

@@ -1,3 +1,4 @@
+#include "protocol/timeouts.h"
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {
@@ -83,9 +84,37 @@ TEST_F(LeaderSessionTest, HeartbeatsDoNotWaitForTheDisk) {
   write_to_servers({0}, make_put(1, "key", "value"));
   seal_epoch(1);
   coordinator.records[0].heartbeat_count = 0;
-  simulation.run_for(10 * settings.heartbeat_interval);
+  simulation.run_for(10 * Timeouts(settings).idle_report_interval);
   EXPECT_GE(coordinator.records[0].heartbeat_count, 9);
   EXPECT_FALSE(find_seal_report(0, 1));
+}
+
+TEST_F(LeaderSessionTest, IdleServerSendsOnlyHeartbeats) {
+  commit_put(1, "key", "value");
+  simulation.run_for(5s);
+  coordinator.records[0] = {};
+  simulation.run_for(10s);
+  EXPECT_EQ(coordinator.records[0].heartbeat_count, 10);
+  EXPECT_EQ(coordinator.records[0].report_count, 10);
+}
+
+TEST_F(LeaderSessionTest, BusyServerReportsTwiceASecond) {
+  coordinator.records[0] = {};
+  for (int index = 0; index < 100; ++index) {
+    write_to_servers({0}, make_put(1, fmt::format("key-{}", index), "value"));
+    simulation.run_for(100ms);
+  }
+  EXPECT_NEAR(coordinator.records[0].report_count, 20, 2);
+}
+
+TEST_F(LeaderSessionTest, AnswersAProbeAtOnce) {
+  const auto& record = coordinator.records[0] = {};
+  ASSERT_TRUE(simulation.run_until([&] { return record.heartbeat_count == 1; }, kTimeout));
+  const auto report_count = record.report_count;
+  coordinator.state.set_requests_report(true);
+  publish_state();
+  simulation.run_for(10ms);
+  EXPECT_EQ(record.report_count, report_count + 1);
 }
 
 TEST_F(LeaderSessionTest, StopsWhenAnotherProcessReplacedIt) {

@@ -192,6 +192,22 @@ TEST_F(PartitionTest, ServerCutOffFromSomeWriters) {
   EXPECT_EQ(sum_metric("degraded_commits_total"), 0);
 }
 
+TEST_F(PartitionTest, ComplaintAloneSuspectsNoServer) {
+  start_cluster();
+  block_links(*server_nodes_[0], writer_nodes_);
+  size_t suspicion_count = 0;
+  simulation_.get_network().set_frame_observer(
+      [&](const auto&, const auto&, std::string_view header) {
+        wire::Message message;
+        ASSERT_TRUE(message.ParseFromString(std::string(header)));
+        suspicion_count += message.directive().suspected_servers_size();
+      });
+  measure_max_added_seconds();
+  simulation_.get_network().set_frame_observer(nullptr);
+  EXPECT_GT(sum_metric("complaint_probes_total"), 0);
+  EXPECT_EQ(suspicion_count, 0);
+}
+
 TEST_F(PartitionTest, ServerCutOffFromCoordinatorsAndSomeWriters) {
   start_cluster();
   block_links(*server_nodes_[0], coordinator_nodes_);

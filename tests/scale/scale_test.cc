@@ -13,6 +13,15 @@ TEST(ScaleTest, RanksThatWriteCommitWithoutAnElection) {
   EXPECT_EQ(report.server_session_count, 0);
 }
 
+TEST(ScaleTest, IdleServersSendTheLeaderOneFrameASecond) {
+  const ScaleReport report = run_scale_scenario({.process_count = 1});
+  ASSERT_EQ(report.status.to_string(), "ok");
+  // Each of four followers adds 20 Raft responses, 10 relay heartbeats, and pings in both
+  // directions.
+  EXPECT_NEAR(report.idle.leader_received_frame_count, 400 + 4 * 37, 20);
+  EXPECT_EQ(report.idle.log_entry_count, 0);
+}
+
 class FailoverTest : public testing::TestWithParam<std::tuple<Fault, FaultTarget, bool>> {};
 
 // The seeds vary the time since the last heartbeats, and the election timeouts.

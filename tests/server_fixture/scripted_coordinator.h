@@ -19,6 +19,7 @@ class ScriptedCoordinator {
     std::vector<wire::RegisterServerRequest> registrations;
     std::map<uint64_t, wire::SealReport> seals;  // Of the current session, by epoch.
     std::optional<wire::ContainerReport> container;
+    size_t report_count = 0;
     size_t heartbeat_count = 0;
   };
 

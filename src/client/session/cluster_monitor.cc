@@ -7,13 +7,11 @@
 #include "common/error.h"
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::client {
 namespace {
 
-// Heartbeat periods, in multiples of Settings::heartbeat_interval.
-constexpr int kWriterHeartbeatIntervals = 10;
-constexpr int kIdleHeartbeatIntervals = 100;
 constexpr int kHeartbeatsPerLease = 5;
 
 }  // namespace
@@ -112,6 +110,12 @@ void ClusterMonitor::request_refresh() {
   if (!std::exchange(is_refresh_requested_, true)) schedule_heartbeat();
 }
 
+void ClusterMonitor::report_silent_server(ServerId server) {
+  if (is_suspected(server)) return;
+  silent_servers_.insert(server);
+  request_refresh();
+}
+
 void ClusterMonitor::set_lease_timeout(std::optional<Duration> writer_timeout) {
   lease_timeout_ = writer_timeout;
   if (writer_timeout) min_lease_timeout_ = std::min(min_lease_timeout_, *writer_timeout);
@@ -121,12 +125,13 @@ void ClusterMonitor::set_lease_timeout(std::optional<Duration> writer_timeout) {
 void ClusterMonitor::schedule_heartbeat() {
   if (is_heartbeat_outstanding_) return;
   const Duration interval = settings_.heartbeat_interval;
-  Duration period = is_refresh_requested_ ? interval : kIdleHeartbeatIntervals * interval;
+  const Timeouts timeouts(settings_);
+  Duration period = is_refresh_requested_ ? interval : timeouts.idle_client_heartbeat_interval;
   // The leader applies writer_timeout between the epochs of a run too.
   period = std::min(period, std::max(interval, min_lease_timeout_ / kHeartbeatsPerLease));
   if (lease_timeout_) {
     period = std::min(
-        {period, kWriterHeartbeatIntervals * interval, *lease_timeout_ / kHeartbeatsPerLease});
+        {period, timeouts.writer_heartbeat_interval, *lease_timeout_ / kHeartbeatsPerLease});
   }
   const Duration delay = std::max(Duration{}, last_heartbeat_time_ + period - runtime_.get_time());
   heartbeat_timer_ = runtime_.start_timer(delay, [this] { tasks_.spawn(send_heartbeat()); });
@@ -138,6 +143,8 @@ Task<> ClusterMonitor::send_heartbeat() {
   last_heartbeat_time_ = runtime_.get_time();
   wire::Message request;
   request.mutable_heartbeat()->set_client_id(options_.process.client_id());
+  for (const ServerId server : std::exchange(silent_servers_, {}))
+    request.mutable_heartbeat()->add_silent_servers(server.value);
   if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(*request.mutable_heartbeat());
 
   const Response response = co_await call(std::move(request), wire::Message::kHeartbeatResponse);

@@ -47,6 +47,8 @@ class ClusterMonitor {
   void observe_map_version(uint64_t version);
   // Sends a heartbeat soon, which refreshes the map and the suspected servers.
   void request_refresh();
+  // Asks the leader to probe a server that owes this client a response.
+  void report_silent_server(ServerId server);
   // Sets the shortest writer_timeout of the open epochs; empty if there is none.
   void set_lease_timeout(std::optional<Duration> writer_timeout);
 
@@ -68,6 +70,7 @@ class ClusterMonitor {
   uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
   std::set<ServerId> suspected_servers_;
   std::set<ServerId> slow_servers_;
+  std::set<ServerId> silent_servers_;  // For the next heartbeat.
 
   std::optional<Duration> lease_timeout_;
   Duration min_lease_timeout_ = Duration::max();  // Of all epochs that this client has joined.

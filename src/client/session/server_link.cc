@@ -4,7 +4,7 @@
 
 namespace epochstore::client {
 
-ServerLink::ServerLink(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor,
+ServerLink::ServerLink(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
                        ServerId server)
     : runtime_(runtime),
       monitor_(monitor),
@@ -17,7 +17,9 @@ ServerLink::ServerLink(Runtime& runtime, const Settings& settings, const Cluster
                  if (!is_responding())
                    runtime_.get_metrics().increment("client_connection_failures_total");
                },
-           .on_retry = [this] { send_probe(); }}) {}
+           .on_retry = [this] { send_probe(); },
+           .on_silence =
+               [this](PeerHealth /*health*/) { monitor_.report_silent_server(server_); }}) {}
 
 void ServerLink::call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
                       Callback<Response> on_response) {

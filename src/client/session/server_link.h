@@ -12,8 +12,7 @@ namespace epochstore::client {
 // of that server's liveness. Every call is answered or fails; callbacks never run inside call().
 class ServerLink {
  public:
-  ServerLink(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor,
-             ServerId server);
+  ServerLink(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor, ServerId server);
 
   // A response whose body is not `expected` is an error.
   void call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
@@ -33,7 +32,7 @@ class ServerLink {
   void send_probe();
 
   Runtime& runtime_;
-  const ClusterMonitor& monitor_;
+  ClusterMonitor& monitor_;
   ServerId server_;
   PeerConnection connection_;
 };
@@ -42,7 +41,7 @@ class ServerLink {
 // write frames.
 class ServerPool {
  public:
-  ServerPool(Runtime& runtime, const Settings& settings, const ClusterMonitor& monitor)
+  ServerPool(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor)
       : runtime_(runtime), settings_(settings), monitor_(monitor) {}
 
   // `server` is in the cluster map. The reference stays valid.
@@ -51,7 +50,7 @@ class ServerPool {
  private:
   Runtime& runtime_;
   const Settings& settings_;
-  const ClusterMonitor& monitor_;
+  ClusterMonitor& monitor_;
   std::vector<std::unique_ptr<ServerLink>> links_;
 };
 

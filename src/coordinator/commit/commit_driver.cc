@@ -90,6 +90,13 @@ void CommitDriver::handle_tick(bool may_commit) {
     evaluate_container(container, true);
 }
 
+Duration CommitDriver::get_longest_wait() const {
+  Duration wait{};
+  for (const auto& [container, certification] : certifications_)
+    wait = std::max(wait, context_.get_time() - certification.certifier->get_start_time());
+  return wait;
+}
+
 void CommitDriver::collect_timers(TimerSet& timers) const {
   for (const auto& [container, certification] : certifications_) {
     const Certifier& certifier = *certification.certifier;

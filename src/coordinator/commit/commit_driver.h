@@ -22,6 +22,8 @@ class CommitDriver {
   void handle_report(uint32_t server, wire::SealReport report);
   void handle_session_end(uint32_t server);
   void handle_tick(bool may_commit);
+  // The longest time for which this leader has been certifying an undecided epoch.
+  Duration get_longest_wait() const;
   void collect_timers(TimerSet& timers) const;
 
   void add_seal_orders(uint32_t server, const Container& container,

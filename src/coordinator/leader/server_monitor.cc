@@ -8,7 +8,7 @@
 namespace epochstore::coordinator {
 namespace {
 
-constexpr int kMaxSuspectTimeoutFactor = 4;
+constexpr int kMaxReportDelayFactor = 4;
 constexpr auto kTransferRateWindow = std::chrono::seconds(1);
 
 }  // namespace
@@ -18,8 +18,8 @@ ServerMonitor::ServerMonitor(LeaderContext& context) : context_(context) { handl
 void ServerMonitor::handle_map_change() {
   servers_.resize(
       context_.get_membership().get_server_count(),
-      Server{.suspect_timeout = {context_.settings.suspect_timeout, kMaxSuspectTimeoutFactor},
-             .contact_time = context_.get_time()});
+      Server{.max_report_delay = {context_.timeouts.overdue_report, kMaxReportDelayFactor},
+             .due_time = context_.get_time()});
 }
 
 void ServerMonitor::handle_container_deletion(uint64_t container) {
@@ -61,12 +61,14 @@ void ServerMonitor::start_session(uint32_t id) {
   slow_server_detector_.end_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
+  server.due_time = server.contact_time + context_.settings.heartbeat_interval;
   if (!std::exchange(server.was_seen, true)) first_contact_time_ = context_.get_time();
   if (!server.disk_failure_time) std::erase(suspected_servers_, id);
 }
 
 void ServerMonitor::end_session(uint32_t server) {
   servers_[server].session.reset();
+  expect_report(server);
   slow_server_detector_.end_session(server);
 }
 
@@ -75,8 +77,9 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
   Server& server = servers_[id];
   Session& session = *server.session;
   report_time_ = context_.get_time();
-  server.suspect_timeout.record_silence(report_time_ - server.contact_time, report_time_);
+  server.max_report_delay.record_silence(get_report_delay(id), report_time_);
   server.contact_time = report_time_;
+  server.due_time = report_time_ + context_.timeouts.idle_report_interval;
   server.reported_incarnation = session.incarnation;
   if (report.disk_error().empty()) {
     server.disk_failure_time.reset();
@@ -112,6 +115,10 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
     if (!context_.state.get_containers().contains(container.container())) continue;
     record_container(session, container, on_progress);
   }
+}
+
+void ServerMonitor::expect_report(uint32_t server) {
+  servers_[server].due_time = std::min(servers_[server].due_time, context_.get_time());
 }
 
 void ServerMonitor::record_container(
@@ -160,10 +167,10 @@ void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
 bool ServerMonitor::is_suspected(uint32_t id) const {
   const Server& server = servers_[id];
   if (server.disk_failure_time) return true;
-  const Duration silence = context_.get_time() - server.contact_time;
-  if (server.session) return silence >= server.suspect_timeout.get_timeout();
-  // A server needs up to suspect_timeout to notice that the previous leader is gone.
-  return server.was_seen || silence >= context_.timeouts.server_registration;
+  const Duration delay = get_report_delay(id);
+  if (server.session) return delay >= server.max_report_delay.get_timeout();
+  // A server needs time to find a new leader.
+  return server.was_seen || delay >= context_.timeouts.server_registration;
 }
 
 bool ServerMonitor::is_up(uint32_t server) const {
@@ -176,7 +183,10 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
   const bool may_be_starting =
       !servers_[server].was_seen && now - first_contact_time_ < context_.settings.lag_timeout;
   if (may_be_starting || !is_suspected(server)) return {};
-  return now - servers_[server].disk_failure_time.value_or(servers_[server].contact_time);
+  // A server that is suspected for its silence counts as down for suspect_timeout already.
+  const Duration silence_start_time =
+      servers_[server].due_time - context_.settings.heartbeat_interval;
+  return now - servers_[server].disk_failure_time.value_or(silence_start_time);
 }
 
 Duration ServerMonitor::get_down_duration_excluding_outages(uint32_t server) const {

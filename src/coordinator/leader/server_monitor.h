@@ -32,6 +32,8 @@ class ServerMonitor {
   // Calls `on_progress` for each container and group whose durable_through changed.
   void record_report(uint32_t server, const wire::ServerReport& report,
                      absl::FunctionRef<void(uint64_t, uint32_t)> on_progress);
+  // The server was probed, so its next report is due now.
+  void expect_report(uint32_t server);
   void record_commit(const stored::CommitEpoch& commit);
 
   size_t get_server_count() const { return servers_.size(); }
@@ -39,8 +41,8 @@ class ServerMonitor {
   bool has_failed_disk(uint32_t server) const {
     return servers_[server].disk_failure_time.has_value();
   }
-  // Its connection closed, its disk has failed, or it has been silent for suspect_timeout; for
-  // longer if it recently outlived that.
+  // Its connection closed, its disk has failed, or its report is late by
+  // Timeouts::overdue_report; by more if it recently outlived that.
   bool is_suspected(uint32_t server) const;
   // It has reported in its current session, and is not suspected.
   bool is_up(uint32_t server) const;
@@ -57,8 +59,13 @@ class ServerMonitor {
   bool is_suspicion_widespread() const {
     return context_.get_time() < widespread_suspicion_end_time_;
   }
-  bool is_every_server_silent() const {
-    return context_.get_time() - report_time_ > context_.timeouts.isolation;
+  Duration get_silence(uint32_t server) const {
+    return context_.get_time() - servers_[server].contact_time;
+  }
+  Duration get_silence_of_all_servers() const { return context_.get_time() - report_time_; }
+  // Zero until its next report is due.
+  Duration get_report_delay(uint32_t server) const {
+    return std::max(context_.get_time() - servers_[server].due_time, Duration::zero());
   }
   Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
   bool has_reported_incarnation(uint32_t server) const;
@@ -112,13 +119,14 @@ class ServerMonitor {
     uint64_t remaining_transfer_bytes = 0;
   };
   struct Server {
-    AdaptiveTimeout suspect_timeout;
+    AdaptiveTimeout max_report_delay;
     std::optional<Session> session;
     bool was_seen = false;
     bool was_working = false;  // It has sent this leader a report without a disk error.
 
     uint64_t reported_incarnation = 0;
     Duration contact_time{};
+    Duration due_time{};  // Of its next report, or of the one that never came.
     Duration progress_time{};
     std::optional<Duration> disk_failure_time;
   };

@@ -7,7 +7,7 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
-// Further named snapshots follow with the answers to heartbeats, so they delay no commit.
+// Further named snapshots follow once per heartbeat_interval, so they delay no commit.
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
 // A rebuild of the log needs those that a server's record lags behind the newest one.
 constexpr size_t kRecordedCommitRangeCount = 16;
@@ -134,14 +134,31 @@ void ServerSessions::request_directive(uint32_t server) {
   if (!timer_) timer_ = context_.runtime.start_timer({}, [this] { send_directives(); });
 }
 
+void ServerSessions::request_report(uint32_t server) {
+  sessions_.at(server).needs_report = true;
+  request_directive(server);
+}
+
+void ServerSessions::handle_tick() {
+  const bool has_suspicion_changed =
+      published_suspected_servers_ != monitor_.get_suspected_servers();
+  published_suspected_servers_ = monitor_.get_suspected_servers();
+  const bool is_page_due = context_.get_time() >= next_page_time_;
+  if (is_page_due) next_page_time_ = context_.get_time() + context_.settings.heartbeat_interval;
+  for (const auto& [server, session] : sessions_) {
+    const bool has_backlog = session.is_deferred || !session.snapshot_cursors.empty();
+    if (has_suspicion_changed || (is_page_due && has_backlog)) request_directive(server);
+  }
+}
+
 void ServerSessions::send_directives() {
   timer_.reset();
   for (const uint32_t server : std::exchange(pending_servers_, {})) {
     Session* session = find_or_null(sessions_, server);
     ConnectionTable& connections = context_.connections;
     if (!session || !connections.is_open(session->connection)) continue;
-    if (connections.get_queued_bytes(session->connection) > kMaxQueuedBytes) {
-      // The server's next heartbeat requests it again.
+    session->is_deferred = connections.get_queued_bytes(session->connection) > kMaxQueuedBytes;
+    if (session->is_deferred) {
       context_.increment_metric("deferred_directives_total");
       continue;
     }
@@ -150,6 +167,7 @@ void ServerSessions::send_directives() {
     session->map_version = context_.get_membership().get_map().version();
     session->changed_containers.clear();
     session->revoked_credentials.clear();
+    session->needs_report = false;
   }
 }
 
@@ -159,6 +177,7 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
   wire::Directive& directive = *message.mutable_directive();
   directive.set_log_index(context_.applied_index);
   directive.set_is_complete(is_complete);
+  directive.set_requests_report(session.needs_report);
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
   *directive.mutable_revision() = context_.state.get_revision();

@@ -40,6 +40,9 @@ class ServerSessions {
   void publish_container(uint64_t container);
   void publish_container(uint64_t container, uint32_t server);
   void request_directive(uint32_t server);
+  void request_report(uint32_t server);
+  // Sends changes of the suspected servers, deferred directives, and further snapshot pages.
+  void handle_tick();
 
  private:
   struct Session {
@@ -50,6 +53,8 @@ class ServerSessions {
     // By container, the first snapshot name that the server still needs; empty if it needs all.
     std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;
+    bool needs_report = false;
+    bool is_deferred = false;  // The last directive was not sent.
   };
 
   struct EncodedMap {
@@ -73,6 +78,8 @@ class ServerSessions {
   std::map<ConnectionId, uint32_t> servers_;
   std::set<uint32_t> pending_servers_;
   std::unique_ptr<Timer> timer_;
+  std::vector<uint32_t> published_suspected_servers_;
+  Duration next_page_time_{};
   EncodedMap encoded_map_;
   EncodedMap encoded_packed_map_;
   MapChangeTracker map_changes_;
