@@ -7,6 +7,9 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
+// About a millisecond of work, so that a decision reaches the writers without waiting for the
+// directives of hundreds of servers. A seal is faster in one pass (journal/control-plane-cost.md).
+constexpr size_t kDirectivesPerIterationAfterDecision = 16;
 // Further named snapshots follow once per heartbeat_interval, so they delay no commit.
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
 // A rebuild of the log needs those that a server's record lags behind the newest one.
@@ -102,6 +105,7 @@ const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
 
 void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
   map_changes_.record_map(context_.get_membership().get_map());
+  is_after_decision_ |= !changes.decided_epochs.empty();
   for (const uint64_t container : changes.containers) publish_container(container);
   for (const uint64_t container : changes.snapshot_containers) {
     for (auto& [server, session] : sessions_) session.snapshot_cursors[container].clear();
@@ -131,7 +135,7 @@ void ServerSessions::publish_container(uint64_t container, uint32_t server) {
 
 void ServerSessions::request_directive(uint32_t server) {
   pending_servers_.insert(server);
-  if (!timer_) timer_ = context_.runtime.start_timer({}, [this] { send_directives(); });
+  schedule_directives();
 }
 
 void ServerSessions::request_report(uint32_t server) {
@@ -151,24 +155,41 @@ void ServerSessions::handle_tick() {
   }
 }
 
+void ServerSessions::schedule_directives() {
+  if (timer_ || pending_servers_.empty()) return;
+  timer_ = context_.runtime.start_timer({}, [this] { send_directives(); });
+}
+
+// The servers take turns, so that further changes delay none of them indefinitely.
 void ServerSessions::send_directives() {
   timer_.reset();
-  for (const uint32_t server : std::exchange(pending_servers_, {})) {
-    Session* session = find_or_null(sessions_, server);
-    ConnectionTable& connections = context_.connections;
-    if (!session || !connections.is_open(session->connection)) continue;
-    session->is_deferred = connections.get_queued_bytes(session->connection) > kMaxQueuedBytes;
-    if (session->is_deferred) {
-      context_.increment_metric("deferred_directives_total");
-      continue;
-    }
-    const wire::Message directive = make_directive(server, *session, /*is_complete=*/false);
-    connections.send_encoded(session->connection, /*request_id=*/0, directive.SerializeAsString());
-    session->map_version = context_.get_membership().get_map().version();
-    session->changed_containers.clear();
-    session->revoked_credentials.clear();
-    session->needs_report = false;
+  size_t count = pending_servers_.size();
+  if (is_after_decision_) count = std::min(count, kDirectivesPerIterationAfterDecision);
+  for (; count > 0; --count) {
+    auto next = pending_servers_.upper_bound(last_served_server_);
+    if (next == pending_servers_.end()) next = pending_servers_.begin();
+    last_served_server_ = pending_servers_.extract(next).value();
+    send_directive(last_served_server_);
   }
+  is_after_decision_ &= !pending_servers_.empty();
+  schedule_directives();
+}
+
+void ServerSessions::send_directive(uint32_t server) {
+  Session* session = find_or_null(sessions_, server);
+  ConnectionTable& connections = context_.connections;
+  if (!session || !connections.is_open(session->connection)) return;
+  session->is_deferred = connections.get_queued_bytes(session->connection) > kMaxQueuedBytes;
+  if (session->is_deferred) {
+    context_.increment_metric("deferred_directives_total");
+    return;
+  }
+  const wire::Message directive = make_directive(server, *session, /*is_complete=*/false);
+  connections.send_encoded(session->connection, /*request_id=*/0, directive.SerializeAsString());
+  session->map_version = context_.get_membership().get_map().version();
+  session->changed_containers.clear();
+  session->revoked_credentials.clear();
+  session->needs_report = false;
 }
 
 wire::Message ServerSessions::make_directive(uint32_t server, const Session& session,

@@ -35,7 +35,8 @@ class ServerSessions {
   wire::Message make_complete_directive(uint32_t server, uint64_t known_map_version);
   wire::Message make_map_response(const wire::GetClusterMapRequest& request);
 
-  // These send a directive at the end of the loop iteration.
+  // These send a directive at the end of the loop iteration. After a decision they are spread over
+  // many iterations.
   void publish_changes(const Changes& changes, bool has_map_changed);
   void publish_container(uint64_t container);
   void publish_container(uint64_t container, uint32_t server);
@@ -62,7 +63,9 @@ class ServerSessions {
     std::string bytes;
   };
 
+  void schedule_directives();
   void send_directives();
+  void send_directive(uint32_t server);
   wire::Message make_directive(uint32_t server, const Session& session, bool is_complete);
   // The result has only the fields for named snapshots, by container.
   std::map<uint64_t, wire::ContainerDirective> take_snapshot_pages(Session& session) const;
@@ -77,6 +80,8 @@ class ServerSessions {
   std::map<uint32_t, Session> sessions_;
   std::map<ConnectionId, uint32_t> servers_;
   std::set<uint32_t> pending_servers_;
+  uint32_t last_served_server_ = 0;
+  bool is_after_decision_ = false;  // Until `pending_servers_` is empty.
   std::unique_ptr<Timer> timer_;
   std::vector<uint32_t> published_suspected_servers_;
   Duration next_page_time_{};
