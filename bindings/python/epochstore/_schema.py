@@ -111,7 +111,7 @@ class Variable:
         for name, data in zip(MISSING_VALUE_ATTRIBUTES, (fill_values, missing_values), strict=True):
             if data:
                 values = np.frombuffer(data, dtype).copy()
-                attributes[name] = values if np.ndim(self.attributes.get(name)) else values[0]
+                attributes[name] = values if np.ndim(self.attributes.get(name, 0)) else values[0]
         element = np.frombuffer(marker, dtype)[0] if marker else None
         return MissingValues(attributes, is_implied, element)
 
