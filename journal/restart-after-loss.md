@@ -50,3 +50,20 @@ named none, and the intact epochs between them could expire. It now names the ep
 The takeover ends the previous owner's pin in log format 4 only, since a coordinator that replays older entries must
 reach the state of one that starts from a snapshot. Rollback listed the current attributes with their values only to
 learn their names. It failed in the same way for a lost object definition; it now lists both without needing the values.
+
+## Names that a lost epoch may have created
+
+**Wrong guess:** that the copy ends every loss. A review with the loss of a whole epoch found two more faults. The
+catalog keeps its loss marker forever, so the servers refused each new name as lost, while a client's listing of the
+catalog said that it was absent: every checkpoint with a new object aborted. 0.3.0 had been spared only while lost
+definitions made that listing fail. And a client that does see the loss marks the new object's unwritten parts as lost.
+
+| Option | Verdict |
+|---|---|
+| the copy erases the catalog's marker | the surviving groups still hold data under the unknown names, which would reappear when a name is used again |
+| a record that erases all objects of a group | the cleanest, and it would free that data, but every reader, aggregation and salvage must look it up |
+| the coordinator records losses and replacements | it does not know losses accepted by 0.3.0, and a snapshot needs the values of its own epoch |
+| the copy stores its epoch as a record, and a listing can ask for later losses | chosen; a name that only earlier losses hide is absent, and is erased when it is declared |
+
+The data of the unknown names takes space until such a name is declared or the container is deleted. A listing that a
+loss may have shortened no longer proves that a name is absent.

@@ -1,6 +1,8 @@
 """Restarts and rollbacks after `loss accept`. Each test damages a cluster of its own."""
 
+import contextlib
 import json
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -21,7 +23,8 @@ def make_block(step):
 
 @pytest.fixture
 def ocean(output_directory, monkeypatch):
-    with start_cluster(output_directory / "cluster") as config_path:
+    """With four servers, any three have groups in common that the fourth lacks."""
+    with start_cluster(output_directory / "cluster", server_count=4) as config_path:
         monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
         yield epochstore.connect(config_path).create_container("ocean", retain_count=8)
 
@@ -47,6 +50,33 @@ def lose_blocks(directory, epochs_by_step):
 
     wait_until(are_all_losses_listed)
     return json.loads(run_command(EXECUTABLE, "loss", "accept", "ocean", "--json"))
+
+
+@contextlib.contextmanager
+def lose_epoch(directory, epoch, servers="*"):
+    """The block commits `epoch`. The matching servers then get their earlier disks."""
+    paths = list(directory.glob(f"cluster/data/server-{servers}"))
+    run_command(EXECUTABLE, "cluster", "down")
+    for path in paths:
+        shutil.copytree(path, directory / path.name)
+    run_command(EXECUTABLE, "cluster", "up")
+    yield
+    run_command(EXECUTABLE, "cluster", "down")
+    for path in paths:
+        shutil.rmtree(path)
+        (directory / path.name).rename(path)
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+
+    def run_step(*arguments):
+        return subprocess.run([EXECUTABLE, *arguments], capture_output=True, text=True)
+
+    def is_loss_accepted():
+        run_step("loss", "accept", "ocean")
+        report = run_step("verify", "ocean", "--epoch", str(epoch), "--json")
+        counts = json.loads(report.stdout or "{}")
+        return counts.get("data_lost_group_count") and counts["unverified_replica_count"] == 0
+
+    wait_until(is_loss_accepted)
 
 
 def write_state(checkpointer, step):
@@ -134,3 +164,72 @@ def test_rollback_replaces_and_deletes_lost_attributes(ocean, output_directory):
     ocean.rollback(name="before-loss-1")
     with ocean.acquire_snapshot() as snapshot:
         assert dict(snapshot.attrs) == {"history": "first"}
+
+
+# Enough objects that some have their definition, and some their data, in each group.
+INDEXES = range(24)
+
+
+def write_objects(epoch, prefix, value):
+    for index in INDEXES:
+        array = epoch.require_array(f"{prefix}-array{index}", (8,), np.int8, chunk_shape=(1,))
+        array[value] = value
+        array.attrs[f"attribute{value}"] = value
+        epoch.require_key_value(f"{prefix}-table{index}")[f"key{value}"] = b""
+
+
+def assert_objects_have_only(container, prefix, value):
+    with container.acquire_snapshot() as snapshot:
+        for index in INDEXES:
+            array = snapshot.open_array(f"{prefix}-array{index}")
+            assert array[...].tolist() == [value * (position == value) for position in range(8)]
+            assert dict(array.attrs) == {f"attribute{value}": value}
+            assert list(snapshot.open_key_value(f"{prefix}-table{index}")) == [f"key{value}"]
+
+
+@pytest.mark.parametrize("servers", ["*", "[012]"])
+@pytest.mark.parametrize("recovery", ["restart", "rollback"])
+def test_names_of_a_lost_epoch_are_absent_after_recovery(
+    ocean, output_directory, recovery, servers
+):
+    with ocean.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
+        write_objects(epoch, "old", 1)
+    with lose_epoch(output_directory, 2, servers), ocean.open_epoch(2) as epoch:
+        write_objects(epoch, "new", 2)
+        for index in INDEXES:
+            epoch.delete_object(f"old-table{index}")
+
+    if recovery == "rollback":
+        ocean.rollback(1)
+    with ocean.start_checkpointer() as checkpointer:
+        assert_objects_have_only(ocean, "old", 1)
+        with ocean.acquire_snapshot() as snapshot:
+            for index in INDEXES:
+                with pytest.raises(epochstore.NotFoundError):
+                    snapshot.open_array(f"new-array{index}")
+        with checkpointer.open_checkpoint() as epoch:
+            write_objects(epoch, "new", 3)
+            write_objects(epoch, "unused", 4)
+    assert_objects_have_only(ocean, "new", 3)
+    assert_objects_have_only(ocean, "unused", 4)
+    run_command(EXECUTABLE, "export", "ocean", output_directory / "archive")
+
+
+def test_replacement_does_not_end_a_later_loss_of_names(ocean, output_directory):
+    with ocean.open_epoch(1) as epoch:
+        write_objects(epoch, "old", 1)
+    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+        write_objects(epoch, "old", 2)
+    ocean.rollback(1)
+    with lose_epoch(output_directory, 4), ocean.open_epoch(4) as epoch:
+        write_objects(epoch, "new", 4)
+    # The next job declares the known objects again, and then some that never existed.
+    ocean = epochstore.connect().open_container("ocean")
+    with ocean.open_epoch(5, independent=True) as epoch:
+        write_objects(epoch, "old", 5)
+    with ocean.open_epoch(6, independent=True) as epoch:
+        write_objects(epoch, "unused", 6)
+    with ocean.acquire_snapshot() as snapshot:
+        for index in INDEXES:
+            with pytest.raises(epochstore.DataLostError):
+                snapshot.open_array(f"new-array{index}")

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -36,6 +37,7 @@ struct ContainerContents {
   std::vector<ObjectInfo> objects;             // Ascending by name.
   std::vector<std::string> lost_object_names;  // Of further objects, whose definitions are lost.
   std::vector<std::string> attribute_names;    // Of the container, also if their values are lost.
+  bool has_commit = false;
 };
 
 // One rank in one epoch; see Epoch, ArrayWriter and KeyValueWriter. It runs one task at a time.
@@ -59,6 +61,8 @@ class RankWriter {
   Task<Result<std::vector<ObjectInfo>>> list_objects();
   // Returns the contents of the highest committed epoch. Lost data is no error.
   Task<Result<ContainerContents>> list_committed_contents();
+  // Declares that this epoch deletes or replaces all of those contents; see read/lost_names.h.
+  Task<Status> record_replacement();
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
@@ -137,6 +141,7 @@ class RankWriter {
   std::shared_ptr<RankBuffer> buffer_;
   uint32_t group_count_;
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
+  std::set<std::string, std::less<>> names_with_remains_;  // See ObjectState.
   RankWrites writes_;
   bool is_finished_ = false;
   bool is_abort_deferred_ = false;

@@ -64,6 +64,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
   Result<ObjectState> state = co_await look_up_object(context_, *session_, name);
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(state);
+  if (state->may_have_remains) names_with_remains_.emplace(name);
   co_return state->exists ? make_object(*session_, name, std::move(state->array)) : nullptr;
 }
 
@@ -105,6 +106,7 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   if (*object) {
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else {
+    if (names_with_remains_.contains(name)) CO_RETURN_IF_ERROR(co_await delete_object(name));
     *object = make_object(*session_, name, std::move(completed));
   }
   declare_object(*object);

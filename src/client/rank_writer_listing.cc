@@ -7,6 +7,8 @@
 #include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
+#include "client/read/lost_names.h"
+#include "common/coding.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 
@@ -95,6 +97,8 @@ Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
 
 Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   EpochSession& session = *session_->epoch;
+  // A cached definition may have been lost since, which no commit announces.
+  session.container->catalog.clear_entries();
   const EpochNumber min_epoch = session.container->observed_epoch;
   const auto entries =
       co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
@@ -102,7 +106,8 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   CO_RETURN_IF_ERROR(entries);
   auto attribute_names = co_await list_container_attributes(context_, session, min_epoch);
   CO_RETURN_IF_ERROR(attribute_names);
-  ContainerContents contents{.attribute_names = *std::move(attribute_names)};
+  ContainerContents contents{.attribute_names = *std::move(attribute_names),
+                             .has_commit = min_epoch != 0};
   for (const auto& [name, value] : *entries) {
     if (value.empty()) {
       contents.lost_object_names.push_back(name);
@@ -113,6 +118,24 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
     contents.objects.push_back({name, *std::move(spec)});
   }
   co_return contents;
+}
+
+Task<Status> RankWriter::record_replacement() {
+  const ContainerState& container = *session_->epoch->container;
+  if (container.observed_epoch == 0) co_return Status();
+  const ReadTarget catalog{.container = container.id,
+                           .epoch = container.observed_epoch,
+                           .is_lower_bound = true,
+                           .object = kCatalogObject,
+                           .min_lost_name_epoch = 1};
+  const ListOptions options{.limit = 1};
+  const auto page = co_await context_.dispatcher.call(
+      list_key_page(context_, catalog, list_all_groups(context_), options));
+  if (page.status().code() != ErrorCode::kDataLost) co_return page.status();
+  WritableObject object{.id = get_replacement_object_id()};
+  std::string value;
+  append_varint(value, get_epoch());
+  co_return co_await put(object, kReplacementKey, value);
 }
 
 }  // namespace epochstore::client

@@ -350,7 +350,8 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
       .include_values = request.include_values(),
       .max_bytes = group_bytes,
       .max_value_bytes = may_omit_values ? group_bytes / kMinGroupPageEntryCount : kMaxValueBytes,
-      .may_omit_lost_keys = request.may_omit_lost_keys()};
+      .may_omit_lost_keys = request.may_omit_lost_keys(),
+      .min_lost_name_epoch = request.min_lost_name_epoch()};
   std::vector<Task<Result<storage::KeyPage>>> listings;
   for (const auto& [group, view] : scope->views) {
     CO_RETURN_IF_ERROR(view);

@@ -77,7 +77,8 @@ struct ListQuery {
   bool include_values = false;
   size_t max_bytes = 0;                     // Ends the page early, after at least one entry.
   size_t max_value_bytes = kMaxValueBytes;  // Larger values are omitted.
-  bool may_omit_lost_keys = false;  // Instead of failing with kDataLost; a lost value is empty.
+  bool may_omit_lost_keys = false;      // Instead of failing with kDataLost; a lost value is empty.
+  EpochNumber min_lost_name_epoch = 0;  // See wire::ListRequest.
 };
 
 struct KeyPage : Page<KeyValuePair> {

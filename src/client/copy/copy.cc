@@ -37,21 +37,30 @@ Status delete_other_contents(Epoch& rank, const ContainerContents& previous, con
   return {};
 }
 
-Status copy_part(Epoch& rank, const CopyTask& task, const ObjectInfo* previous,
+// Erases the earlier data and attributes of the task's object. One rank's deletion suffices for
+// that; the other ranks repeat it only to declare another specification.
+Status erase_earlier_object(Epoch& rank, const CopyTask& task, const ContainerContents& contents) {
+  const PlannedObject& object = task.object;
+  if (const ObjectInfo* previous = find_object(contents.objects, object.name)) {
+    if (task.part_index != 0 && previous->array == object.array) return {};
+    return rank.delete_object(object.name);
+  }
+  // For a name that is not listed, open_array() always fails.
+  if (rank.open_array(object.name).status().code() == ErrorCode::kDataLost) {
+    return rank.delete_object(object.name);
+  }
+  if (task.part_index != 0 || !contents.has_commit) return {};
+  // A group that has lost an epoch marks the data of deleted objects as lost too. The declaration
+  // limits the tombstones to the groups that the object uses.
+  RETURN_IF_ERROR(object.array ? rank.require_array(object.name, *object.array).status()
+                               : rank.require_key_value(object.name).status());
+  return rank.delete_object(object.name);
+}
+
+Status copy_part(Epoch& rank, const CopyTask& task, const ContainerContents& previous,
                  const CopySource& source, bool is_first_use, Block& block) {
   const PlannedObject& object = task.object;
-  // One rank's deletion erases the earlier data and attributes. The other ranks need to repeat it
-  // only to declare another specification.
-  if (previous != nullptr && is_first_use &&
-      (task.part_index == 0 || previous->array != object.array)) {
-    RETURN_IF_ERROR(rank.delete_object(object.name));
-  }
-  // After the loss of a catalog group, a name without a definition may still have had data, and
-  // its unwritten parts would read as lost. For such a name, open_array() always fails.
-  if (previous == nullptr && is_first_use &&
-      rank.open_array(object.name).status().code() == ErrorCode::kDataLost) {
-    RETURN_IF_ERROR(rank.delete_object(object.name));
-  }
+  if (is_first_use) RETURN_IF_ERROR(erase_earlier_object(rank, task, previous));
   if (object.array) {
     auto writer = rank.require_array(object.name, *object.array);
     RETURN_IF_ERROR(writer);
@@ -107,6 +116,7 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
   if (share.rank == 0) {
     RETURN_IF_ERROR(delete_other_contents(ranks.front(), *previous, plan));
     RETURN_IF_ERROR(set_attributes(ranks.front(), "", plan.attributes));
+    RETURN_IF_ERROR(first_rank.client->run(first_rank.object->record_replacement()));
   }
   std::vector<Block> blocks(ranks.size());
   std::vector<const PlannedObject*> current_objects(ranks.size());
@@ -116,8 +126,7 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
     const bool is_first_use =
         std::exchange(current_objects[thread_index], &task.object) != &task.object;
     return add_object_name(
-        copy_part(ranks[thread_index], task, find_object(previous->objects, name), source,
-                  is_first_use, blocks[thread_index]),
+        copy_part(ranks[thread_index], task, *previous, source, is_first_use, blocks[thread_index]),
         name);
   });
 }

@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "client/read/key_lister.h"
+#include "client/read/lost_names.h"
 #include "protocol/data/placement.h"
 
 namespace epochstore::client {
@@ -25,9 +26,15 @@ ReadTarget make_catalog_target(const CatalogVersion& version) {
 
 Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version) {
   context.runtime.get_metrics().increment("client_catalog_listings_total");
-  auto page =
-      co_await list_key_page(context, make_catalog_target(version), list_all_groups(context),
-                             {.limit = kMaxListedObjectCount, .include_values = true});
+  const ListOptions options{.limit = kMaxListedObjectCount, .include_values = true};
+  ReadTarget target = make_catalog_target(version);
+  target.min_lost_name_epoch = 1;
+  auto page = co_await list_key_page(context, target, list_all_groups(context), options);
+  if (page.status().code() == ErrorCode::kDataLost) {
+    target.min_lost_name_epoch = 0;
+    page = co_await list_key_page(context, target, list_all_groups(context), options);
+    if (page.is_ok()) page->next_start_key = "";
+  }
   co_return page.is_ok() ? std::make_shared<Page<KeyValuePair>>(*std::move(page)) : nullptr;
 }
 
@@ -91,8 +98,11 @@ Task<Result<ObjectState>> CatalogReader::find_object(Context& context, CatalogCa
 
   const auto value = co_await context.reads.get_value(
       context.dispatcher, make_catalog_target(version), std::string(name));
-  CO_RETURN_IF_ERROR(value);
-  Result<ObjectState> state = decode_object_state(name, *value);
+  Result<ObjectState> state = value.is_ok() ? decode_object_state(name, *value) : value.status();
+  if (value.status().code() == ErrorCode::kDataLost) {
+    state = co_await resolve_lost_name(context, make_catalog_target(version), std::string(name),
+                                       value.status());
+  }
   if (state.is_ok()) cache.add_object(name, version.epoch, *state);
   co_return state;
 }

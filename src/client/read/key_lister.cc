@@ -187,6 +187,7 @@ class KeyLister {
           static_cast<uint32_t>(kMaxPageBytes * source.groups.size() / group_count_));
     }
     body.set_may_omit_lost_keys(target_.may_omit_lost_keys);
+    body.set_min_lost_name_epoch(target_.min_lost_name_epoch);
 
     const Response response = co_await call_server(*source.server, std::move(request));
     const Status status = response.is_ok() ? accept_entries(source, *response) : response.status();

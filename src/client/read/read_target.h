@@ -20,7 +20,9 @@ struct ReadTarget {
   ObjectId object;
   std::string fill_value;
   ReplicaPolicy policy = ReplicaPolicy::kAffinity;
-  bool may_omit_lost_keys = false;  // See wire::ListRequest.
+  // See wire::ListRequest for these two.
+  bool may_omit_lost_keys = false;
+  EpochNumber min_lost_name_epoch = 0;
 
   // `request` is a ReadRequest or a ListRequest.
   template <typename Request>

@@ -22,11 +22,12 @@ Result<ObjectState> decode_object_state(std::string_view name,
 
 std::optional<ObjectState> find_listed_object(const CatalogListing& listing,
                                               std::string_view name) {
-  if (!listing || (listing->next_start_key && name >= *listing->next_start_key)) {
-    return std::nullopt;
-  }
+  if (!listing) return std::nullopt;
   const auto entry = std::ranges::lower_bound(listing->entries, name, {}, &KeyValuePair::key);
-  if (entry == listing->entries.end() || entry->key != name) return ObjectState();
+  if (entry == listing->entries.end() || entry->key != name) {
+    if (listing->next_start_key && name >= *listing->next_start_key) return std::nullopt;
+    return ObjectState();
+  }
   Result<ObjectState> state = decode_object_state(name, entry->value);
   return state.is_ok() ? std::optional(*std::move(state)) : std::nullopt;
 }

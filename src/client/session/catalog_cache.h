@@ -15,6 +15,8 @@ namespace epochstore::client {
 struct ObjectState {
   bool exists = false;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
+  // It does not exist, but a lost epoch may have left data under its name; see read/lost_names.h.
+  bool may_have_remains = false;
 };
 using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 
@@ -22,10 +24,11 @@ using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 Result<ObjectState> decode_object_state(std::string_view name,
                                         const std::optional<std::string>& value);
 
-// The first page of a container's catalog, with encoded values.
+// The first page of a container's catalog, with encoded values. It has every name below its
+// next_start_key, which is the empty name if a loss may hide some.
 using CatalogListing = std::shared_ptr<const Page<KeyValuePair>>;
 
-// Returns nothing if `listing` is null, ends before `name`, or has a malformed entry for it.
+// Returns nothing if `listing` is null, may omit `name`, or has a malformed entry for it.
 std::optional<ObjectState> find_listed_object(const CatalogListing& listing, std::string_view name);
 
 // What one client knows of a container's committed catalog. Each entry has an epoch, and is the

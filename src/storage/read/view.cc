@@ -379,11 +379,12 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // No deletion can end the loss of a permanent object's keys, so later epochs list the known ones.
-  bool is_key_list_lost(const ObjectId& object,
+  bool is_key_list_lost(const ListQuery& query,
                         const ObjectRangeTombstones& object_versions) const {
     return std::ranges::any_of(object_versions.get_losses(), [&](const Entry& loss) {
       return loss.kind == RecordKind::kLostKeys && is_loss_visible(loss, object_versions, epoch_) &&
-             (loss.order.epoch == epoch_ || !is_permanent_object(object));
+             (loss.order.epoch == epoch_ || !is_permanent_object(query.object) ||
+              (query.min_lost_name_epoch != 0 && loss.order.epoch >= query.min_lost_name_epoch));
     });
   }
 
@@ -391,7 +392,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const Result<ObjectRangeTombstones> object_versions =
         co_await find_object_range_tombstones(query.object);
     CO_RETURN_IF_ERROR(object_versions);
-    if (!query.may_omit_lost_keys && is_key_list_lost(query.object, *object_versions)) {
+    if (!query.may_omit_lost_keys && is_key_list_lost(query, *object_versions)) {
       co_return make_loss_error("part of the listing");
     }
     const GroupId group = source_.id.group;
