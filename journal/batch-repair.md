@@ -21,6 +21,9 @@ set is empty are an error: the leader would take a finished repair as proof that
 Counting the overlap instead of copying the ranges would need less memory, but is wrong while the source is itself
 being repaired.
 
+[batch-catch-up.md](batch-catch-up.md) later replaced the copied ranges by a list of the segments, so that one stream
+can serve many groups and installed epochs.
+
 ## Limits
 
 Each group reads the whole batch table of a segment, and a part of packed batches reads the group's index blocks of its

@@ -50,6 +50,7 @@ typedef Transfer {
   byte after_epoch;
   byte through_epoch; /* 0 if there is no transfer. */
   byte batches;
+  bool omits_epoch_2; /* The target installs its own batches of it. */
   bool has_merged;
   byte log_index;
 }
@@ -125,6 +126,12 @@ bool is_loss_after_commit; /* Includes a loss that the commit could not know of.
 #define OWN_BATCHES_KEPT(server) 0
 #endif
 
+#ifdef WITHOUT_OMITTED_EPOCH_DIGEST
+#define HAS_OMITTED_BATCHES(server) true
+#else
+#define HAS_OMITTED_BATCHES(server) (!transfer.omits_epoch_2 || HAS_EPOCH(flushed[server], 2))
+#endif
+
 #ifdef WITHOUT_TOMBSTONE_HORIZON
 #define NEEDS_FULL_COPY(source) false
 #else
@@ -153,7 +160,7 @@ bool is_loss_after_commit; /* Includes a loss that the commit could not know of.
 #define EXPECTED_VIEW(epoch) (committed_batches & BATCHES_THROUGH(epoch))
 #define IS_VIEW_CORRECT(server, epoch)                                     \
   ((installed[server] & BATCHES_THROUGH(epoch)) == EXPECTED_VIEW(epoch) || \
-   (epoch) == 2 && installed[server] == (EXPECTED_VIEW(2) & ~MERGEABLE))
+   (epoch) == 2 && (installed[server] | DELETE_A) == BATCHES_OF(2))
 #define CAN_RESTORE_EPOCH(server, epoch)                        \
   (!IS_COMMITTED(epoch) || installed_through[server] >= epoch || \
    epoch > digest_floor && HAS_EPOCH(flushed[server], epoch))
@@ -177,6 +184,7 @@ inline clear_transfer() {
   transfer.after_epoch = 0;
   transfer.through_epoch = 0;
   transfer.batches = 0;
+  transfer.omits_epoch_2 = false;
   transfer.has_merged = false;
   transfer.log_index = 0
 }
@@ -245,6 +253,17 @@ end:
   ACTION(CAN_RECEIVE(2), flushed[_pid] = flushed[_pid] | DELETE_A)
   ACTION(CAN_RECEIVE(2) && (flushed[_pid] & DELETE_A), flushed[_pid] = flushed[_pid] | PUT_B)
 
+  /* Afterwards, a listed commit's batches arrive in any order, from peers that still have them. */
+#define PEER_BATCHES(offset) \
+  (flushed[(_pid + offset) % SERVER_COUNT] | installed[(_pid + offset) % SERVER_COUNT])
+#define FETCH_BATCH(epoch, batch)                                                          \
+  ACTION(IS_ACTIVE(_pid) && known_count[_pid] >= epoch && IS_COMMITTED(epoch) &&           \
+             installed_through[_pid] < epoch && ((PEER_BATCHES(1) | PEER_BATCHES(2)) & batch), \
+         flushed[_pid] = flushed[_pid] | batch)
+  FETCH_BATCH(1, PUT_A)
+  FETCH_BATCH(2, DELETE_A)
+  FETCH_BATCH(2, PUT_B)
+
   /* Reports. One that is delayed is equivalent to one that the leader uses late. */
   ACTION(IS_ACTIVE(_pid) && known_count[_pid] == decided_count && decided_count < EPOCH_COUNT &&
              MATCHES_RANKS(SEALED_BATCHES(_pid)) && HAS_BASE(_pid),
@@ -282,9 +301,16 @@ end:
          transfer.log_index = known_count[_pid])
   OPEN_TRANSFER((_pid + 1) % SERVER_COUNT)
   OPEN_TRANSFER((_pid + 2) % SERVER_COUNT)
-  ACTION(transfer.through_epoch != 0 && transfer.target == _pid && HAS_SOURCE_LOG_INDEX(_pid),
+  /* The target had all of epoch 2 when it opened the transfer, and may discard it meanwhile. */
+  ACTION(transfer.through_epoch == 2 && transfer.target == _pid && KNOWN_HCE(_pid) == 2 &&
+             HAS_EPOCH(flushed[_pid], 2),
+         transfer.omits_epoch_2 = true;
+         transfer.batches = transfer.batches & BATCHES_THROUGH(1))
+  ACTION(transfer.through_epoch != 0 && transfer.target == _pid && HAS_SOURCE_LOG_INDEX(_pid) &&
+             HAS_OMITTED_BATCHES(_pid),
          installed[_pid] = installed[_pid] & BATCHES_THROUGH(transfer.after_epoch) |
-                           transfer.batches | OWN_BATCHES_KEPT(_pid);
+                           transfer.batches | OWN_BATCHES_KEPT(_pid) |
+                           (transfer.omits_epoch_2 -> flushed[_pid] & BATCHES_OF(2) : 0);
          installed_through[_pid] = transfer.through_epoch;
          has_merged[_pid] = transfer.has_merged;
          discard_batches(_pid, BATCHES_THROUGH(transfer.through_epoch));

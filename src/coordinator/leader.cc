@@ -39,7 +39,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             commits_.add_seal_orders(server, container, directive);
           }),
       commits_(context_, monitor_, sessions_),
-      pruner_(context_, monitor_),
+      pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
       queries_(context_, monitor_, sessions_, commits_, contacts_, pins_) {

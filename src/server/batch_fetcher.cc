@@ -2,117 +2,183 @@
 
 #include <algorithm>
 
+#include "common/lookup.h"
+#include "server/transfer_requests.h"
+
 namespace epochstore::server {
 namespace {
 
-template <typename Request>
-void set_target(Request& request, ReplicaId replica, EpochNumber epoch) {
-  request.set_container(replica.container.value);
-  request.set_group(replica.group.value);
-  request.set_epoch(epoch);
-}
-
-void encode_ranges(const storage::BatchRangePage& page, wire::FetchBatchesRequest& request) {
-  for (const auto& [first_key, last_sequence] : page.ranges) {
-    wire::BatchRange& range = *request.add_present_ranges();
-    range.set_rank(first_key.rank);
-    range.set_session(first_key.session);
-    range.set_first_sequence(first_key.sequence);
-    range.set_last_sequence(last_sequence);
-  }
-  request.set_has_more_ranges(page.next_cursor.has_value());
-}
-
-Result<std::vector<Batch>> decode_part(const Response& response, ReplicaId replica,
-                                       EpochNumber epoch) {
-  RETURN_IF_ERROR(response);
-  Result<std::vector<Batch>> batches = std::vector<Batch>();
-  if (!response->payload.empty()) batches = decode_batches(response->payload);
-  RETURN_IF_ERROR(batches);
-  const auto is_requested = [&](const Batch& batch) {
-    const BatchHeader& header = batch.header;
-    return ReplicaId{header.container, header.group} == replica && header.epoch == epoch;
-  };
-  if (response->message.has_fetch_batches_response() &&
-      std::ranges::all_of(*batches, is_requested)) {
-    return batches;
-  }
-  return make_error(ErrorCode::kCorruption, "a response does not belong to group {} of epoch {}",
-                    replica.group, epoch);
-}
+constexpr auto kPolicy = PeerClient::FailurePolicy::kFailFast;
+// The source keeps up to one range for each batch that the target has, at 64 bytes each.
+constexpr size_t kMaxPresentBatchCount = size_t{1} << 18;
 
 }  // namespace
 
-Task<BatchFetcher::Outcome> BatchFetcher::fetch_missing_batches(ReplicaId replica,
-                                                                EpochNumber epoch, ServerId source,
-                                                                Semaphore& mutex) {
-  constexpr auto kPolicy = PeerClient::FailurePolicy::kFailFast;
-  wire::Message probe;
-  set_target(*probe.mutable_count_batches(), replica, epoch);
+Task<Result<std::vector<storage::BatchTotals>>> BatchFetcher::probe_source(
+    ServerId source, ReplicaId replica, std::vector<EpochNumber> epochs) {
+  wire::Message message;
+  wire::CountBatchesRequest& request = *message.mutable_count_batches();
+  request.set_container(replica.container.value);
+  request.set_group(replica.group.value);
+  request.mutable_epochs()->Add(epochs.begin(), epochs.end());
   const Response response =
-      co_await scheduler_.get_peers().call_peer(source, std::move(probe), kPolicy);
-  if (!response.is_ok()) co_return {.source_status = response.status()};
-  if (response->message.has_count_batches_response() &&
-      response->message.count_batches_response().batch_count() == 0) {
-    co_return {};
+      co_await scheduler_.get_peers().call_peer(source, std::move(message), kPolicy);
+  CO_RETURN_IF_ERROR(response);
+  const wire::CountBatchesResponse& counts = response->message.count_batches_response();
+  if (counts.batch_counts_size() != std::ssize(epochs) ||
+      counts.estimated_bytes_size() != std::ssize(epochs)) {
+    co_return make_error(ErrorCode::kCorruption, "server {} did not count the batches of {} epochs",
+                         source, epochs.size());
   }
+  std::vector<storage::BatchTotals> totals;
+  totals.reserve(epochs.size());
+  for (int index = 0; index < counts.batch_counts_size(); ++index) {
+    totals.push_back({counts.batch_counts(index), counts.estimated_bytes(index)});
+  }
+  co_return totals;
+}
 
-  const auto lock = co_await mutex.acquire_permit();
-  const auto permit = co_await fetches_.acquire_permit();
-  wire::Message prototype;
-  set_target(*prototype.mutable_fetch_batches(), replica, epoch);
-  prototype.mutable_fetch_batches()->set_repair_id(context_.runtime.generate_random());
-  std::optional<uint64_t> cursor = 0;
+Task<BatchFetcher::Outcome> BatchFetcher::fetch_batches(ServerId source, ContainerId container,
+                                                        storage::BatchSelection selection,
+                                                        uint64_t estimated_bytes) {
+  Completion<Outcome> completion;
+  const auto [queue, is_new_queue] = queues_.try_emplace({source, container});
+  const bool is_new_request =
+      queue->second
+          .try_emplace({selection.epoch, selection.group},
+                       Request{selection, estimated_bytes, completion.make_callback()})
+          .second;
+  EPOCHSTORE_CHECK(is_new_request);
+  remaining_bytes_ += estimated_bytes;
+  if (is_new_queue) tasks_.spawn(serve_queue(queue->first));
+  co_return co_await completion;
+}
+
+Task<> BatchFetcher::serve_queue(QueueKey key) {
+  while (!queues_.at(key).empty()) {
+    // Lets the other calls of this loop iteration join the stream.
+    co_await context_.runtime.sleep_for({});
+    const auto permit = co_await stream_permits_.acquire_permit();
+    Requests requests = take_requests(key);
+    const Outcome outcome = co_await run_stream(key, requests);
+    for (auto& [id, request] : requests) {
+      remaining_bytes_ -= request.remaining_bytes;
+      request.on_outcome(outcome);
+    }
+  }
+  queues_.erase(key);
+}
+
+BatchFetcher::Requests BatchFetcher::take_requests(QueueKey key) {
+  Requests& queue = queues_.at(key);
+  Requests requests;
+  for (size_t batch_count = 0; !queue.empty() && batch_count < kMaxPresentBatchCount;) {
+    const auto [epoch, group] = queue.begin()->first;
+    batch_count += context_.store.count_batches({key.second, group}, epoch);
+    requests.insert(queue.extract(queue.begin()));
+  }
+  return requests;
+}
+
+Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& requests) {
+  const auto [source, container] = key;
+  const uint64_t stream_id = context_.runtime.generate_random();
+  QueryCursor cursor{requests.begin()};
   const auto make_request = [&](uint64_t part_index, size_t max_bytes) {
-    wire::Message message = prototype;
-    message.mutable_fetch_batches()->set_part_index(part_index);
-    message.mutable_fetch_batches()->set_max_bytes(max_bytes);
-    if (!cursor) return message;
-    const storage::BatchRangePage page =
-        context_.store.list_batches(replica, epoch, *cursor, context_.limits.page_range_count);
-    encode_ranges(page, *message.mutable_fetch_batches());
-    if (*cursor != 0) context_.increment_metric("repair_continuation_pages_total");
-    cursor = page.next_cursor;
+    wire::Message message = make_part_request(stream_id, part_index, max_bytes);
+    if (cursor.request == requests.end()) return message;
+    if (part_index != 0) context_.increment_metric("repair_continuation_pages_total");
+    *message.mutable_read_transfer()->mutable_batch_query() =
+        build_query_page(key.second, requests, cursor);
     return message;
   };
+  context_.increment_metric("batch_streams_total");
   PartStream stream(scheduler_, {source, kPolicy, /*is_urgent=*/[] { return true; }, make_request});
-  const Outcome outcome = co_await receive_batches(replica, epoch, stream);
-  if (!outcome.source_status.is_ok() || !outcome.store_status.is_ok()) {
-    prototype.mutable_fetch_batches()->set_is_cancelled(true);
-    std::ignore = scheduler_.get_peers().call_peer(source, prototype, kPolicy);
+  const Outcome outcome = co_await receive_parts(container, requests, stream);
+  if (!outcome.is_ok()) {
+    std::ignore =
+        scheduler_.get_peers().call_peer(source, make_transfer_cancellation(stream_id), kPolicy);
   }
   co_return outcome;
 }
 
-Task<BatchFetcher::Outcome> BatchFetcher::receive_batches(ReplicaId replica, EpochNumber epoch,
-                                                          PartStream& stream) {
-  while (true) {
-    // Twice the clients' budget, so that the next epoch's writes cannot starve a repair.
+wire::BatchQuery BatchFetcher::build_query_page(ContainerId container, const Requests& requests,
+                                                QueryCursor& cursor) const {
+  wire::BatchQuery query;
+  query.set_container(container.value);
+  const size_t max_count = context_.limits.page_range_count;
+  for (size_t count = 0; cursor.request != requests.end() && count < max_count;) {
+    const storage::BatchSelection& selection = cursor.request->second.selection;
+    const storage::BatchRangePage page = context_.store.list_batches(
+        {container, selection.group}, selection.epoch, cursor.range_cursor, max_count - count);
+    wire::BatchQuery::Selection& encoded = *query.add_selections();
+    encoded.set_epoch(selection.epoch);
+    encoded.set_group(selection.group.value);
+    encoded.set_share_index(selection.share_index);
+    encoded.set_share_count(selection.share_count);
+    for (const auto& [first_key, last_sequence] : page.ranges) {
+      wire::BatchRange& range = *encoded.add_present_ranges();
+      range.set_rank(first_key.rank);
+      range.set_session(first_key.session);
+      range.set_first_sequence(first_key.sequence);
+      range.set_last_sequence(last_sequence);
+    }
+    count += std::max<size_t>(page.ranges.size(), 1);
+    cursor.range_cursor = page.next_cursor.value_or(0);
+    if (!page.next_cursor) ++cursor.request;
+  }
+  query.set_has_more_pages(cursor.request != requests.end());
+  return query;
+}
+
+Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(ContainerId container, Requests& requests,
+                                                        PartStream& stream) {
+  const auto is_request_needed = [&](const Requests::value_type& entry) {
+    return is_needed_({container, entry.first.second}, entry.first.first);
+  };
+  while (std::ranges::any_of(requests, is_request_needed)) {
+    // Twice the clients' budget, so that the next epoch's writes cannot starve a stream.
     while (context_.store.get_buffered_bytes() > 2 * context_.limits.write_bytes) {
       co_await context_.store_drained.wait();
     }
     const Response response = co_await stream.read_part();
-    const Result<std::vector<Batch>> batches = decode_part(response, replica, epoch);
-    if (!batches.is_ok()) co_return {.source_status = batches.status()};
-    if (!is_sealed(replica, epoch)) {
-      co_return {.source_status = make_error(ErrorCode::kEpochClosed, "epoch {} ended", epoch)};
+    if (!response.is_ok()) co_return {.source_status = response.status()};
+    if (!response->message.has_read_transfer_response()) {
+      co_return {.source_status = {ErrorCode::kCorruption, "a response is not part of a stream"}};
     }
-    for (const Batch& batch : *batches) {
-      const Status status = context_.store.append_batch(batch);
-      if (!status.is_ok()) co_return {.store_status = status};
-    }
-    if (!batches->empty()) {
-      ++context_.progress_counter;
-      context_.increment_metric("repaired_batches_total", batches->size());
-    }
-    if (response->message.fetch_batches_response().is_last()) co_return {};
+    const Outcome outcome = append_part(container, requests, response->payload);
+    if (!outcome.is_ok() || response->message.read_transfer_response().is_last()) co_return outcome;
   }
+  co_return {.source_status = {ErrorCode::kEpochClosed, "the batches are no longer needed"}};
 }
 
-bool BatchFetcher::is_sealed(ReplicaId replica, EpochNumber epoch) const {
-  const ContainerState* container = context_.cluster.find_container(replica.container);
-  return container != nullptr && container->seals.contains(epoch) &&
-         context_.cluster.is_member(replica.group);
+BatchFetcher::Outcome BatchFetcher::append_part(ContainerId container, Requests& requests,
+                                                const Buffer& payload) {
+  if (payload.empty()) return {};
+  const Result<std::vector<Batch>> batches = decode_batches(payload);
+  if (!batches.is_ok()) return {.source_status = batches.status()};
+  ++context_.progress_counter;
+  context_.fetched_bytes += payload.size();
+  context_.increment_metric("repaired_bytes_total", payload.size());
+  context_.increment_metric("repaired_batches_total", batches->size());
+  for (const Batch& batch : *batches) {
+    const BatchHeader& header = batch.header;
+    Request* const request = find_or_null(requests, std::pair(header.epoch, header.group));
+    if (request == nullptr || header.container != container) {
+      return {.source_status =
+                  make_error(ErrorCode::kCorruption, "group {} of epoch {} was not requested",
+                             header.group, header.epoch)};
+    }
+    const uint64_t byte_count = std::min<uint64_t>(batch.bytes.size(), request->remaining_bytes);
+    request->remaining_bytes -= byte_count;
+    remaining_bytes_ -= byte_count;
+    if (!is_needed_({container, header.group}, header.epoch)) continue;
+    const Status status = context_.store.append_batch(batch);
+    // The replica has installed the epoch, whose missing batches another stream has brought.
+    if (!status.is_ok() && status.code() != ErrorCode::kEpochClosed)
+      return {.store_status = status};
+  }
+  return {};
 }
 
 }  // namespace epochstore::server

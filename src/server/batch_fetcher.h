@@ -1,37 +1,73 @@
 #pragma once
 
+#include <functional>
+#include <map>
+#include <vector>
+
 #include "runtime/semaphore.h"
 #include "server/part_stream.h"
 
 namespace epochstore::server {
 
-// Copies the pending batches of a sealed epoch that a peer has and this server lacks.
+// Appends to the store the batches that a peer has and this server lacks. Concurrent calls for one
+// source and container share one stream, and end together, so that one flush can cover them.
 class BatchFetcher {
  public:
   struct Outcome {
-    Status source_status;  // The peer failed or sent invalid data.
+    Status source_status;  // The peer failed or sent invalid data, or no batch is needed any more.
     Status store_status;   // The batches could not be appended.
-  };
 
-  BatchFetcher(ServerContext& context, FetchScheduler& scheduler)
+    bool is_ok() const { return source_status.is_ok() && store_status.is_ok(); }
+  };
+  // A stream ends early once this is false for all of its selections.
+  using NeedPredicate = std::function<bool(ReplicaId, EpochNumber)>;
+
+  BatchFetcher(ServerContext& context, FetchScheduler& scheduler, NeedPredicate is_needed)
       : context_(context),
         scheduler_(scheduler),
-        fetches_(context.runtime, kMaxConcurrentFetchCount) {}
+        is_needed_(std::move(is_needed)),
+        stream_permits_(context.runtime, kMaxStreamCount) {}
 
-  // Calls for one replica and epoch share `mutex`: they probe their sources concurrently, so a
-  // silent one delays no other, and fetch in turn, so no batch is fetched twice.
-  Task<Outcome> fetch_missing_batches(ReplicaId replica, EpochNumber epoch, ServerId source,
-                                      Semaphore& mutex);
+  // Returns what `source` could send of each of `epochs`.
+  Task<Result<std::vector<storage::BatchTotals>>> probe_source(ServerId source, ReplicaId replica,
+                                                               std::vector<EpochNumber> epochs);
+  // The selections of concurrent calls for one source differ in their epoch or group.
+  Task<Outcome> fetch_batches(ServerId source, ContainerId container,
+                              storage::BatchSelection selection, uint64_t estimated_bytes = 0);
+  // What is left of the `estimated_bytes` of the calls in progress.
+  uint64_t estimate_remaining_bytes() const { return remaining_bytes_; }
 
  private:
-  static constexpr size_t kMaxConcurrentFetchCount = 16;
+  static constexpr size_t kMaxStreamCount = 16;
 
-  Task<Outcome> receive_batches(ReplicaId replica, EpochNumber epoch, PartStream& stream);
-  bool is_sealed(ReplicaId replica, EpochNumber epoch) const;
+  struct Request {
+    storage::BatchSelection selection;
+    uint64_t remaining_bytes = 0;
+    Callback<Outcome> on_outcome;
+  };
+  using Requests = std::map<std::pair<EpochNumber, GroupId>, Request>;
+  using QueueKey = std::pair<ServerId, ContainerId>;
+  // The next range to list in a query.
+  struct QueryCursor {
+    Requests::const_iterator request;
+    uint64_t range_cursor = 0;
+  };
+
+  Task<> serve_queue(QueueKey key);
+  Requests take_requests(QueueKey key);
+  Task<Outcome> run_stream(QueueKey key, Requests& requests);
+  wire::BatchQuery build_query_page(ContainerId container, const Requests& requests,
+                                    QueryCursor& cursor) const;
+  Task<Outcome> receive_parts(ContainerId container, Requests& requests, PartStream& stream);
+  Outcome append_part(ContainerId container, Requests& requests, const Buffer& payload);
 
   ServerContext& context_;
   FetchScheduler& scheduler_;
-  Semaphore fetches_;
+  const NeedPredicate is_needed_;
+  Semaphore stream_permits_;
+  std::map<QueueKey, Requests> queues_;  // Each exists while its serve_queue() runs.
+  uint64_t remaining_bytes_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace epochstore::server

@@ -14,6 +14,8 @@ constexpr size_t kMaxTransferCount = 8;
 // A replica that is still behind after this many transfers gains nothing on the commits with the
 // share of background transfers.
 constexpr uint32_t kTransferCountBeforeUrgency = 2;
+// A connection often fails once after an outage, and a transfer can be far larger than a fetch.
+constexpr uint32_t kFetchCountBeforeTransfer = 3;
 // A failed salvage has read every copy, and is followed by this multiple of its duration.
 constexpr int kSalvagePauseFactor = 4;
 
@@ -24,17 +26,23 @@ Status make_removed_error(ReplicaId replica) {
 
 }  // namespace
 
-void CatchUp::request_transfer(ReplicaId replica, EpochNumber min_through_epoch) {
-  if (is_transferring(replica)) return;
+void CatchUp::request_job(ReplicaId replica, EpochNumber min_through_epoch, bool may_fetch) {
+  if (is_attempt_running(replica)) return;
   const auto [entry, is_new] = jobs_.try_emplace(replica);
-  entry->second.min_through_epoch = min_through_epoch;
-  if (!is_new && entry->second.is_urgent == is_urgent(replica)) return;
+  Job& job = entry->second;
+  job.may_fetch = may_fetch;
+  if (std::exchange(job.min_through_epoch, min_through_epoch) != min_through_epoch) {
+    job.remaining_fetch_count = kFetchCountBeforeTransfer;
+    if (job.failure_count == 0) job.retry_time = {};
+  } else if (!is_new && job.is_urgent == is_urgent(replica)) {
+    return;
+  }
   needs_ranking_ = true;
   schedule_start();
 }
 
-void CatchUp::cancel_transfer(ReplicaId replica) {
-  if (is_transferring(replica)) return;
+void CatchUp::cancel_job(ReplicaId replica) {
+  if (is_attempt_running(replica)) return;
   jobs_.erase(replica);
   finished_transfer_counts_.erase(replica);
   context_.missing_data.erase(replica);
@@ -61,7 +69,9 @@ uint64_t CatchUp::estimate_running_bytes() const {
 }
 
 uint64_t CatchUp::estimate_remaining_bytes() const {
-  return (jobs_.size() - running_jobs_.size()) * estimate_job_bytes() + estimate_running_bytes();
+  const size_t waiting_count = jobs_.size() - running_jobs_.size() - fetching_replicas_.size();
+  return waiting_count * estimate_job_bytes() + estimate_running_bytes() +
+         commit_fetcher_.estimate_remaining_bytes();
 }
 
 void CatchUp::schedule_start() {
@@ -74,7 +84,7 @@ void CatchUp::schedule_start() {
 
 void CatchUp::rank_jobs() {
   std::erase_if(jobs_, [&](const auto& entry) {
-    return !is_transferring(entry.first) && !context_.cluster.is_assigned(entry.first);
+    return !is_attempt_running(entry.first) && !context_.cluster.is_assigned(entry.first);
   });
   const auto is_unassigned = [&](const auto& entry) {
     return !context_.cluster.is_assigned(entry.first);
@@ -85,7 +95,13 @@ void CatchUp::rank_jobs() {
   std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> ranks;
   for (auto& [replica, job] : jobs_) {
     job.is_urgent = is_urgent(replica);
-    if (is_transferring(replica) || job.retry_time > now) continue;
+    if (is_attempt_running(replica) || job.retry_time > now) continue;
+    if (job.should_fetch()) {
+      // The streams limit the bytes in transit, so any number of fetches can run.
+      fetching_replicas_.insert(replica);
+      tasks_.spawn(run_fetch(replica));
+      continue;
+    }
     // Each attempt would read the source up to its damage again.
     if (job.has_damaged_source && !is_salvage_due(replica)) continue;
     ranks.emplace_back(!job.is_urgent, count_healthy_peers(replica.group), job.failure_count,
@@ -112,7 +128,7 @@ void CatchUp::start_transfers() {
         estimate_running_bytes() >= context_.limits.part_bytes) {
       return;
     }
-    tasks_.spawn(run_job(replica));
+    tasks_.spawn(run_transfer(replica));
   }
 }
 
@@ -238,7 +254,25 @@ Status CatchUp::get_repair_error(ReplicaId replica) const {
   return job != jobs_.end() ? job->second.repair_error : Status();
 }
 
-Task<> CatchUp::run_job(ReplicaId replica) {
+Task<> CatchUp::run_fetch(ReplicaId replica) {
+  const Status status = co_await commit_fetcher_.fetch_commits(replica);
+  Job& job = jobs_.at(replica);
+  if (status.is_ok() || status.code() == ErrorCode::kUnavailable) {
+    // After a success the reconciler cancels the job, unless the batches do not match the digest.
+    --job.remaining_fetch_count;
+    job.retry_time = context_.runtime.get_time() + context_.settings.heartbeat_interval;
+  } else {
+    job.remaining_fetch_count = 0;
+  }
+  context_.increment_metric(status.is_ok() ? "commit_fetches_total"
+                                           : "failed_commit_fetches_total");
+  fetching_replicas_.erase(replica);
+  needs_ranking_ = true;
+  schedule_start();
+  on_finish_(replica);
+}
+
+Task<> CatchUp::run_transfer(ReplicaId replica) {
   Job& job = jobs_.at(replica);
   running_jobs_[replica];
   Status status = co_await copy_from_any_source(replica);
@@ -258,6 +292,8 @@ Task<> CatchUp::run_job(ReplicaId replica) {
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);
+  // A peer that was unreachable may have the batches.
+  job.remaining_fetch_count = status.code() == ErrorCode::kUnavailable ? 1 : 0;
   if (status.is_ok()) {
     jobs_.erase(replica);
     context_.missing_data.erase(replica);
@@ -266,6 +302,25 @@ Task<> CatchUp::run_job(ReplicaId replica) {
   running_jobs_.erase(replica);
   schedule_start();
   on_finish_(replica);
+}
+
+// Finds the newest consecutive commits of which the replica has all batches.
+void CatchUp::list_own_commits(ReplicaId replica, wire::OpenTransferRequest& request) {
+  storage::CommitDigests& commits = jobs_.at(replica).own_commits;
+  commits.clear();
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  if (container == nullptr) return;
+  const wire::GroupHistory& history = container->get_history(replica.group);
+  request.set_own_after_epoch(history.digest_floor());
+  request.set_own_through_epoch(container->highest_committed_epoch);
+  for (const wire::GroupHistory::Commit& commit : history.digests()) {
+    commits[commit.epoch()] = decode_digest(commit.digest());
+    if (context_.store.get_durable_digest(replica, commit.epoch()) == commits[commit.epoch()]) {
+      continue;
+    }
+    commits.clear();
+    request.set_own_after_epoch(commit.epoch());
+  }
 }
 
 Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
@@ -279,6 +334,8 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
   request.set_group(replica.group.value);
   request.set_after_epoch(after_epoch);
   request.set_min_through_epoch(min_through_epoch);
+  list_own_commits(replica, request);
+  const EpochNumber own_after_epoch = request.own_after_epoch();
   const Response response =
       co_await peers_.call_peer(source, std::move(message), PeerClient::FailurePolicy::kFailFast);
   CO_RETURN_IF_ERROR(response);
@@ -290,12 +347,24 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
                          transfer.after_epoch(), transfer.through_epoch(), after_epoch,
                          min_through_epoch);
   }
+  if (transfer.omitted_after_epoch() < own_after_epoch) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "omitted_after_epoch {} is below own_after_epoch {}",
+                         transfer.omitted_after_epoch(), own_after_epoch);
+  }
   running_jobs_.at(replica) = transfer.estimated_bytes();
   ++opened_count_;
   opened_bytes_ += transfer.estimated_bytes();
 
-  const std::unique_ptr<storage::Import> target = context_.store.open_import(
-      replica, {transfer.after_epoch(), transfer.through_epoch(), transfer.tombstone_horizon()});
+  if (transfer.omitted_after_epoch() < transfer.through_epoch()) {
+    context_.increment_metric("transfers_with_omitted_epochs_total");
+  }
+
+  const std::unique_ptr<storage::Import> target =
+      context_.store.open_import(replica,
+                                 {transfer.after_epoch(), transfer.through_epoch(),
+                                  transfer.tombstone_horizon(), transfer.omitted_after_epoch()},
+                                 job.own_commits);
   const Status status = co_await receive_parts(replica, source, transfer.transfer_id(), *target);
   if (!status.is_ok()) {
     std::ignore = peers_.call_peer(source, make_transfer_cancellation(transfer.transfer_id()),
@@ -332,7 +401,7 @@ Task<Result<size_t>> CatchUp::add_part(ReplicaId replica, Response response,
 
   std::optional<uint64_t>& remaining_bytes = running_jobs_.at(replica);
   remaining_bytes = std::max<uint64_t>(remaining_bytes.value_or(0), part_bytes) - part_bytes;
-  transferred_bytes_ += part_bytes;
+  context_.fetched_bytes += part_bytes;
   ++context_.progress_counter;
   context_.increment_metric("transferred_bytes_total", part_bytes);
   co_return part_bytes;

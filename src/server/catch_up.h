@@ -2,33 +2,44 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "server/part_stream.h"
+#include "server/commit_fetcher.h"
 #include "server/salvager.h"
 
 namespace epochstore::server {
 
-// The target side of transfers: brings lagging, new and damaged replicas up to date from one peer
-// each, or by a salvage if no peer can.
+// Brings lagging, new and damaged replicas up to date: by fetching the batches that they lack, else
+// by a transfer from one peer, else by a salvage.
 class CatchUp {
  public:
-  // `on_finish` runs after each attempt and must not call back. A failed transfer is repeated
+  // `on_finish` runs after each attempt and must not call back. A failed attempt is repeated
   // until it is cancelled.
   CatchUp(ServerContext& context, FetchScheduler& scheduler, Callback<ReplicaId> on_finish)
       : context_(context), scheduler_(scheduler), on_finish_(std::move(on_finish)) {}
 
-  // Both have no effect on a running transfer.
-  void request_transfer(ReplicaId replica, EpochNumber min_through_epoch);
-  void cancel_transfer(ReplicaId replica);
+  // Both have no effect during an attempt. `may_fetch` permits fetching batches.
+  void request_job(ReplicaId replica, EpochNumber min_through_epoch, bool may_fetch);
+  void cancel_job(ReplicaId replica);
   bool is_transferring(ReplicaId replica) const { return running_jobs_.contains(replica); }
+  bool is_attempt_running(ReplicaId replica) const {
+    return is_transferring(replica) || fetching_replicas_.contains(replica);
+  }
+  // The `min_through_epoch` of the replica's job, which must exist.
+  EpochNumber get_requested_epoch(ReplicaId replica) const {
+    return jobs_.at(replica).min_through_epoch;
+  }
+  // Whether a running transfer is going to install the replica's pending batches of `epoch`.
+  bool is_epoch_reused(ReplicaId replica, EpochNumber epoch) const {
+    return is_transferring(replica) && jobs_.at(replica).own_commits.contains(epoch);
+  }
   // Called every heartbeat_interval.
   void handle_tick();
 
   // The disk error that ended the replica's last attempt, after all sources were tried.
   Status get_repair_error(ReplicaId replica) const;
   size_t get_job_count() const { return jobs_.size(); }
-  uint64_t get_transferred_bytes() const { return transferred_bytes_; }
   // Transfers that have not started count with the mean size of those that have.
   uint64_t estimate_remaining_bytes() const;
 
@@ -41,6 +52,11 @@ class CatchUp {
     std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
     bool has_damaged_source = false;
     Status repair_error;
+    bool may_fetch = false;
+    uint32_t remaining_fetch_count = 0;  // Attempts to fetch batches before the next transfer.
+    storage::CommitDigests own_commits;  // Those that the running transfer may omit.
+
+    bool should_fetch() const { return may_fetch && remaining_fetch_count != 0; }
   };
   struct ObservedSeal {
     EpochNumber epoch = 0;
@@ -59,8 +75,10 @@ class CatchUp {
   size_t count_healthy_peers(GroupId group) const;
   std::vector<ServerId> list_sources(GroupId group);
 
-  Task<> run_job(ReplicaId replica);
   void record_repair_error(ReplicaId replica, const Status& status);
+  Task<> run_fetch(ReplicaId replica);
+  Task<> run_transfer(ReplicaId replica);
+  void list_own_commits(ReplicaId replica, wire::OpenTransferRequest& request);
   Task<Status> copy_from_any_source(ReplicaId replica);
   bool is_salvage_due(ReplicaId replica) const;
   Task<Status> salvage_replica(ReplicaId replica);
@@ -76,7 +94,9 @@ class CatchUp {
   PeerClient& peers_ = scheduler_.get_peers();
   Callback<ReplicaId> on_finish_;
   Salvager salvager_{context_, peers_};
+  CommitFetcher commit_fetcher_{context_, scheduler_};
   std::map<ReplicaId, Job> jobs_;
+  std::set<ReplicaId> fetching_replicas_;
   std::map<ReplicaId, uint32_t> finished_transfer_counts_;  // Since the replica was last current.
   // The remaining bytes of each running job; known while its transfer is open.
   std::map<ReplicaId, std::optional<uint64_t>> running_jobs_;
@@ -84,7 +104,6 @@ class CatchUp {
   bool needs_ranking_ = false;
   std::map<ContainerId, ObservedSeal> lowest_seals_;
   int64_t tick_count_ = 0;
-  uint64_t transferred_bytes_ = 0;
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;
   std::unique_ptr<Timer> start_timer_;

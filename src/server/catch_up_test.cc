@@ -58,10 +58,54 @@ TEST_F(CatchUpTest, InstallsWithoutATransferWhenOnlyTheSealWasMissed) {
   EXPECT_EQ(get_metric(2, "transferred_bytes_total"), 0);
 }
 
-TEST_F(CatchUpTest, PartialEpochIsReplacedByATransfer) {
+TEST_F(CatchUpTest, FetchesOnlyTheMissingBatchOfAPartialEpoch) {
   commit_put(1, "old", "value");
   write_to_servers(kMembers, make_put(2, "first", "1"));
   commit_put(2, "second", "2", {0, 1});
+  ASSERT_TRUE(wait_for_install(2, 2));
+  EXPECT_EQ(read_value(2, 2, "first") + read_value(2, 2, "second"), "12");
+  EXPECT_EQ(get_metric(2, "repaired_batches_total"), 1);
+  EXPECT_EQ(get_metric(2, "transferred_bytes_total"), 0);
+}
+
+TEST_F(CatchUpTest, FetchesAllGroupsAndEpochsInOneStreamPerSource) {
+  crash_server(2);
+  for (EpochNumber epoch = 1; epoch <= 3; ++epoch) {
+    for (uint32_t index = 0; index < 4; ++index) {
+      write_to_servers({0, 1},
+                       make_put(epoch, fmt::format("{}-{}", epoch, index), "value", index / 2));
+    }
+    commit_put(epoch, "key", "value", {0, 1});
+  }
+  auto& network_options = simulation.get_network().get_options();
+  network_options.min_latency = network_options.max_latency;
+  start_server(2);
+  ASSERT_TRUE(wait_for_install(2, 3, 0) && wait_for_install(2, 3, 1));
+  EXPECT_EQ(get_metric(2, "repaired_batches_total"), 15);
+  EXPECT_EQ(get_metric(2, "batch_streams_total"), 2);
+  EXPECT_EQ(read_value(2, 3, "1-3", 1), "value");
+}
+
+TEST_F(CatchUpTest, FetchContinuesAtTheOtherSourceAndKeepsWhatItHas) {
+  commit_large_epoch(1, {0, 1});
+  ASSERT_TRUE(wait_for_metric(2, "repaired_batches_total"));
+  crash_server(0);
+  ASSERT_TRUE(wait_for_install(2, 1));
+  EXPECT_EQ(get_metric(2, "repaired_batches_total"), kKeyCount + 1);
+  EXPECT_EQ(get_metric(2, "transferred_bytes_total"), 0);
+  expect_large_epoch(2, 1);
+}
+
+TEST_F(CatchUpTest, PartialEpochIsReplacedByATransferIfNoSourceHasItsBatches) {
+  commit_put(1, "old", "value");
+  write_to_servers(kMembers, make_put(2, "first", "1"));
+  get_node(2).pause();
+  commit_put(2, "second", "2", {0, 1});
+  for (const uint32_t source : {0, 1}) {
+    crash_server(source);
+    start_server(source);
+  }
+  get_node(2).resume();
   ASSERT_TRUE(wait_for_install(2, 2));
   EXPECT_EQ(read_value(2, 2, "first") + read_value(2, 2, "second"), "12");
   simulation.run_for(100ms);
@@ -125,6 +169,7 @@ TEST_F(CatchUpTest, TransferWaitsForTheSourcesLogIndex) {
   // Server 2 still believes that epoch 1 is retained when its peers merge it away.
   coordinator.lagging_servers = {2};
   commit_put(2, "key", "second", {0, 1});
+  drop_digests();
   simulation.run_for(60s);
   simulation.get_network().unblock_all_links();
   simulation.run_for(10s);
@@ -140,6 +185,7 @@ TEST_F(CatchUpTest, TransferWaitsForTheSourcesLogIndex) {
 
 TEST_F(CatchUpTest, InterruptedTransferStartsAgainFromAnotherSource) {
   commit_large_epoch(1, kMembers);
+  drop_digests();
   const uint64_t initial_read_bytes = get_node(0).get_disk().get_read_bytes();
   set_members({0, 1, 3});
   ASSERT_TRUE(wait_for_metric(3, "transferred_bytes_total"));
@@ -219,7 +265,16 @@ TEST_F(CatchUpTest, CommitsDuringAFullCopyDoNotRestartIt) {
   expect_large_epoch(2, 2);
 }
 
-TEST_F(CatchUpTest, DuplicatedRequestsSkipNoPart) {
+TEST_F(CatchUpTest, DuplicatedRequestsSkipNoPartOfATransfer) {
+  commit_large_epoch(1, kMembers);
+  drop_digests();
+  simulation.get_network().get_options().duplication_probability = 0.5;
+  set_members({0, 1, 3});
+  ASSERT_TRUE(wait_for_install(3, 1));
+  expect_large_epoch(3, 1);
+}
+
+TEST_F(CatchUpTest, DuplicatedRequestsSkipNoPartOfABatchStream) {
   commit_large_epoch(1, kMembers);
   simulation.get_network().get_options().duplication_probability = 0.5;
   set_members({0, 1, 3});
@@ -247,6 +302,7 @@ TEST_F(CatchUpTest, DropsDataOnlyWhenRemovedOrDeleted) {
 
 TEST_F(CatchUpTest, RemovalDuringATransferLeavesNoData) {
   commit_large_epoch(1, kMembers);
+  drop_digests();
   set_members({0, 1, 2, 3});
   ASSERT_TRUE(wait_for_metric(3, "transferred_bytes_total"));
   set_members(kMembers);
@@ -271,21 +327,54 @@ class WaitingReplicaTest : public CatchUpTest {
     commit_epoch(epoch);
   }
 
+  // Leaves less available space than the pending epochs take.
+  void limit_space() {
+    auto& disk = get_node(2).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
+    simulation.run_for(2s);
+    publish_state();
+  }
+
   uint64_t count_pending_batches(EpochNumber epoch) {
     wire::Message request;
     request.mutable_count_batches()->set_container(kContainer.value);
-    request.mutable_count_batches()->set_epoch(epoch);
-    return call_server(2, request)->message.count_batches_response().batch_count();
+    request.mutable_count_batches()->add_epochs(epoch);
+    return call_server(2, request)->message.count_batches_response().batch_counts(0);
   }
 };
 
-TEST_F(WaitingReplicaTest, KeepsOnlyTheNewestCommitAboveItsGap) {
+TEST_F(WaitingReplicaTest, KeepsLaterCommitsAndFetchesOnlyItsGap) {
+  for (const EpochNumber epoch : {2, 3, 4}) commit_with_flushed_batches(epoch);
+  simulation.get_network().unblock_all_links();
+  ASSERT_TRUE(wait_for_install(2, 4));
+  EXPECT_EQ(read_value(2, 4, "key"), "4");
+  EXPECT_LE(get_metric(2, "repaired_batches_total"), 1);
+  EXPECT_EQ(get_metric(2, "transferred_bytes_total"), 0);
+}
+
+TEST_F(WaitingReplicaTest, TransferOmitsTheCommitsThatTheReplicaHas) {
+  commit_put(2, "missed", "2", {0, 1});
+  drop_digests();
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    write_to_servers(kMembers, make_put(3, std::to_string(index), make_value(index)));
+  }
+  commit_with_flushed_batches(3);
+  simulation.get_network().unblock_all_links();
+  ASSERT_TRUE(wait_for_install(2, 3));
+  EXPECT_EQ(read_value(2, 3, "missed") + read_value(2, 3, "key"), "23");
+  expect_large_epoch(2, 3);
+  EXPECT_EQ(get_metric(2, "transfers_with_omitted_epochs_total"), 1);
+  EXPECT_LT(get_metric(2, "transferred_bytes_total"), 1000);
+}
+
+TEST_F(WaitingReplicaTest, KeepsOnlyRetainedCommitsAboveItsGapIfSpaceIsShort) {
   simulation.run_for(1s);
   for (const EpochNumber epoch : {2, 3, 4}) commit_with_flushed_batches(epoch);
-  // A running attempt suspends reconciliation until it fails.
-  simulation.run_for(kTimeout);
+  const uint64_t capacity_bytes = get_node(2).get_disk().get_options().capacity_bytes;
+  limit_space();
   EXPECT_EQ(count_pending_batches(2) + count_pending_batches(3), 0);
   EXPECT_EQ(count_pending_batches(4), 1);
+  get_node(2).get_disk().get_options().capacity_bytes = capacity_bytes;
   simulation.get_network().unblock_all_links();
   ASSERT_TRUE(wait_for_install(2, 4));
   EXPECT_EQ(read_value(2, 4, "key"), "4");
@@ -296,6 +385,7 @@ TEST_F(WaitingReplicaTest, KeepsEpochsThatAnEarlierProcessMayHaveCertified) {
   crash_server(2);
   start_server(2);
   commit_with_flushed_batches(3);
+  limit_space();
   simulation.run_for(kTimeout);
   EXPECT_EQ(count_pending_batches(2), 1);
 }

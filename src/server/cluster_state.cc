@@ -46,6 +46,11 @@ const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& his
   return next == commits.end() ? nullptr : &*next;
 }
 
+bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch) {
+  const auto* commit = find_next_commit(history, epoch - 1);
+  return commit != nullptr && commit->epoch() == epoch;
+}
+
 bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,
                          EpochNumber epoch) {
   if (installed_through >= epoch) return true;

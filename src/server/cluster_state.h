@@ -33,6 +33,7 @@ struct ContainerState {
 // Returns the first listed commit above `epoch`, or null.
 const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& history,
                                                    EpochNumber epoch);
+bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch);
 // Whether a replica that installed `installed_through` holds every committed write up to `epoch`,
 // which is at most the highest committed epoch.
 bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,

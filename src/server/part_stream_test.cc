@@ -48,8 +48,17 @@ class PartStreamTest : public ServerFixture {
     return share;
   }
 
+  // Server 2 learns of the commit without its digest, so it cannot fetch the batches.
+  void commit_for_transfer(EpochNumber epoch) {
+    coordinator.lagging_servers = {2};
+    commit_epoch(epoch);
+    EXPECT_TRUE(wait_for_install(0, epoch) && wait_for_install(1, epoch));
+    coordinator.lagging_servers.clear();
+    drop_digests();
+  }
+
   bool transfer_epoch() {
-    commit_epoch(1);
+    commit_for_transfer(1);
     return wait_for_install(2, 1);
   }
 
@@ -73,6 +82,16 @@ TEST_F(PartStreamTest, RepairFillsAnIdleLink) {
   EXPECT_GT(measure_link_share(0, [&] { return repair_epoch(); }), 0.8);
 }
 
+TEST_F(PartStreamTest, FetchOfACommitFillsAnIdleLink) {
+  write_missed_epoch(25'000'000);
+  const auto fetch_commit = [&] {
+    commit_epoch(1);
+    return wait_for_install(2, 1);
+  };
+  EXPECT_GT(measure_link_share(0, fetch_commit), 0.8);
+  EXPECT_EQ(get_metric(2, "transferred_bytes_total"), 0);
+}
+
 TEST_F(PartStreamTest, TransferKeepsASmallShareOfASaturatedLink) {
   write_missed_epoch(12'500'000);
   const double share = measure_link_share(32, [&] { return transfer_epoch(); });
@@ -89,7 +108,7 @@ TEST_F(PartStreamTest, TransferThatBlocksACommitKeepsALargeShareOfASaturatedLink
   write_missed_epoch(25'000'000);
   const auto transfer_before_commit = [&] {
     coordinator.state.add_suspected_servers(1);
-    commit_epoch(1);
+    commit_for_transfer(1);
     seal_epoch(2);
     return wait_for_install(2, 1);
   };
@@ -103,12 +122,12 @@ TEST_F(PartStreamTest, ReplicaThatIsBehindAfterTwoTransfersGetsALargeShare) {
   }
   // Each transfer misses the epoch that commits while it runs.
   const auto transfer_during_commits = [&] {
-    commit_epoch(1);
+    commit_for_transfer(1);
     for (const EpochNumber epoch : {1, 2}) {
       const double initial_bytes = get_metric(2, "transferred_bytes_total");
       EXPECT_TRUE(simulation.run_until(
           [&] { return get_metric(2, "transferred_bytes_total") > initial_bytes; }, 5s));
-      commit_epoch(epoch + 1);
+      commit_for_transfer(epoch + 1);
       EXPECT_TRUE(simulation.run_until(
           [&] {
             return get_metric(2, "full_transfers_total") +

@@ -8,7 +8,7 @@ Reconciler::Reconciler(ServerContext& context, FetchScheduler& fetches,
                        Callback<ContainerId> on_change)
     : context_(context),
       on_change_(std::move(on_change)),
-      catch_up_(context, fetches, [this](ReplicaId replica) { handle_transfer_end(replica); }) {}
+      catch_up_(context, fetches, [this](ReplicaId replica) { handle_attempt_end(replica); }) {}
 
 void Reconciler::reconcile_container(ContainerId id) {
   const ContainerState* container = context_.cluster.find_container(id);
@@ -18,22 +18,55 @@ void Reconciler::reconcile_container(ContainerId id) {
   discard_dead_batches(id, *container, pending);
   std::erase_if(flushes_[id], [&](const auto& flush) { return !pending.contains(flush.first); });
 
+  const bool is_over_limit = has_excess_batches(id, *container, pending);
+
   for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
     const ReplicaId replica{id, group};
     // Installing an epoch above the range of a running transfer would invalidate the transfer.
-    if (catch_up_.is_transferring(replica)) continue;
-    auto missing_epoch = install_commits(replica, container->get_history(group), pending);
-    if (missing_epoch) {
-      discard_superseded_batches(replica, container->get_history(group), *missing_epoch, pending);
-    }
+    const std::optional<EpochNumber> missing_epoch =
+        catch_up_.is_attempt_running(replica)
+            ? catch_up_.get_requested_epoch(replica)
+            : install_commits(replica, container->get_history(group), pending);
+    retain_batches_for_peers(replica, *container);
     const storage::ReplicaState state = context_.store.get_replica_state(replica);
-    if (!missing_epoch && state.is_damaged) missing_epoch = state.installed_through;
-    if (missing_epoch) {
-      catch_up_.request_transfer(replica, *missing_epoch);
+    if (is_over_limit && missing_epoch > state.installed_through) {
+      discard_superseded_batches(replica, *container, *missing_epoch, pending);
+    }
+    if (missing_epoch || state.is_damaged) {
+      const bool may_fetch =
+          !state.is_damaged && !is_over_limit &&
+          state.installed_through >= container->get_history(group).digest_floor();
+      catch_up_.request_job(replica, missing_epoch.value_or(state.installed_through), may_fetch);
     } else {
-      catch_up_.cancel_transfer(replica);
+      catch_up_.cancel_job(replica);
     }
   }
+}
+
+// A digest stays listed until every member has installed its epoch. The newest epoch needs no hold,
+// since it is retained. A suspected member may never return, and gets a transfer if it is late.
+void Reconciler::retain_batches_for_peers(ReplicaId replica, const ContainerState& container) {
+  const wire::GroupHistory& history = container.get_history(replica.group);
+  const bool should_hold =
+      !history.digests().empty() &&
+      std::ranges::none_of(
+          context_.cluster.get_map().groups(static_cast<int>(replica.group.value)).members(),
+          [&](const wire::Member& member) {
+            return context_.cluster.is_suspected(ServerId(member.server()));
+          });
+  context_.store.retain_batches(replica, history.digest_floor(),
+                                should_hold ? container.highest_committed_epoch - 1 : 0);
+}
+
+// The space forecast covers the retained epochs, so only the other committed ones are limited.
+bool Reconciler::has_excess_batches(ContainerId id, const ContainerState& container,
+                                    const PendingEpochs& pending) const {
+  uint64_t byte_count = 0;
+  for (const auto& [epoch, groups] : pending) {
+    if (epoch > container.highest_committed_epoch || container.is_retained(epoch)) continue;
+    byte_count += context_.store.count_pending_bytes(id, epoch);
+  }
+  return byte_count != 0 && byte_count > context_.store.get_usage().available_bytes / 2;
 }
 
 void Reconciler::discard_dead_batches(ContainerId id, const ContainerState& container,
@@ -41,28 +74,28 @@ void Reconciler::discard_dead_batches(ContainerId id, const ContainerState& cont
   for (const auto& [epoch, groups] : pending) {
     if (epoch > container.highest_committed_epoch && !container.is_aborted(epoch)) continue;
     for (const GroupId group : groups) {
-      const auto* commit = find_next_commit(container.get_history(group), epoch - 1);
-      if (commit != nullptr && commit->epoch() == epoch) continue;
+      if (is_listed_commit(container.get_history(group), epoch) ||
+          catch_up_.is_epoch_reused({id, group}, epoch)) {
+        continue;
+      }
       context_.increment_metric("discarded_epochs_total");
       context_.store.discard_epoch({id, group}, epoch);
     }
   }
 }
 
-// The transfer that the replica waits for will bring these epochs too. Until then their batches
-// would keep whole segments alive, which hold the other groups' dead data. The newest commit stays,
-// since the source may not have installed it yet.
-void Reconciler::discard_superseded_batches(ReplicaId replica, const wire::GroupHistory& history,
+// A transfer can bring what is still visible of these epochs. Until then their batches would keep
+// whole segments alive, which hold the other groups' dead data.
+void Reconciler::discard_superseded_batches(ReplicaId replica, const ContainerState& container,
                                             EpochNumber missing_epoch,
                                             const PendingEpochs& pending) {
   // This process cannot have certified an epoch above the gap. An earlier one can, if a power loss
   // has undone its installations, and then the batches are one of the epoch's two copies.
   const EpochNumber kept_through = std::max(missing_epoch, initial_epochs_.at(replica.container));
-  for (int index = 0; index + 1 < history.digests_size(); ++index) {
-    const EpochNumber epoch = history.digests(index).epoch();
-    const auto groups = pending.find(epoch);
-    if (epoch <= kept_through || groups == pending.end() ||
-        std::ranges::count(groups->second, replica.group) == 0) {
+  for (const auto& [epoch, groups] : pending) {
+    if (epoch <= kept_through || epoch > container.highest_committed_epoch ||
+        container.is_retained(epoch) || catch_up_.is_epoch_reused(replica, epoch) ||
+        std::ranges::count(groups, replica.group) == 0) {
       continue;
     }
     context_.increment_metric("superseded_epochs_total");
@@ -94,7 +127,7 @@ std::optional<EpochNumber> Reconciler::install_commits(ReplicaId replica,
 
 Task<> Reconciler::flush_committed_epoch(ContainerId id, EpochNumber epoch) {
   context_.increment_metric("flushes_after_commit_total");
-  // An error leaves a digest that does not match, which leads to a transfer.
+  // An error leaves a digest that does not match, which leads to a catch-up.
   if (!(co_await context_.store.flush_epoch(id, epoch)).is_ok()) {
     context_.increment_metric("failed_flushes_total");
   }
@@ -104,7 +137,7 @@ Task<> Reconciler::flush_committed_epoch(ContainerId id, EpochNumber epoch) {
   on_change_(id);
 }
 
-void Reconciler::handle_transfer_end(ReplicaId replica) {
+void Reconciler::handle_attempt_end(ReplicaId replica) {
   // The replica may have been removed while the transfer was being installed.
   if (!context_.cluster.is_assigned(replica)) context_.store.drop_replica(replica);
   on_change_(replica.container);

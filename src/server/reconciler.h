@@ -11,7 +11,7 @@ namespace epochstore::server {
 // state, so it is the same after a commit, a restart and a rollback of the disk.
 class Reconciler {
  public:
-  // `on_change` runs after a flush or a transfer ended, and must schedule another pass.
+  // `on_change` runs after a flush or a catch-up attempt ended, and must schedule another pass.
   Reconciler(ServerContext& context, FetchScheduler& fetches, Callback<ContainerId> on_change);
 
   void reconcile_container(ContainerId id);
@@ -27,17 +27,21 @@ class Reconciler {
 
   void discard_dead_batches(ContainerId id, const ContainerState& container,
                             const PendingEpochs& pending);
-  void discard_superseded_batches(ReplicaId replica, const wire::GroupHistory& history,
+  bool has_excess_batches(ContainerId id, const ContainerState& container,
+                          const PendingEpochs& pending) const;
+  void retain_batches_for_peers(ReplicaId replica, const ContainerState& container);
+  void discard_superseded_batches(ReplicaId replica, const ContainerState& container,
                                   EpochNumber missing_epoch, const PendingEpochs& pending);
-  // Returns the epoch through which the replica needs a transfer, if it does.
+  // Returns the epoch through which the replica has to catch up, if it does.
   std::optional<EpochNumber> install_commits(ReplicaId replica, const wire::GroupHistory& history,
                                              const PendingEpochs& pending);
   Task<> flush_committed_epoch(ContainerId id, EpochNumber epoch);
-  void handle_transfer_end(ReplicaId replica);
+  void handle_attempt_end(ReplicaId replica);
 
   ServerContext& context_;
   Callback<ContainerId> on_change_;
-  // A committed epoch takes no more batches, so one flush decides whether its digest can match.
+  // Clients add no batches to a committed epoch, and a fetch flushes its own, so one flush decides
+  // whether the digest can match.
   std::map<ContainerId, std::map<EpochNumber, FlushState>> flushes_;
   // The highest committed epoch in the first directive that this process applied.
   std::map<ContainerId, EpochNumber> initial_epochs_;

@@ -6,13 +6,54 @@
 namespace epochstore::server {
 namespace {
 
-constexpr size_t kMaxOpenTransferCount = 64;
+constexpr size_t kMaxOpenStreamCount = 192;
 
 Status make_unknown_transfer_error(uint64_t transfer_id) {
   return make_error(ErrorCode::kUnavailable, "transfer {} is not open", transfer_id);
 }
 
+Status select_batches(const wire::BatchQuery::Selection& selection, storage::BatchExport& batches) {
+  if (selection.share_index() >= selection.share_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "share_index {} is not below share_count {}",
+                      selection.share_index(), selection.share_count());
+  }
+  std::vector<storage::BatchRange> ranges;
+  for (const wire::BatchRange& range : selection.present_ranges()) {
+    if (range.first_sequence() > range.last_sequence()) {
+      return make_error(ErrorCode::kInvalidArgument, "first_sequence {} exceeds last_sequence {}",
+                        range.first_sequence(), range.last_sequence());
+    }
+    ranges.push_back(
+        {{range.rank(), range.session(), range.first_sequence()}, range.last_sequence()});
+  }
+  batches.select_batches({selection.epoch(), GroupId(selection.group()), selection.share_index(),
+                          selection.share_count()},
+                         ranges);
+  return {};
+}
+
 }  // namespace
+
+Result<Reply> ReplicationService::handle_count_batches(
+    const wire::CountBatchesRequest& request) const {
+  Reply reply;
+  wire::CountBatchesResponse& response = *reply.message.mutable_count_batches_response();
+  for (const EpochNumber epoch : request.epochs()) {
+    const storage::BatchTotals totals = context_.store.measure_exportable_batches(
+        {ContainerId(request.container()), GroupId(request.group())}, epoch);
+    response.add_batch_counts(totals.batch_count);
+    response.add_estimated_bytes(totals.estimated_bytes);
+  }
+  return reply;
+}
+
+Result<ReplicationService::Stream*> ReplicationService::add_stream(StreamKey key) {
+  if (streams_.size() >= kMaxOpenStreamCount) {
+    return make_error(ErrorCode::kUnavailable, "server {} has {} open transfers and batch streams",
+                      context_.id, streams_.size());
+  }
+  return (streams_[key] = std::make_shared<Stream>(context_.runtime)).get();
+}
 
 Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
     const wire::OpenTransferRequest& request) {
@@ -29,28 +70,23 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
                       "server {} is not complete through epoch {} in group {} of container {}",
                       context_.id, request.min_through_epoch(), replica.group, replica.container);
   }
-  return context_.store.open_export(replica, request.after_epoch());
+  const bool can_omit = state.installed_through <= request.own_through_epoch();
+  return context_.store.open_export(replica, request.after_epoch(),
+                                    can_omit ? request.own_after_epoch() : kMaxEpoch);
 }
 
 Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& connection,
                                                        const wire::OpenTransferRequest& request) {
-  if (transfers_.size() >= kMaxOpenTransferCount) {
-    return make_error(ErrorCode::kUnavailable, "server {} has {} open transfers", context_.id,
-                      transfers_.size());
-  }
   auto source = open_export(request);
   RETURN_IF_ERROR(source);
-
-  auto transfer = std::make_shared<Transfer>(context_.runtime);
-  transfer->source = *std::move(source);
-  transfer->connection_id = connection.id;
-  transfer->last_request_time = context_.runtime.get_time();
   // Random, so that a target which reconnects after this server restarted cannot continue
   // another transfer under the same id.
   const uint64_t transfer_id = context_.runtime.generate_random();
-  transfers_[transfer_id] = transfer;
+  const Result<Stream*> stream = add_stream({connection.id, transfer_id});
+  RETURN_IF_ERROR(stream);
+  const storage::Export& versions = *((*stream)->versions = *std::move(source));
 
-  const storage::TransferRange range = transfer->source->get_range();
+  const storage::TransferRange range = versions.get_range();
   Reply reply;
   wire::OpenTransferResponse& response = *reply.message.mutable_open_transfer_response();
   response.set_transfer_id(transfer_id);
@@ -58,42 +94,73 @@ Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& 
   response.set_through_epoch(range.through_epoch);
   response.set_tombstone_horizon(range.tombstone_horizon);
   response.set_log_index(context_.cluster.get_log_index());
-  response.set_estimated_bytes(transfer->source->get_estimated_bytes());
+  response.set_estimated_bytes(versions.get_estimated_bytes());
+  response.set_omitted_after_epoch(range.omitted_after_epoch);
   return reply;
 }
 
 Task<Result<Reply>> ReplicationService::handle_read_transfer(
     const InboundConnection& connection, const wire::ReadTransferRequest& request) {
-  const uint64_t id = request.transfer_id();
-  const auto found = transfers_.find(id);
-  if (found == transfers_.end() || found->second->connection_id != connection.id) {
-    co_return make_unknown_transfer_error(id);
+  const StreamKey key{connection.id, request.transfer_id()};
+  if (!streams_.contains(key)) {
+    if (request.part_index() != 0 || !request.has_batch_query()) {
+      co_return make_unknown_transfer_error(request.transfer_id());
+    }
+    const Result<Stream*> added = add_stream(key);
+    CO_RETURN_IF_ERROR(added);
+    (*added)->batches =
+        context_.store.open_batch_export(ContainerId(request.batch_query().container()));
   }
-  Reply reply;
-  wire::ReadTransferResponse& response = *reply.message.mutable_read_transfer_response();
-  if (request.is_cancelled()) {
-    transfers_.erase(found);
+  const std::shared_ptr<Stream> stream = streams_.at(key);
+  stream->last_request_time = context_.runtime.get_time();
+  if (request.is_cancelled()) streams_.erase(key);
+  if (request.is_cancelled() || request.part_index() == kKeepAlivePartIndex) {
+    Reply reply;
+    reply.message.mutable_read_transfer_response();
     co_return reply;
   }
 
-  const std::shared_ptr<Transfer> transfer = found->second;
-  transfer->last_request_time = context_.runtime.get_time();
-  if (request.part_index() == kKeepAlivePartIndex) co_return reply;
-  const auto lock = co_await transfer->mutex.acquire_permit();
+  const auto lock = co_await stream->mutex.acquire_permit();
   const auto permit = co_await transfer_reads_.acquire_permit();
-  if (!transfers_.contains(id)) co_return make_unknown_transfer_error(id);
-  if (request.part_index() != transfer->next_part_index) {
+  // A duplicate of part 0 can have opened another stream under the key.
+  const auto is_open = [&] { return streams_.contains(key) && streams_.at(key) == stream; };
+  if (!is_open()) co_return make_unknown_transfer_error(request.transfer_id());
+  if (request.part_index() != stream->next_part_index) {
     co_return make_error(ErrorCode::kInvalidArgument, "part_index is {}; expected {}",
-                         request.part_index(), transfer->next_part_index);
+                         request.part_index(), stream->next_part_index);
   }
-  ++transfer->next_part_index;
-  const size_t max_bytes = request.max_bytes() != 0 ? request.max_bytes() : SIZE_MAX;
-  Result<Buffer> part =
-      co_await transfer->source->read_part(std::min(max_bytes, context_.limits.part_bytes));
-  if (!part.is_ok() || part->empty()) transfers_.erase(id);
-  CO_RETURN_IF_ERROR(part);
-  response.set_is_last(part->empty());
-  if (!part->empty()) reply.payload.push_back(*std::move(part));
+  ++stream->next_part_index;
+  Result<Reply> reply = co_await read_part(*stream, request);
+  if (is_open() && (!reply.is_ok() || reply->message.read_transfer_response().is_last())) {
+    streams_.erase(key);
+  }
+  co_return reply;
+}
+
+Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
+                                                  const wire::ReadTransferRequest& request) {
+  const size_t max_bytes = std::min<size_t>(
+      request.max_bytes() != 0 ? request.max_bytes() : SIZE_MAX, context_.limits.part_bytes);
+  Reply reply;
+  wire::ReadTransferResponse& response = *reply.message.mutable_read_transfer_response();
+  if (stream.versions) {
+    Result<Buffer> part = co_await stream.versions->read_part(max_bytes);
+    CO_RETURN_IF_ERROR(part);
+    response.set_is_last(part->empty());
+    if (!part->empty()) reply.payload.push_back(*std::move(part));
+    co_return reply;
+  }
+  if (!stream.is_query_complete) {
+    for (const auto& selection : request.batch_query().selections()) {
+      CO_RETURN_IF_ERROR(select_batches(selection, *stream.batches));
+    }
+    if (request.batch_query().has_more_pages()) co_return reply;
+    stream.is_query_complete = true;
+  }
+  Result<BufferList> batches = co_await stream.batches->read_part(max_bytes);
+  CO_RETURN_IF_ERROR(batches);
+  reply.payload = *std::move(batches);
+  response.set_is_last(stream.batches->is_finished());
   co_return reply;
 }
 
@@ -131,14 +198,14 @@ Result<Reply> ReplicationService::handle_accept_loss(const wire::AcceptLossReque
 }
 
 void ReplicationService::remove_connection(uint64_t connection_id) {
-  std::erase_if(transfers_,
-                [&](const auto& entry) { return entry.second->connection_id == connection_id; });
+  streams_.erase(streams_.lower_bound({connection_id, 0}),
+                 streams_.lower_bound({connection_id + 1, 0}));
 }
 
 void ReplicationService::expire_transfers() {
   const Time cutoff = context_.runtime.get_time() - context_.limits.peer_timeout;
   const size_t expired_count = std::erase_if(
-      transfers_, [&](const auto& entry) { return entry.second->last_request_time <= cutoff; });
+      streams_, [&](const auto& entry) { return entry.second->last_request_time <= cutoff; });
   if (expired_count != 0) context_.increment_metric("expired_transfers_total", expired_count);
 }
 

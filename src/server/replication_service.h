@@ -7,12 +7,13 @@
 
 namespace epochstore::server {
 
-// The source side of transfers. The caller has checked for Access::kCluster.
+// The source side of transfers and batch streams. The caller has checked for Access::kCluster.
 class ReplicationService {
  public:
   explicit ReplicationService(ServerContext& context)
       : context_(context), transfer_reads_(context.runtime, kMaxConcurrentReadCount) {}
 
+  Result<Reply> handle_count_batches(const wire::CountBatchesRequest& request) const;
   Result<Reply> handle_open_transfer(const InboundConnection& connection,
                                      const wire::OpenTransferRequest& request);
   Task<Result<Reply>> handle_read_transfer(const InboundConnection& connection,
@@ -28,21 +29,26 @@ class ReplicationService {
  private:
   static constexpr size_t kMaxConcurrentReadCount = 8;
 
-  struct Transfer {
-    explicit Transfer(Runtime& runtime) : mutex(runtime, 1) {}
+  // Has either `versions` or `batches`.
+  struct Stream {
+    explicit Stream(Runtime& runtime) : mutex(runtime, 1), last_request_time(runtime.get_time()) {}
 
     Semaphore mutex;  // Serializes pipelined requests.
-    std::unique_ptr<storage::Export> source;
-    uint64_t connection_id = 0;
+    std::unique_ptr<storage::Export> versions;
+    std::unique_ptr<storage::BatchExport> batches;
+    bool is_query_complete = false;
     uint64_t next_part_index = 0;
     Time last_request_time;
   };
+  using StreamKey = std::pair<uint64_t /*connection id*/, uint64_t /*transfer id*/>;
 
   Result<std::unique_ptr<storage::Export>> open_export(const wire::OpenTransferRequest& request);
+  Result<Stream*> add_stream(StreamKey key);
+  Task<Result<Reply>> read_part(Stream& stream, const wire::ReadTransferRequest& request);
 
   ServerContext& context_;
   Semaphore transfer_reads_;
-  std::map<uint64_t, std::shared_ptr<Transfer>> transfers_;
+  std::map<StreamKey, std::shared_ptr<Stream>> streams_;
 };
 
 }  // namespace epochstore::server

@@ -26,7 +26,6 @@ void RequestRouter::stop_listening() {
 
 void RequestRouter::handle_tick() {
   writes_.expire_credit();
-  repairs_.expire_repairs();
   replication_.expire_transfers();
 }
 
@@ -47,7 +46,6 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
 void RequestRouter::close_connection(uint64_t connection_id) {
   connections_.extract(connection_id).mapped()->channel.reset();
   writes_.remove_connection(connection_id);
-  repairs_.remove_connection(connection_id);
   replication_.remove_connection(connection_id);
 }
 
@@ -104,9 +102,7 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
     case wire::Message::kVerify:
       co_return co_await reads_.handle_verify(connection, message.verify());
     case wire::Message::kCountBatches:
-      co_return repairs_.handle_count_batches(message.count_batches());
-    case wire::Message::kFetchBatches:
-      co_return co_await repairs_.handle_fetch_batches(connection, message.fetch_batches());
+      co_return replication_.handle_count_batches(message.count_batches());
     case wire::Message::kOpenTransfer:
       co_return replication_.handle_open_transfer(connection, message.open_transfer());
     case wire::Message::kReadTransfer:

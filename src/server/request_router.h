@@ -6,7 +6,6 @@
 #include <string>
 
 #include "server/read_service.h"
-#include "server/repair_service.h"
 #include "server/replication_service.h"
 #include "server/write_service.h"
 
@@ -45,7 +44,6 @@ class RequestRouter {
   std::function<wire::NodeStatus()> get_node_status_;
   WriteService writes_;
   ReadService reads_;
-  RepairService repairs_{context_};
   ReplicationService replication_;
   // Clients also learn of a failure from the leader, so pings get only 2% of the core.
   PingPacer ping_pacer_{20 * PingPacer::kPingSpacing};

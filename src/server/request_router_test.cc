@@ -34,7 +34,7 @@ TEST_F(RequestRouterTest, ContainerCredentialCannotActAsANode) {
   commit_put(1, "key", "value");
   std::vector<wire::Message> requests(5);
   requests[0].mutable_count_batches()->set_container(kContainer.value);
-  requests[1].mutable_fetch_batches()->set_container(kContainer.value);
+  requests[1].mutable_read_transfer()->mutable_batch_query()->set_container(kContainer.value);
   requests[2].mutable_open_transfer()->set_container(kContainer.value);
   requests[3].mutable_read_transfer();
   requests[4].mutable_get_node_status();
@@ -59,9 +59,10 @@ TEST_F(RequestRouterTest, InvalidRequestsGetErrorsAndChangeNothing) {
   commit_put(1, "key", "value");
   std::vector<wire::Message> requests(6);
   requests[1].mutable_directive()->set_is_complete(true);
-  requests[2].mutable_fetch_batches();
-  requests[3].mutable_fetch_batches()->add_present_ranges()->set_first_sequence(1);
-  requests[3].mutable_fetch_batches()->set_max_bytes(1);
+  requests[2].mutable_read_transfer()->mutable_batch_query()->add_selections();
+  auto& selection = *requests[3].mutable_read_transfer()->mutable_batch_query()->add_selections();
+  selection.set_share_count(1);
+  selection.add_present_ranges()->set_first_sequence(1);
   requests[4].mutable_open_transfer()->set_group(~0U);
   requests[5].mutable_read_transfer()->set_transfer_id(1);
   for (const wire::Message& request : requests) EXPECT_FALSE(call_server(0, request).is_ok());

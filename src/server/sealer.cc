@@ -107,6 +107,12 @@ const wire::SealOrder* Sealer::find_order(const Seal& seal) const {
   return order == container->seals.end() ? nullptr : &order->second;
 }
 
+bool Sealer::is_sealed(ReplicaId replica, EpochNumber epoch) const {
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  return container != nullptr && container->seals.contains(epoch) &&
+         context_.cluster.is_member(replica.group);
+}
+
 Sealer::GroupState& Sealer::get_group_state(Seal& seal, GroupId group) const {
   return seal.groups.try_emplace(group, context_.runtime).first->second;
 }
@@ -141,13 +147,24 @@ void Sealer::start_repairs(const SealPointer& seal) {
   }
 }
 
+Task<BatchFetcher::Outcome> Sealer::fetch_missing_batches(Seal& seal, GroupId group,
+                                                          ServerId source) {
+  std::vector<EpochNumber> epochs(1, seal.epoch);
+  const auto totals =
+      co_await fetcher_.probe_source(source, {seal.container, group}, std::move(epochs));
+  if (!totals.is_ok() || totals->front().batch_count == 0) {
+    co_return {.source_status = totals.status()};
+  }
+  const auto lock = co_await get_group_state(seal, group).fetch_mutex.acquire_permit();
+  co_return co_await fetcher_.fetch_batches(source, seal.container, {seal.epoch, group});
+}
+
 Task<> Sealer::repair_group(SealPointer seal, GroupId group, ServerId source) {
   GroupState& state = get_group_state(*seal, group);
   const uint64_t attempt = state.attempt;
   const Time start_time =
       state.fetch_start_times.try_emplace(source, context_.runtime.get_time()).first->second;
-  const BatchFetcher::Outcome outcome = co_await fetcher_.fetch_missing_batches(
-      {seal->container, group}, seal->epoch, source, state.fetch_mutex);
+  const BatchFetcher::Outcome outcome = co_await fetch_missing_batches(*seal, group, source);
   state.running_sources.erase(source);
 
   const Time now = context_.runtime.get_time();

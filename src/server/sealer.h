@@ -19,7 +19,9 @@ class Sealer {
          Callback<> on_report)
       : context_(context),
         catch_up_(catch_up),
-        fetcher_(context, fetches),
+        fetcher_(
+            context, fetches,
+            [this](ReplicaId replica, EpochNumber epoch) { return is_sealed(replica, epoch); }),
         on_report_(std::move(on_report)) {}
 
   // Called after the container's directive, the map or the container's replicas changed.
@@ -40,6 +42,8 @@ class Sealer {
   struct GroupState {
     explicit GroupState(Runtime& runtime) : fetch_mutex(runtime, 1) {}
 
+    // Sources are probed concurrently, so that a silent one delays no other, and fetched from in
+    // turn, so that no batch is fetched twice.
     Semaphore fetch_mutex;
     uint64_t attempt = 0;  // Of the RepairOrder to which the two sets of sources belong.
     std::set<ServerId> fetched_sources;  // Their batches were appended.
@@ -71,10 +75,12 @@ class Sealer {
 
   // Null once the epoch is decided.
   const wire::SealOrder* find_order(const Seal& seal) const;
+  bool is_sealed(ReplicaId replica, EpochNumber epoch) const;
   GroupState& get_group_state(Seal& seal, GroupId group) const;
 
   void start_repairs(const SealPointer& seal);
   Task<> repair_group(SealPointer seal, GroupId group, ServerId source);
+  Task<BatchFetcher::Outcome> fetch_missing_batches(Seal& seal, GroupId group, ServerId source);
 
   void request_report(const SealPointer& seal);
   Task<> run_reports(SealPointer seal);

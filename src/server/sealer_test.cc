@@ -127,6 +127,7 @@ TEST_F(SealerTest, CertificateWaitsUntilTheTransferIsDurable) {
   auto& disk_options = get_node(2).get_disk().get_options();
   disk_options.min_latency = disk_options.max_latency = 20ms;
   commit_put(1, "key", "first", {0, 1});
+  drop_digests();
   seal_epoch(2);
   ASSERT_TRUE(wait_for_certificate(2, 2));
   for (const uint32_t server : kMembers) crash_server(server);
@@ -141,6 +142,7 @@ TEST(SealerFaultTest, CertificateWaitsForATransferWhoseLastSyncFailed) {
     auto& disk_options = cluster.get_node(2).get_disk().get_options();
     disk_options.sync_failure_probability = 0.4;
     cluster.commit_put(1, "key", "first", {0, 1});
+    cluster.drop_digests();
     cluster.seal_epoch(2);
     ASSERT_TRUE(cluster.wait_for_certificate(2, 2)) << seed;
     for (const uint32_t server : ServerFixture::kMembers) cluster.crash_server(server);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/task.h"
@@ -22,18 +23,37 @@ struct BatchRangePage {
   std::optional<uint64_t> next_cursor;  // Empty for the last page. The first cursor is 0.
 };
 
-// The source of a repair: one replica's pending batches of one epoch, in disk order. One call at a
-// time, and none after an error.
+// One group's batches of one epoch, or one of `share_count` disjoint shares of them. Shares depend
+// only on the batch keys, so that several sources can each send one.
+struct BatchSelection {
+  EpochNumber epoch = 0;
+  GroupId group;
+  uint32_t share_index = 0;
+  uint32_t share_count = 1;
+
+  bool is_in_share(const BatchKey& key) const {
+    return (uint64_t{key.rank} + key.sequence) % share_count == share_index;
+  }
+};
+
+struct BatchTotals {
+  uint64_t batch_count = 0;
+  uint64_t estimated_bytes = 0;
+};
+
+// The source of a batch stream: batches of one container, pending or installed, by ascending epoch
+// and in disk order. One call at a time, and none after an error.
 class BatchExport {
  public:
   virtual ~BatchExport() = default;
 
-  // Leaves out batches that the target has.
-  virtual void exclude_range(const BatchRange& range) = 0;
-  // Whether every batch that was pending at the start has been read or excluded.
+  // Precedes the first read_part(). Calls for the same epoch and group add up their ranges.
+  virtual void select_batches(const BatchSelection& selection,
+                              std::span<const BatchRange> excluded_ranges) = 0;
   virtual bool is_finished() const = 0;
   // Returns the encodings of the next batches, of about `max_bytes`. The work of a call is bounded,
-  // so the result can be empty before the end. Fails with kUnavailable if batches were discarded.
+  // so the result can be empty before the end. The first call makes the selected batches durable,
+  // and keeps their segments alive until they are read.
   virtual Task<Result<BufferList>> read_part(size_t max_bytes) = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "storage/salvage/salvage_export.h"
 #include "storage/transfer.h"
 #include "storage/write/checkpoint_estimator.h"
+#include "storage/write/segment_batch_export.h"
 
 namespace epochstore::storage {
 namespace {
@@ -45,7 +46,11 @@ class SegmentStore final : public Store {
     co_return Status();
   }
 
-  Status append_batch(const Batch& batch) override { return pending_.append_batch(batch); }
+  Status append_batch(const Batch& batch) override {
+    Status status = pending_.append_batch(batch);
+    if (status.code() == ErrorCode::kNoSpace) installed_.release_holds();
+    return status;
+  }
   size_t get_buffered_bytes() const override { return context_.space.get_buffered_bytes(); }
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
     co_await context_.reserve.wait_for_release();
@@ -69,9 +74,8 @@ class SegmentStore final : public Store {
                               size_t max_range_count) const override {
     return pending_.list_batches(replica, epoch, cursor, max_range_count);
   }
-  Task<Result<std::unique_ptr<BatchExport>>> open_batch_export(ReplicaId replica,
-                                                               EpochNumber epoch) override {
-    return pending_.open_export(replica, epoch);
+  uint64_t count_pending_bytes(ContainerId container, EpochNumber epoch) const override {
+    return pending_.count_segment_bytes(container, epoch);
   }
   std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const override {
@@ -90,6 +94,7 @@ class SegmentStore final : public Store {
             epoch, segment->get_size(), segment->info.saved_bytes(), context_.runtime.get_time());
       }
     }
+    installed_.add_epoch(id, epoch, expected.batch_count, pending_.list_sources(id, epoch));
     table_.add_segments(id, *std::move(segments));
     table_.set_installed_through(id, epoch);
     pending_.discard_epochs(id, 0, epoch);
@@ -105,6 +110,7 @@ class SegmentStore final : public Store {
   void drop_replica(ReplicaId replica) override {
     table_.drop_replica(replica);
     pending_.drop_replica(replica);
+    installed_.drop_replica(replica);
     aggregator_.release_container(replica.container);
     const auto other = table_.get_replicas().lower_bound({replica.container, GroupId(0)});
     if (other == table_.get_replicas().end() || other->first.container != replica.container) {
@@ -125,16 +131,32 @@ class SegmentStore final : public Store {
     context_.last_read_time = context_.runtime.get_time();
     return views_.open_view(replica, epoch);
   }
-  std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) override {
+  BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const override {
+    const bool is_installed = epoch <= get_replica_state(replica).installed_through;
+    const std::vector<BatchSource> sources = is_installed ? installed_.list_sources(replica, epoch)
+                                                          : pending_.list_sources(replica, epoch);
+    return {is_installed ? installed_.count_batches(replica, epoch) : count_batches(replica, epoch),
+            estimate_group_bytes(list_segments(sources))};
+  }
+  std::unique_ptr<BatchExport> open_batch_export(ContainerId container) override {
+    return make_batch_export(context_, reader_, pending_, installed_, container);
+  }
+  void retain_batches(ReplicaId replica, EpochNumber after_epoch,
+                      EpochNumber held_through) override {
+    installed_.retain_epochs(replica, after_epoch, held_through);
+  }
+  std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch,
+                                      EpochNumber omittable_after_epoch) override {
     return make_export(context_.runtime, {table_, reader_, replica}, after_epoch,
-                       AccessPattern::kRepairScan);
+                       AccessPattern::kRepairScan, omittable_after_epoch);
   }
   std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
     return make_salvage_export(context_.runtime, {table_, reader_, replica}, pending_,
                                std::move(request));
   }
-  std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range) override {
-    return make_import(context_, table_, pending_, replica, range,
+  std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
+                                      CommitDigests own_commits) override {
+    return make_import(context_, table_, pending_, replica, range, std::move(own_commits),
                        [this, replica] { aggregator_.schedule_container(replica.container); });
   }
 
@@ -199,6 +221,7 @@ class SegmentStore final : public Store {
   Task<> track_space() {
     while (true) {
       co_await context_.runtime.sleep_for(kSpaceInterval);
+      installed_.enforce_space_limit();
       co_await context_.space.measure_file_system();
       co_await context_.reserve.restore_file();
     }
@@ -255,7 +278,8 @@ class SegmentStore final : public Store {
   SegmentLocator locator_{context_, reader_};
   ReplicaTable table_{context_, [this](ReplicaId replica) { views_.erase_replica(replica); }};
   ViewCache views_{context_, table_, reader_, locator_};
-  PendingBatches pending_{context_, table_, reader_};
+  PendingBatches pending_{context_, table_};
+  InstalledBatches installed_{context_, table_};
   Aggregator aggregator_{context_, table_, reader_};
   std::map<ContainerId, CheckpointEstimator> checkpoints_;
   std::unique_ptr<Timer> drain_timer_;

@@ -122,17 +122,21 @@ class View {
   virtual Task<Result<ViewSummary>> compute_summary() = 0;
 };
 
+using CommitDigests = std::map<EpochNumber, Digest>;
+
 struct TransferRange {
   EpochNumber after_epoch = 0;  // 0 for a full copy.
   EpochNumber through_epoch = 0;
   EpochNumber tombstone_horizon = 0;  // The highest epoch of any tombstone that was dropped.
+  // The versions of later epochs are not sent; the target installs its own batches of those.
+  EpochNumber omitted_after_epoch = kMaxEpoch;
 };
 
 struct SalvageRequest {
   std::vector<EpochNumber> epochs;  // Ascending; the last is at least `installed_through`.
   // As in wire::GroupHistory. They tell which committed epochs the replica has not installed.
   EpochNumber digest_floor = 0;
-  std::map<EpochNumber, Digest> commit_digests;
+  CommitDigests commit_digests;
 };
 
 // The source of a transfer; it keeps its segments alive.
@@ -155,9 +159,10 @@ class Import {
 
   virtual Task<Status> add_part(Buffer part) = 0;
   // Makes the parts durable, then atomically replaces the replica's versions and pending batches
-  // in the range. Fails with kConflict if the replica was dropped meanwhile, or if its
-  // `installed_through` no longer fits the range. Returns once the change is durable, or with
-  // the disk's error if it took effect but is not durable yet.
+  // in the range. Fails with kConflict if the replica was dropped meanwhile, if its
+  // `installed_through` no longer fits the range, or if it has lost batches of an omitted epoch.
+  // Returns once the change is durable, or with the disk's error if it took effect but is not
+  // durable yet.
   virtual Task<Status> install() = 0;
 };
 
@@ -191,12 +196,11 @@ class Store {
       ContainerId container) const = 0;
   // Whether the batch is pending, durable or not.
   virtual bool has_batch(const BatchHeader& header) const = 0;
-  // These three cover pending batches, durable or not. The last makes them durable.
+  // These three cover pending batches, durable or not.
   virtual size_t count_batches(ReplicaId replica, EpochNumber epoch) const = 0;
   virtual BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
                                       size_t max_range_count) const = 0;
-  virtual Task<Result<std::unique_ptr<BatchExport>>> open_batch_export(ReplicaId replica,
-                                                                       EpochNumber epoch) = 0;
+  virtual uint64_t count_pending_bytes(ContainerId container, EpochNumber epoch) const = 0;
   // The catalog records of the durable pending batches, by object name. Needs no disk access.
   virtual std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const = 0;
@@ -214,14 +218,24 @@ class Store {
 
   // The caller guarantees that `epoch` is retained and that the replica is complete through it.
   virtual std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) = 0;
+  // The batches that an export would find: the pending ones, or all of an installed epoch.
+  virtual BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const = 0;
+  virtual std::unique_ptr<BatchExport> open_batch_export(ContainerId container) = 0;
+  // Installed epochs above `after_epoch` stay exportable until aggregation frees part of their
+  // segments. Up to `held_through` that is postponed, within a space limit. Replaces the last call.
+  virtual void retain_batches(ReplicaId replica, EpochNumber after_epoch,
+                              EpochNumber held_through) = 0;
   // Exports through `installed_through`; everything if `after_epoch` is below the tombstone
-  // horizon.
-  virtual std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch) = 0;
+  // horizon. Omits the epochs above `omittable_after_epoch` that no compaction has rewritten.
+  virtual std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch,
+                                              EpochNumber omittable_after_epoch = kMaxEpoch) = 0;
   // Exports what is readable of the views at `request.epochs`, as salvage_stream.h describes. The
   // caller guarantees that aggregation has preserved those views.
   virtual std::unique_ptr<Export> open_salvage_export(ReplicaId replica,
                                                       SalvageRequest request) = 0;
-  virtual std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range) = 0;
+  // `own_commits` includes every commit of the group that `range` omits.
+  virtual std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
+                                              CommitDigests own_commits = {}) = 0;
 
   // Lets aggregation merge the container's versions at or below `highest_committed_epoch`. It
   // preserves the views at `retained_epochs` and at each replica's `installed_through`, and does

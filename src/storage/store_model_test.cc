@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <ranges>
 #include <set>
 
 #include "storage/test_workload.h"
@@ -223,6 +224,23 @@ class Scenario {
     }
   }
 
+  // Gives a lagging replica the batches of some of the newest commits. Returns the epoch after
+  // which it has all, and their digests.
+  std::pair<EpochNumber, CommitDigests> flush_newest_epochs(Server& server, uint32_t group) {
+    CommitDigests digests;
+    for (auto& [epoch, commit] : history_ | std::views::reverse) {
+      if (epoch <= get_installed(server, group) || random_.generate_bool(0.3))
+        return {epoch, digests};
+      for (const Batch& batch : commit.batches[group])
+        check_write_status(server.store->append_batch(batch));
+      check_write_status(simulation_.run_task(server.store->flush_epoch(kContainer, epoch)));
+      const Digest digest = compute_digest(commit.batches[group]);
+      if (server.store->get_durable_digest(get_id(group), epoch) != digest) return {epoch, digests};
+      digests[epoch] = digest;
+    }
+    return {0, digests};
+  }
+
   // Epochs keep committing while the transfer is open.
   void transfer_replica(Server& target, uint32_t group) {
     const ReplicaState state = target.store->get_replica_state(get_id(group));
@@ -232,10 +250,11 @@ class Scenario {
       return;
     }
     const bool is_full = state.is_damaged || random_.generate_bool(0.1);
-    const auto output =
-        source.store->open_export(get_id(group), is_full ? 0 : state.installed_through);
+    const auto [own_after_epoch, own_commits] = flush_newest_epochs(target, group);
+    const auto output = source.store->open_export(
+        get_id(group), is_full ? 0 : state.installed_through, own_after_epoch);
     const TransferRange range = output->get_range();
-    const auto input = target.store->open_import(get_id(group), range);
+    const auto input = target.store->open_import(get_id(group), range, own_commits);
     if (random_.generate_bool(0.3)) decide_epoch();
     if (random_.generate_bool(0.3)) std::ignore = replay_history(target, group, 1);
     if (random_.generate_bool(0.3)) simulation_.run_for(1s);

@@ -117,14 +117,15 @@ class TestStore {
   }
 
   Result<std::map<BatchKey, Buffer>> export_batches(ReplicaId replica, EpochNumber epoch) {
-    const auto source = simulation_.run_task(store_->open_batch_export(replica, epoch));
-    RETURN_IF_ERROR(source);
+    const auto source = store_->open_batch_export(replica.container);
+    source->select_batches({epoch, replica.group}, {});
     std::map<BatchKey, Buffer> encodings;
-    while (!(*source)->is_finished()) {
-      const Result<BufferList> part = simulation_.run_task((*source)->read_part(30'000));
+    while (!source->is_finished()) {
+      const Result<BufferList> part = simulation_.run_task(source->read_part(30'000));
       RETURN_IF_ERROR(part);
       for (const Buffer& encoding : *part) {
-        EXPECT_TRUE(encodings.emplace(decode_batch(encoding)->header.key, encoding).second);
+        const auto entry = encodings.emplace(decode_batch(encoding)->header.key, encoding).first;
+        EXPECT_TRUE(entry->second.view() == encoding.view());
       }
     }
     return encodings;

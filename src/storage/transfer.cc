@@ -10,16 +10,25 @@ namespace {
 
 constexpr size_t kKeysPerYield = 4096;
 
-TransferRange choose_range(const Replica& replica, EpochNumber after_epoch) {
+TransferRange choose_range(const Replica& replica, EpochNumber after_epoch,
+                           EpochNumber omittable_after_epoch) {
   // A target below the horizon may hold versions whose tombstones no longer exist.
-  return {after_epoch < replica.tombstone_horizon ? 0 : after_epoch,
-          replica.state.installed_through, replica.tombstone_horizon};
+  TransferRange range{after_epoch < replica.tombstone_horizon ? 0 : after_epoch,
+                      replica.state.installed_through, replica.tombstone_horizon,
+                      omittable_after_epoch};
+  // A compacted record can hold the data of earlier epochs than its own.
+  for (const auto& segment : replica.segments) {
+    if (segment->info.batch_epoch() != 0) continue;
+    range.omitted_after_epoch = std::max(range.omitted_after_epoch, segment->get_max_epoch());
+  }
+  return range;
 }
 
-SegmentList select_segments(const Replica& replica, EpochNumber after_epoch) {
+SegmentList select_segments(const Replica& replica, const TransferRange& range) {
   SegmentList segments = replica.segments;
   std::erase_if(segments, [&](const auto& segment) {
-    return segment->info.batch_epoch() != 0 && segment->info.batch_epoch() <= after_epoch;
+    const EpochNumber epoch = segment->info.batch_epoch();
+    return epoch != 0 && (epoch <= range.after_epoch || epoch > range.omitted_after_epoch);
   });
   return segments;
 }
@@ -27,12 +36,12 @@ SegmentList select_segments(const Replica& replica, EpochNumber after_epoch) {
 class ReplicaExport final : public Export {
  public:
   ReplicaExport(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
-                AccessPattern pattern)
+                AccessPattern pattern, EpochNumber omittable_after_epoch)
       : runtime_(runtime),
         pattern_(pattern),
         source_(std::move(source)),
-        range_(choose_range(source_.replica, after_epoch)),
-        segments_(select_segments(source_.replica, range_.after_epoch)),
+        range_(choose_range(source_.replica, after_epoch, omittable_after_epoch)),
+        segments_(select_segments(source_.replica, range_)),
         cursor_(source_.reader, segments_, make_group_scan(source_.id.group, pattern)) {}
 
   TransferRange get_range() const override { return range_; }
@@ -95,12 +104,13 @@ class ReplicaExport final : public Export {
 class ReplicaImport final : public Import {
  public:
   ReplicaImport(StoreContext& context, ReplicaTable& table, PendingBatches& pending, ReplicaId id,
-                TransferRange range, Callback<> on_install)
+                TransferRange range, CommitDigests own_commits, Callback<> on_install)
       : context_(context),
         table_(table),
         pending_(pending),
         id_(id),
         range_(range),
+        own_commits_(std::move(own_commits)),
         generation_(table.create_replica(id).generation),
         on_install_(std::move(on_install)),
         sink_(context, id.container, IoClass::kRepair) {}
@@ -123,8 +133,12 @@ class ReplicaImport final : public Import {
                            range_.after_epoch, range_.through_epoch);
     }
 
+    Result<SegmentList> own_segments = find_omitted_segments();
+    CO_RETURN_IF_ERROR(own_segments);
+
     if (is_full) table_.clear_replica(id_);
     table_.add_segments(id_, std::move(sink_.get_segments()[id_.group]));
+    table_.add_segments(id_, *std::move(own_segments));
     table_.set_installed_through(id_, range_.through_epoch);
     table_.raise_tombstone_horizon(id_, range_.tombstone_horizon);
     pending_.discard_epochs(id_, 0, range_.through_epoch);
@@ -134,6 +148,21 @@ class ReplicaImport final : public Import {
   }
 
  private:
+  Result<SegmentList> find_omitted_segments() const {
+    SegmentList segments;
+    for (const auto& [epoch, digest] : own_commits_) {
+      if (epoch <= range_.omitted_after_epoch || epoch > range_.through_epoch) continue;
+      const std::optional<SegmentList> matching =
+          pending_.find_matching_segments(id_, epoch, digest);
+      if (!matching) {
+        return make_error(ErrorCode::kConflict,
+                          "group {} lost batches of epoch {} during a transfer", id_.group, epoch);
+      }
+      segments.insert(segments.end(), matching->begin(), matching->end());
+    }
+    return segments;
+  }
+
   Task<Status> admit_record(const Record& record) {
     const uint64_t byte_count =
         kObjectPrefixBytes + record.key.size() + record.region.size() + record.payload.size();
@@ -153,7 +182,7 @@ class ReplicaImport final : public Import {
     const bool has_space = part.size() <= context_.space.get_available_bytes();
     for (const auto& [sort_key, record] : *records) {
       if (!is_valid_record(record) || record.order.epoch <= range_.after_epoch ||
-          record.order.epoch > range_.through_epoch) {
+          record.order.epoch > std::min(range_.through_epoch, range_.omitted_after_epoch)) {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
@@ -169,6 +198,7 @@ class ReplicaImport final : public Import {
   PendingBatches& pending_;
   const ReplicaId id_;
   const TransferRange range_;
+  const CommitDigests own_commits_;
   const uint64_t generation_;
   Callback<> on_install_;
   RecordSink sink_;
@@ -186,14 +216,16 @@ uint64_t estimate_group_bytes(const SegmentList& segments) {
 }
 
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
-                                    AccessPattern pattern) {
-  return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch, pattern);
+                                    AccessPattern pattern, EpochNumber omittable_after_epoch) {
+  return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch, pattern,
+                                         omittable_after_epoch);
 }
 
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
                                     PendingBatches& pending, ReplicaId id, TransferRange range,
-                                    Callback<> on_install) {
-  return std::make_unique<ReplicaImport>(context, table, pending, id, range, std::move(on_install));
+                                    CommitDigests own_commits, Callback<> on_install) {
+  return std::make_unique<ReplicaImport>(context, table, pending, id, range, std::move(own_commits),
+                                         std::move(on_install));
 }
 
 }  // namespace epochstore::storage

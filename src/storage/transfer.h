@@ -9,11 +9,12 @@ namespace epochstore::storage {
 uint64_t estimate_group_bytes(const SegmentList& segments);
 
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
-                                    AccessPattern pattern);
+                                    AccessPattern pattern,
+                                    EpochNumber omittable_after_epoch = kMaxEpoch);
 
 // `on_install` runs when the replica changes.
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
                                     PendingBatches& pending, ReplicaId id, TransferRange range,
-                                    Callback<> on_install);
+                                    CommitDigests own_commits, Callback<> on_install);
 
 }  // namespace epochstore::storage

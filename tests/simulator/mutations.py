@@ -176,6 +176,23 @@ MUTATIONS: dict[str, list[Edit]] = {
             "after_epoch",
         )
     ],
+    "rewritten_epochs_in_transfer": [
+        Edit(
+            "src/storage/transfer.cc",
+            "if (segment->info.batch_epoch() != 0) continue;",
+            "if (segment) continue;",
+        )
+    ],
+    "omitted_epochs_of_newer_source": [
+        Edit(
+            "src/server/replication_service.cc",
+            "state.installed_through <= request.own_through_epoch();",
+            "request.own_through_epoch() != 0;",
+        )
+    ],
+    "omitted_epochs_at_install": [
+        Edit("src/storage/transfer.cc", "table_.add_segments(id_, *std::move(own_segments));", "")
+    ],
     "retained_set_before_transfer": [
         Edit(
             "src/server/catch_up.cc",

@@ -213,7 +213,7 @@ TEST_F(CommitTest, KeepsABoundedDigestListForAnAbsentMember) {
     EXPECT_EQ(commit_epoch(epoch), 2);
     simulation_.run_for(300ms);
     const wire::GroupHistory& history = servers_[0]->container.groups(0);
-    EXPECT_EQ(history.digests_size(), std::min<int>(epoch, DigestPruner::kMaxDigestCount + 1));
+    EXPECT_EQ(history.digests_size(), std::min<int>(epoch, DigestPruner::kMaxDigestCount));
   }
 }
 

@@ -13,14 +13,22 @@ void DigestPruner::propose_drops() {
     stored::Command command;
     stored::DropDigests& drop = *command.mutable_drop_digests();
     drop.set_container(id);
+    EpochNumber lowest_epoch = kMaxEpoch;
     for (const uint32_t group : groups) {
       const wire::GroupHistory* history = find_or_null(container->get_histories(), group);
       if (const EpochNumber epoch = history ? find_droppable_epoch(id, *history) : 0; epoch != 0) {
         drop.add_groups(group);
         drop.add_through_epochs(epoch);
+        lowest_epoch = std::min(lowest_epoch, history->digests(0).epoch());
       }
     }
-    if (!drop.groups().empty()) context_.proposer.propose_command(std::move(command));
+    if (drop.groups().empty()) continue;
+    context_.proposer.propose_command(std::move(command), [this, id, lowest_epoch](const Reply&) {
+      // Servers hold the segments of all listed epochs but the newest, until a directive omits
+      // them.
+      const Container* current = find_or_null(context_.state.get_containers(), id);
+      if (current && lowest_epoch < current->get_committed_epoch()) sessions_.publish_container(id);
+    });
   }
 }
 
@@ -28,12 +36,14 @@ EpochNumber DigestPruner::find_droppable_epoch(uint64_t container,
                                                const wire::GroupHistory& history) const {
   if (history.digests().empty()) return 0;
   std::vector<EpochNumber> installed;
+  int max_count = kMaxLiveDigestCount;
   for (const auto& member : context_.get_membership().get_group(history.group()).members()) {
     installed.push_back(monitor_.get_durable_through(container, history.group(), member));
+    if (!monitor_.is_up(member.server())) max_count = kMaxDigestCount;
   }
   std::ranges::sort(installed, std::greater());
   EpochNumber epoch = installed.back();
-  if (const int excess_count = history.digests_size() - kMaxDigestCount; excess_count > 0) {
+  if (const int excess_count = history.digests_size() - max_count; excess_count > 0) {
     const EpochNumber bound =
         std::min(installed[kMinCopyCount - 1], history.digests(excess_count - 1).epoch());
     if (bound > epoch) context_.increment_metric("forced_digest_drops_total");

@@ -4,17 +4,20 @@
 #include <set>
 
 #include "coordinator/leader/server_monitor.h"
+#include "coordinator/leader/server_sessions.h"
 
 namespace epochstore::coordinator {
 
 // Drops the digests of a GroupHistory that every member has durably installed. Beyond
-// kMaxDigestCount, two members suffice, and the others then need a transfer.
+// kMaxDigestCount, or kMaxLiveDigestCount while all members are up, two members suffice, and the
+// others then need a transfer.
 class DigestPruner {
  public:
   static constexpr int kMaxDigestCount = 8;
+  static constexpr int kMaxLiveDigestCount = 32;
 
-  DigestPruner(LeaderContext& context, const ServerMonitor& monitor)
-      : context_(context), monitor_(monitor) {}
+  DigestPruner(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
+      : context_(context), monitor_(monitor), sessions_(sessions) {}
 
   void note_progress(uint64_t container, uint32_t group) { groups_[container].insert(group); }
   void propose_drops();
@@ -25,6 +28,7 @@ class DigestPruner {
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
+  ServerSessions& sessions_;
   std::map<uint64_t, std::set<uint32_t>> groups_;  // With progress since the last proposal.
 };
 

@@ -85,15 +85,12 @@ void SealTally::update_totals(uint32_t id, int sign) {
       if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
       continue;
     }
-    if (copy_count < kReplicaCount && !replica.is_excluded_from_wait) {
+    if (copy_count < kReplicaCount && !replica.is_excluded_from_wait)
       awaited_counts_[replica.server] += sign;
-      if (replica.has_report) {
-        missing_batch_counts_[replica.server] +=
-            sign * (group.candidate.batch_count - replica.digest.batch_count);
-      }
-    }
     if (!replica.has_report || replica.digest == group.candidate) continue;
     update_set(differing_groups_);
+    missing_batch_counts_[replica.server] +=
+        sign * (group.candidate.batch_count - replica.digest.batch_count);
     full_count += replica.has_no_space;
   }
   if (group.replicas.size() - full_count < kMinCopyCount) update_set(full_groups_);

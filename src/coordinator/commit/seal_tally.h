@@ -57,7 +57,7 @@ class SealTally {
   std::optional<Digest> sum_agreed_digests(const std::set<uint32_t>& abandoned_servers) const;
   // Whether the server could add a copy to a written group with fewer than kReplicaCount.
   bool is_awaited(uint32_t server) const { return awaited_counts_[server] != 0; }
-  // The batches that the server has to fetch for those copies; 0 until it has reported.
+  // In all of its groups, since their repairs share streams; 0 until it has reported.
   uint64_t get_missing_batch_count(uint32_t server) const { return missing_batch_counts_[server]; }
   // Groups in which a reported digest is not the candidate.
   const std::set<uint32_t>& get_differing_groups() const { return differing_groups_; }

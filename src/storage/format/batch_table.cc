@@ -1,5 +1,7 @@
 #include "storage/format/batch_table.h"
 
+#include <algorithm>
+
 #include "common/coding.h"
 #include "storage/format/batch_key_set.h"
 
@@ -104,7 +106,7 @@ void append_batch_table(std::string& output, const BatchTable& table) {
 }
 
 std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumber epoch,
-                                             std::optional<GroupId> only_group) {
+                                             std::span<const GroupId> only_groups) {
   ByteReader reader(encoded);
   std::vector<RankSessionId> sessions;
   for (uint64_t count = reader.read_varint(); count != 0 && !reader.has_failed(); --count) {
@@ -114,7 +116,7 @@ std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumb
   while (!reader.is_at_end()) {
     const GroupId group(reader.read_varint<uint32_t>());
     const std::string_view encoded_section = reader.read_length_prefixed();
-    if (only_group && group != *only_group) continue;
+    if (!only_groups.empty() && !std::ranges::binary_search(only_groups, group)) continue;
     std::optional<BatchSection> section = decode_section(encoded_section, epoch, sessions);
     if (!section) return std::nullopt;
     table[group] = *std::move(section);

@@ -43,8 +43,8 @@ struct BatchSection {
 using BatchTable = std::map<GroupId, BatchSection>;
 
 void append_batch_table(std::string& output, const BatchTable& table);
-// Skips all sections but that of `only_group`, if it is given.
+// Decodes only the sections of the ascending `only_groups`, unless that is empty.
 std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumber epoch,
-                                             std::optional<GroupId> only_group = {});
+                                             std::span<const GroupId> only_groups = {});
 
 }  // namespace epochstore::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "storage/batch_export.h"
@@ -10,35 +11,28 @@ namespace epochstore::storage {
 // whatever their length.
 class BatchRangeSet {
  public:
-  bool is_empty() const { return first_sequences_.empty(); }
-  void insert_range(const BatchRange& range) {
-    erase_range(range);
-    first_sequences_[range.get_last_key()] = range.first_key.sequence;
+  bool contains_key(const BatchKey& key) const {
+    const auto entry = first_sequences_.lower_bound(key);
+    return entry != first_sequences_.end() && entry->first.rank == key.rank &&
+           entry->first.session == key.session && entry->second <= key.sequence;
   }
 
-  // Returns whether the set had a key of `range`.
-  bool erase_range(const BatchRange& range) {
-    const auto& [rank, session, first_sequence] = range.first_key;
-    bool has_erased = false;
-    for (auto entry = first_sequences_.lower_bound(range.first_key);
-         entry != first_sequences_.end() && entry->first.rank == rank &&
-         entry->first.session == session && entry->second <= range.last_sequence;
+  // Merges `range` with the ranges that it overlaps.
+  void insert_range(const BatchRange& range) {
+    BatchKey last_key = range.get_last_key();
+    uint32_t first_sequence = range.first_key.sequence;
+    auto entry = first_sequences_.lower_bound(range.first_key);
+    for (; entry != first_sequences_.end() && entry->first.rank == last_key.rank &&
+           entry->first.session == last_key.session && entry->second <= last_key.sequence;
          entry = first_sequences_.erase(entry)) {
-      has_erased = true;
-      if (entry->second < first_sequence) {
-        first_sequences_.emplace_hint(entry, BatchKey{rank, session, first_sequence - 1},
-                                      entry->second);
-      }
-      if (entry->first.sequence > range.last_sequence) {
-        entry->second = range.last_sequence + 1;
-        break;
-      }
+      first_sequence = std::min(first_sequence, entry->second);
+      last_key.sequence = std::max(last_key.sequence, entry->first.sequence);
     }
-    return has_erased;
+    first_sequences_.emplace_hint(entry, last_key, first_sequence);
   }
 
  private:
-  // By the last key of each range, so that erasing keys in ascending order moves no node.
+  // By the last key of each range.
   std::map<BatchKey, uint32_t> first_sequences_;
 };
 

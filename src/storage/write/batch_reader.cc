@@ -180,15 +180,22 @@ class SectionReader {
 
 }  // namespace
 
+SegmentList list_segments(std::span<const BatchSource> sources) {
+  SegmentList segments;
+  segments.reserve(sources.size());
+  for (const BatchSource& source : sources) segments.push_back(source.segment);
+  return segments;
+}
+
 Task<Result<BatchTable>> load_batch_table(StoreContext& context, const Segment& segment,
-                                          std::optional<GroupId> only_group) {
+                                          std::span<const GroupId> only_groups) {
   const disk::SegmentInfo& info = segment.info;
   const Result<Buffer> encoded = co_await context.disk_queue.read_file(
       IoClass::kRepair, segment.get_name(), info.directory_offset() + info.directory_size(),
       std::min(info.batch_table_size(), segment.get_size()));
   CO_RETURN_IF_ERROR(encoded);
   if (compute_hash64(encoded->view()) == info.batch_table_checksum()) {
-    if (auto table = decode_batch_table(encoded->view(), info.batch_epoch(), only_group)) {
+    if (auto table = decode_batch_table(encoded->view(), info.batch_epoch(), only_groups)) {
       co_return *std::move(table);
     }
   }

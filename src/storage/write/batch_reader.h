@@ -6,9 +6,17 @@
 // Reads batches back from a finished segment. Damage fails with kCorruption.
 namespace epochstore::storage {
 
-// The segment has a batch table. Skips all sections but that of `only_group`, if it is given.
+// One group's batches in one durable segment.
+struct BatchSource {
+  std::shared_ptr<Segment> segment;
+  std::shared_ptr<const BatchSection> section;  // Null: it is read from the batch table.
+};
+
+SegmentList list_segments(std::span<const BatchSource> sources);
+
+// The segment has a batch table. `only_groups` is as for decode_batch_table().
 Task<Result<BatchTable>> load_batch_table(StoreContext& context, const Segment& segment,
-                                          std::optional<GroupId> only_group = {});
+                                          std::span<const GroupId> only_groups = {});
 
 // Returns the elements of `section.batches` at `batch_indexes`, as their clients encoded them.
 Task<Result<std::vector<Batch>>> read_stored_batches(StoreContext& context, SegmentReader& reader,

@@ -4,7 +4,6 @@
 
 #include "common/error.h"
 #include "protocol/space_remedy.h"
-#include "storage/write/pending_export.h"
 
 namespace epochstore::storage {
 namespace {
@@ -20,7 +19,6 @@ constexpr auto kPackedSegmentDelay = std::chrono::seconds(2);
 // These bound the memory of packing, and by how much a segment exceeds its limits.
 constexpr size_t kMaxPackBytes = size_t{1} << 20;
 constexpr size_t kMaxPackRecordCount = 8192;
-constexpr size_t kRangesPerSlice = 4096;
 
 void remove_pending_group(Segment& segment) {
   EPOCHSTORE_CHECK(segment.pending_group_count != 0);
@@ -339,33 +337,27 @@ BatchRangePage PendingBatches::list_batches(ReplicaId replica, EpochNumber epoch
   return group != nullptr ? group->keys.list_ranges(cursor, max_count) : BatchRangePage();
 }
 
-Task<Result<std::unique_ptr<BatchExport>>> PendingBatches::open_export(ReplicaId replica,
-                                                                       EpochNumber epoch) {
-  BatchRangeSet keys;
-  for (BatchRangePage page{.next_cursor = 0}; page.next_cursor;) {
-    page = list_batches(replica, epoch, *page.next_cursor, kRangesPerSlice);
-    for (const BatchRange& range : page.ranges) keys.insert_range(range);
-    if (page.next_cursor) co_await context_.runtime.sleep_for({});
-  }
-  // A target is a source too, and must not end its open segment for each of its complete groups.
-  if (get_durable_digest(replica, epoch).batch_count != count_batches(replica, epoch)) {
-    CO_RETURN_IF_ERROR(co_await flush_epoch(replica.container, epoch));
-  }
-  PendingExport::Handlers handlers;
-  handlers.find_next_source = [this, replica, epoch](uint64_t id) -> std::optional<BatchSource> {
-    const Group* const group = find_group(replica, epoch);
-    if (group == nullptr) return std::nullopt;
-    for (auto entry = group->parts.upper_bound(id); entry != group->parts.end(); ++entry) {
-      const Part& part = entry->second;
-      if (part.segment->is_durable) return BatchSource{part.segment, part.section};
+uint64_t PendingBatches::count_segment_bytes(ContainerId container, EpochNumber epoch) const {
+  const auto position = epochs_.find({container, epoch});
+  if (position == epochs_.end()) return 0;
+  std::set<uint64_t> segment_ids;
+  uint64_t byte_count = 0;
+  for (const auto& [id, group] : position->second.groups) {
+    for (const auto& [segment_id, part] : group.parts) {
+      if (segment_ids.insert(segment_id).second) byte_count += part.segment->get_size();
     }
-    return std::nullopt;
-  };
-  handlers.on_damage = [this, replica](const BatchSource& source) {
-    forget_part(replica.group, *source.segment, source.section.get());
-  };
-  co_return std::unique_ptr<BatchExport>(std::make_unique<PendingExport>(
-      context_, reader_, replica.group, std::move(keys), std::move(handlers)));
+  }
+  return byte_count;
+}
+
+std::vector<BatchSource> PendingBatches::list_sources(ReplicaId replica, EpochNumber epoch) const {
+  std::vector<BatchSource> sources;
+  if (const Group* const group = find_group(replica, epoch)) {
+    for (const auto& [id, part] : group->parts) {
+      if (part.segment->is_durable) sources.push_back({part.segment, part.section});
+    }
+  }
+  return sources;
 }
 
 std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_updates(
@@ -384,13 +376,7 @@ std::optional<SegmentList> PendingBatches::find_matching_segments(ReplicaId repl
                                                                   EpochNumber epoch,
                                                                   const Digest& expected) const {
   if (get_durable_digest(replica, epoch) != expected) return std::nullopt;
-  SegmentList segments;
-  if (const Group* const group = find_group(replica, epoch)) {
-    for (const auto& [id, part] : group->parts) {
-      if (part.segment->is_durable) segments.push_back(part.segment);
-    }
-  }
-  return segments;
+  return list_segments(list_sources(replica, epoch));
 }
 
 void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last) {

@@ -5,8 +5,8 @@
 
 #include "storage/format/batch_key_set.h"
 #include "storage/manifest/replica_table.h"
-#include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
+#include "storage/write/batch_reader.h"
 #include "storage/write/batch_window.h"
 
 namespace epochstore::storage {
@@ -14,8 +14,7 @@ namespace epochstore::storage {
 // The batches of epochs that are not installed yet; see Store for the contracts.
 class PendingBatches {
  public:
-  PendingBatches(StoreContext& context, ReplicaTable& table, SegmentReader& reader)
-      : context_(context), table_(table), reader_(reader) {}
+  PendingBatches(StoreContext& context, ReplicaTable& table) : context_(context), table_(table) {}
 
   Status append_batch(const Batch& batch);
   // Registers one group's batches in a durable segment, whose epoch the replica has not installed.
@@ -33,13 +32,18 @@ class PendingBatches {
   size_t count_batches(ReplicaId replica, EpochNumber epoch) const;
   BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
                               size_t max_count) const;
-  Task<Result<std::unique_ptr<BatchExport>>> open_export(ReplicaId replica, EpochNumber epoch);
+  uint64_t count_segment_bytes(ContainerId container, EpochNumber epoch) const;
   std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(ReplicaId replica,
                                                                         EpochNumber epoch) const;
 
+  // Of the durable batches.
+  std::vector<BatchSource> list_sources(ReplicaId replica, EpochNumber epoch) const;
   // Returns the segments of the replica's durable batches if those match `expected`.
   std::optional<SegmentList> find_matching_segments(ReplicaId replica, EpochNumber epoch,
                                                     const Digest& expected) const;
+  // Forgets the group's batches in a segment that could not be made durable, or is damaged.
+  // Without their `section`, it forgets all of the group's batches of that epoch.
+  void forget_part(GroupId id, Segment& segment, const BatchSection* section);
   // Both bounds are inclusive.
   void discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last);
   void drop_replica(ReplicaId replica);
@@ -90,13 +94,9 @@ class PendingBatches {
   uint64_t get_max_window_bytes() const;
   void close_segment(const EpochKey& key, Epoch& epoch);
   Task<> finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer);
-  // Forgets the group's batches in a segment that could not be made durable, or is damaged.
-  // Without their `section`, it forgets all of the group's batches of that epoch.
-  void forget_part(GroupId id, Segment& segment, const BatchSection* section);
 
   StoreContext& context_;
   ReplicaTable& table_;
-  SegmentReader& reader_;
   std::map<EpochKey, Epoch> epochs_;
   // The segments being finished, each with the calls of flush_epoch() that wait for it.
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;

@@ -100,13 +100,14 @@ TEST_F(PendingBatchesTest, ReadIgnoresSegmentThatOpensDuringItsFlush) {
   const std::vector<Batch> batches{make_put_batch({0, 1, 0}, 1, 9000),
                                    make_put_batch({0, 1, UINT32_MAX}, 1, 9000)};
   for (const Batch& batch : batches) ASSERT_TRUE(store_->append_batch(batch).is_ok());
-  std::unique_ptr<BatchExport> source;
+  const auto source = store_->open_batch_export(kContainer);
+  source->select_batches({kEpoch, kReplica.group}, {});
+  std::optional<size_t> batch_count;
   TaskScope tasks;
-  tasks.spawn(store_->open_batch_export(kReplica, kEpoch),
-              [&](auto result) { source = *std::move(result); });
+  tasks.spawn(source->read_part(SIZE_MAX), [&](auto result) { batch_count = result->size(); });
   ASSERT_TRUE(store_->append_batch(make_put_batch({1, 1, 0}, 1, 9000)).is_ok());
-  ASSERT_TRUE(simulation_.run_until([&] { return source != nullptr; }, 10s));
-  EXPECT_EQ(simulation_.run_task(source->read_part(SIZE_MAX))->size(), batches.size());
+  ASSERT_TRUE(simulation_.run_until([&] { return batch_count.has_value(); }, 10s));
+  EXPECT_EQ(batch_count, batches.size());
   EXPECT_TRUE(source->is_finished());
   EXPECT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
 }
@@ -121,14 +122,14 @@ TEST_F(PendingBatchesTest, ExportReturnsTheDifferenceWithReadsLinearInTheSegment
     }
     ASSERT_TRUE(flush_epoch().is_ok());
   }
-  const auto source = *simulation_.run_task(store_->open_batch_export(kReplica, kEpoch));
+  const auto source = store_->open_batch_export(kContainer);
   const auto generate_below = [&](uint32_t limit) {
     return static_cast<uint32_t>(simulation_.get_random().generate_below(limit));
   };
   for (int index = 0; index < 60; ++index) {
     const BatchKey first_key{generate_below(kRankCount + 1), 1, generate_below(kSegmentCount)};
     const BatchRange range{first_key, first_key.sequence + generate_below(40)};
-    source->exclude_range(range);
+    source->select_batches({kEpoch, kReplica.group}, std::span(&range, 1));
     expected_keys.erase(expected_keys.lower_bound(first_key),
                         expected_keys.upper_bound(range.get_last_key()));
   }
@@ -145,11 +146,15 @@ TEST_F(PendingBatchesTest, ExportReturnsTheDifferenceWithReadsLinearInTheSegment
   EXPECT_LE(store_.get_disk().get_read_count(), max_read_count);
 }
 
-TEST_F(PendingBatchesTest, ExportFailsIfItsBatchesAreDiscarded) {
+TEST_F(PendingBatchesTest, RunningExportOutlivesADiscard) {
   append_batches(2, 0, 1, 9000);
-  const auto source = *simulation_.run_task(store_->open_batch_export(kReplica, kEpoch));
+  const auto source = store_->open_batch_export(kContainer);
+  source->select_batches({kEpoch, kReplica.group}, {});
+  EXPECT_EQ(simulation_.run_task(source->read_part(1))->size(), 1U);
   store_->discard_epoch(kReplica, kEpoch);
-  EXPECT_EQ(simulation_.run_task(source->read_part(1)).status().code(), ErrorCode::kUnavailable);
+  simulation_.run_for(1s);
+  EXPECT_EQ(simulation_.run_task(source->read_part(1))->size(), 1U);
+  EXPECT_TRUE(source->is_finished());
 }
 
 TEST_F(PendingBatchesTest, ReindexedBatchesSurviveSecondCrashOnFullDisk) {

@@ -1,0 +1,95 @@
+#include "server/commit_fetcher.h"
+
+#include <algorithm>
+
+namespace epochstore::server {
+
+CommitFetcher::CommitFetcher(ServerContext& context, FetchScheduler& scheduler)
+    : context_(context), fetcher_(context, scheduler, [this](ReplicaId replica, EpochNumber epoch) {
+        return is_commit_listed(replica, epoch);
+      }) {}
+
+bool CommitFetcher::is_commit_listed(ReplicaId replica, EpochNumber epoch) const {
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  return container != nullptr && context_.cluster.is_member(replica.group) &&
+         is_listed_commit(container->get_history(replica.group), epoch);
+}
+
+std::vector<CommitFetcher::MissingEpoch> CommitFetcher::list_missing_epochs(
+    ReplicaId replica) const {
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  if (container == nullptr) return {};
+  const wire::GroupHistory& history = container->get_history(replica.group);
+  const EpochNumber installed_through = context_.store.get_replica_state(replica).installed_through;
+  std::vector<MissingEpoch> epochs;
+  for (const wire::GroupHistory::Commit& commit : history.digests()) {
+    const uint64_t batch_count = commit.digest().batch_count();
+    const uint64_t present_count = context_.store.count_batches(replica, commit.epoch());
+    if (commit.epoch() <= installed_through || present_count >= batch_count) continue;
+    epochs.push_back({commit.epoch(), batch_count, batch_count - present_count});
+  }
+  return epochs;
+}
+
+Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpoch>& epochs) {
+  std::vector<EpochNumber> numbers;
+  numbers.reserve(epochs.size());
+  for (const MissingEpoch& missing : epochs) numbers.push_back(missing.epoch);
+  bool has_all_answers = true;
+  std::vector<ServerId> peers;
+  std::vector<Task<Result<std::vector<storage::BatchTotals>>>> probes;
+  for (const wire::Member& member :
+       context_.cluster.get_map().groups(static_cast<int>(replica.group.value)).members()) {
+    const ServerId server(member.server());
+    has_all_answers &= server == context_.id || !context_.cluster.is_suspected(server);
+    if (server == context_.id || context_.cluster.is_suspected(server)) continue;
+    peers.push_back(server);
+    probes.push_back(fetcher_.probe_source(server, replica, numbers));
+  }
+  const auto answers = co_await wait_for_all(std::move(probes));
+  for (size_t peer_index = 0; peer_index < peers.size(); ++peer_index) {
+    has_all_answers &= answers[peer_index].is_ok();
+    if (!answers[peer_index].is_ok()) continue;
+    for (size_t index = 0; const storage::BatchTotals& totals : *answers[peer_index]) {
+      MissingEpoch& missing = epochs[index++];
+      if (totals.batch_count != missing.batch_count) continue;
+      missing.sources.push_back(peers[peer_index]);
+      missing.estimated_bytes = totals.estimated_bytes / totals.batch_count * missing.missing_count;
+    }
+  }
+  co_return has_all_answers;
+}
+
+Task<Status> CommitFetcher::fetch_commits(ReplicaId replica) {
+  std::vector<MissingEpoch> epochs = list_missing_epochs(replica);
+  if (epochs.empty()) co_return Status(ErrorCode::kNotFound, "no listed commit lacks batches");
+  const bool has_all_answers = co_await find_sources(replica, epochs);
+  std::vector<Task<Status>> fetches;
+  for (const MissingEpoch& missing : epochs) {
+    if (missing.sources.empty()) break;
+    fetches.push_back(fetch_epoch(replica, missing));
+  }
+  if (!fetches.empty()) co_return co_await wait_for_success(std::move(fetches));
+  co_return make_error(has_all_answers ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                       "no peer that answered has all batches of epoch {}", epochs.front().epoch);
+}
+
+// Every source sends an equal share. One source per group would load the peers unevenly.
+Task<Status> CommitFetcher::fetch_epoch(ReplicaId replica, MissingEpoch missing) {
+  const auto share_count = static_cast<uint32_t>(missing.sources.size());
+  std::vector<Task<BatchFetcher::Outcome>> shares;
+  shares.reserve(share_count);
+  for (uint32_t index = 0; index < share_count; ++index) {
+    shares.push_back(fetcher_.fetch_batches(missing.sources[index], replica.container,
+                                            {missing.epoch, replica.group, index, share_count},
+                                            missing.estimated_bytes / share_count));
+  }
+  for (const BatchFetcher::Outcome& outcome : co_await wait_for_all(std::move(shares))) {
+    CO_RETURN_IF_ERROR(outcome.store_status);
+    if (outcome.is_ok()) continue;
+    co_return Status(ErrorCode::kUnavailable, outcome.source_status.message());
+  }
+  co_return co_await context_.store.flush_epoch(replica.container, missing.epoch);
+}
+
+}  // namespace epochstore::server

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "server/batch_fetcher.h"
+
+namespace epochstore::server {
+
+// Completes a replica's committed epochs with the batches that it lacks. The reconciler then
+// installs them as it does any epoch, if they match the commit digests.
+class CommitFetcher {
+ public:
+  CommitFetcher(ServerContext& context, FetchScheduler& scheduler);
+
+  // Succeeds once fetched batches are durable. Fails with kUnavailable if a peer failed, so that
+  // another attempt can succeed, and with another code if only a transfer can help.
+  Task<Status> fetch_commits(ReplicaId replica);
+  uint64_t estimate_remaining_bytes() const { return fetcher_.estimate_remaining_bytes(); }
+
+ private:
+  struct MissingEpoch {
+    EpochNumber epoch = 0;
+    uint64_t batch_count = 0;  // Of the commit.
+    uint64_t missing_count = 0;
+    std::vector<ServerId> sources;  // Those that have all batches.
+    uint64_t estimated_bytes = 0;   // Of the missing batches.
+  };
+
+  bool is_commit_listed(ReplicaId replica, EpochNumber epoch) const;
+  std::vector<MissingEpoch> list_missing_epochs(ReplicaId replica) const;
+  // Returns whether every peer has answered.
+  Task<bool> find_sources(ReplicaId replica, std::vector<MissingEpoch>& epochs);
+  Task<Status> fetch_epoch(ReplicaId replica, MissingEpoch missing);
+
+  ServerContext& context_;
+  BatchFetcher fetcher_;
+};
+
+}  // namespace epochstore::server
