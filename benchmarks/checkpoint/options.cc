@@ -192,6 +192,10 @@ void add_cluster_options(CLI::App& command, CheckpointOptions& options) {
                    "Write the next epoch before the writer fault aborts; implied by kill-writer");
   command.add_option("--writer-timeout-ms", options.writer_timeout_ms,
                      "0: the container's default, or 3000 with a writer fault");
+  command
+      .add_option("--replication", options.replication,
+                  "Of the container; use deferred with --epoch-interval-seconds")
+      ->check(CLI::IsMember({"immediate", "deferred"}));
   command.add_flag("--measure-rebuild", options.should_measure_rebuild,
                    "Remove the server that is down for the restart phase, and time the rebuild");
   command.add_option("--host-count", options.host_count, "Client hosts that run this command")

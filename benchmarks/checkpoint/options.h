@@ -66,6 +66,7 @@ struct CheckpointOptions {
   uint32_t slow_stop_ms = 80;
   uint32_t slow_run_ms = 20;
   uint32_t writer_timeout_ms = 0;
+  std::string replication = "immediate";
   bool has_ready_successor = false;
   bool should_measure_rebuild = false;
 

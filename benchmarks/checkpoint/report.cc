@@ -34,12 +34,6 @@ std::optional<double> find_median_seconds(std::span<const StepMeasurement> steps
 
 Json convert_to_json(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
-Json summarize_values(const std::vector<double>& values) {
-  return {{"median", convert_to_json(find_percentile(values, 0.5))},
-          {"min", convert_to_json(find_percentile(values, 0))},
-          {"max", convert_to_json(find_percentile(values, 1))}};
-}
-
 double sum_user_bytes(const Measurements& measurements) {
   uint64_t byte_count = 0;
   for (const StepMeasurement& step : measurements.steps) byte_count += step.user_bytes;
@@ -278,6 +272,12 @@ void print_fields(const Json& object, const std::string& prefix) {
 }
 
 }  // namespace
+
+Json summarize_values(const std::vector<double>& values) {
+  return {{"median", convert_to_json(find_percentile(values, 0.5))},
+          {"min", convert_to_json(find_percentile(values, 0))},
+          {"max", convert_to_json(find_percentile(values, 1))}};
+}
 
 std::optional<double> find_percentile(std::vector<double> values, double fraction) {
   if (values.empty()) return std::nullopt;

@@ -9,6 +9,26 @@
 using namespace epochstore;
 using namespace epochstore::c_api;
 
+namespace {
+
+Status create_container(const epochstore_client* client, const char* name,
+                        const epochstore_container_options* options, Replication replication,
+                        epochstore_container** container) {
+  RETURN_IF_NULL(client);
+  RETURN_IF_NULL(name);
+  RETURN_IF_NULL(container);
+  ContainerOptions converted{.replication = replication};
+  if (options != nullptr) {
+    if (options->retain_count != 0) converted.retain_count = options->retain_count;
+    converted.writer_timeout = to_optional_timeout(options->writer_timeout_ms);
+    converted.stall_timeout = to_optional_timeout(options->stall_timeout_ms);
+    converted.epoch_timeout = to_optional_timeout(options->epoch_timeout_ms);
+  }
+  return store_handle(client->client.create_container(name, converted), container);
+}
+
+}  // namespace
+
 epochstore_status epochstore_generate_run_id(char* run_id) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(run_id);
@@ -54,19 +74,16 @@ epochstore_status epochstore_get_agent_pid(const epochstore_client* client, int3
 epochstore_status epochstore_create_container(const epochstore_client* client, const char* name,
                                               const epochstore_container_options* options,
                                               epochstore_container** container) {
-  return run_call([&]() -> Status {
-    RETURN_IF_NULL(client);
-    RETURN_IF_NULL(name);
-    RETURN_IF_NULL(container);
-    ContainerOptions converted;
-    if (options != nullptr) {
-      if (options->retain_count != 0) converted.retain_count = options->retain_count;
-      converted.writer_timeout = to_optional_timeout(options->writer_timeout_ms);
-      converted.stall_timeout = to_optional_timeout(options->stall_timeout_ms);
-      converted.epoch_timeout = to_optional_timeout(options->epoch_timeout_ms);
-    }
-    return store_handle(client->client.create_container(name, converted), container);
-  });
+  return run_call(
+      [&] { return create_container(client, name, options, Replication::kImmediate, container); });
+}
+
+epochstore_status epochstore_create_deferred_container(const epochstore_client* client,
+                                                       const char* name,
+                                                       const epochstore_container_options* options,
+                                                       epochstore_container** container) {
+  return run_call(
+      [&] { return create_container(client, name, options, Replication::kDeferred, container); });
 }
 
 epochstore_status epochstore_open_container(const epochstore_client* client, const char* name,

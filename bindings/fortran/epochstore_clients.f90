@@ -70,16 +70,26 @@ contains
   end subroutine
 
   subroutine create_container(self, name, container, retain_count, writer_timeout, stall_timeout, &
-      epoch_timeout, status)
+      epoch_timeout, status, replication)
     class(epochstore_client), intent(in) :: self
     character(*), intent(in) :: name
     type(epochstore_container), intent(inout) :: container
     integer, intent(in), optional :: retain_count
     real(real64), intent(in), optional :: writer_timeout, stall_timeout, epoch_timeout
     integer, intent(out), optional :: status
+    character(*), intent(in), optional :: replication
     type(c_container_options) :: options
     integer :: code
+    logical :: is_deferred
     code = epochstore_ok
+    is_deferred = .false.
+    if (present(replication)) then
+      is_deferred = replication == 'deferred'
+      if (.not. is_deferred .and. replication /= 'immediate') then
+        call refuse_argument('replication is ' // trim(replication) // &
+          '; it must be immediate or deferred', code)
+      end if
+    end if
     if (present(retain_count)) then
       call check_minimum('retain_count', [int(retain_count, int64)], 1, code)
       options%retain_count = retain_count
@@ -88,7 +98,9 @@ contains
     options%stall_timeout_ms = to_milliseconds('stall_timeout', stall_timeout, code)
     options%epoch_timeout_ms = to_milliseconds('epoch_timeout', epoch_timeout, code)
     call container%close()
-    if (code == epochstore_ok) then
+    if (code == epochstore_ok .and. is_deferred) then
+      code = c_create_deferred_container(self%handle, to_c_string(name), options, container%handle)
+    else if (code == epochstore_ok) then
       code = c_create_container(self%handle, to_c_string(name), options, container%handle)
     end if
     call finish_call(code, status)

@@ -132,6 +132,15 @@ module epochstore_interface
       type(c_ptr), intent(inout) :: container
     end function
 
+    integer(c_int32_t) function c_create_deferred_container(client, name, options, container) &
+        bind(c, name='epochstore_create_deferred_container')
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_container_options), intent(in) :: options
+      type(c_ptr), intent(inout) :: container
+    end function
+
     integer(c_int32_t) function c_open_container(client, name, container) &
         bind(c, name='epochstore_open_container')
       import

@@ -182,7 +182,7 @@ contains
     call container%delete_named_snapshot('first')
     block
       type(epochstore_container) :: other
-      call client%create_container('other-' // container_name, other)
+      call client%create_container('other-' // container_name, other, replication='deferred')
       call other%create_named_snapshot('kept')
       call other%close()
       call client%delete_container('other-' // container_name, status)

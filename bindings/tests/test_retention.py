@@ -46,6 +46,17 @@ def test_rule_keeps_an_epoch_readable_until_it_is_removed(client):
     assert list_epoch_numbers(container) == [5]
 
 
+def test_deferred_replication_retains_an_epoch_until_its_successor_has_three_copies(client):
+    with pytest.raises(epochstore.InvalidArgumentError, match="replication"):
+        client.create_container(uuid.uuid4().hex, replication="later")
+    container = client.create_container(uuid.uuid4().hex, retain_count=1, replication="deferred")
+    command = ["container", "show", container.name, "--json"]
+    assert json.loads(run_command(EXECUTABLE, *command))["replication"] == "deferred"
+    for _ in range(3):
+        commit_step(container)
+    wait_until(lambda: list_epoch_numbers(container) == [3])
+
+
 def test_epoch_expires_with_a_commit_after_its_duration(container):
     container.set_retention(1, [(0.05, 0.1)])
 

@@ -203,6 +203,11 @@ epochstore_status epochstore_get_agent_pid(const epochstore_client* client, int3
 epochstore_status epochstore_create_container(const epochstore_client* client, const char* name,
                                               const epochstore_container_options* options,
                                               epochstore_container** container);
+// Creates a container whose commits have two copies; the servers make the third afterwards.
+epochstore_status epochstore_create_deferred_container(const epochstore_client* client,
+                                                       const char* name,
+                                                       const epochstore_container_options* options,
+                                                       epochstore_container** container);
 epochstore_status epochstore_open_container(const epochstore_client* client, const char* name,
                                             epochstore_container** container);
 epochstore_status epochstore_list_containers(const epochstore_client* client,

@@ -133,6 +133,15 @@ struct NamedSnapshot {
   bool operator==(const NamedSnapshot&) const = default;
 };
 
+enum class Replication : uint8_t {
+  kImmediate,  // A commit has three copies.
+  // A commit has two copies, and the servers make the third afterwards. With idle time between
+  // epochs, a checkpoint then takes two thirds of the time. It is not the default, because the
+  // newest epoch meanwhile survives one loss per group instead of two. Choose it if the job waits
+  // for its checkpoints. See journal/deferred-replication.md.
+  kDeferred,
+};
+
 // An empty field keeps the default or the current value.
 struct ContainerOptions {
   std::optional<uint32_t> retain_count;                     // Default 2.
@@ -141,6 +150,7 @@ struct ContainerOptions {
   std::optional<std::chrono::milliseconds> epoch_timeout;   // Default 10 min.
   // Retains these epochs besides the newest `retain_count`. Default: no rules.
   std::optional<std::vector<AgeRule>> retain_by_age;
+  std::optional<Replication> replication;  // Default kImmediate.
 };
 
 struct EpochOptions {

@@ -79,6 +79,7 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
     epoch = std::make_shared<client::BatchEpoch>(ContainerId(batches.container()), batches.epoch());
     epoch->process_id = id_;
     epoch->min_map_version = batches.min_map_version();
+    if (batches.has_deferral()) epoch->deferral = batches.deferral();
     context_.monitor.observe_map_version(batches.min_map_version());
   }
   epoch->pending_batch_count += buffers.size();

@@ -156,6 +156,7 @@ Json describe_cluster(const Config& config, const ClusterHealth& health) {
     report["map_version"] = status->map_version();
     report["group_count"] = status->group_count();
     report["degraded_group_count"] = status->degraded_group_count();
+    report["replicating_group_count"] = status->replicating_group_count();
     report["unavailable_group_count"] = status->unavailable_group_count();
     report["moving_group_count"] = status->moving_group_count();
     report["rebuild"] = describe_rebuild(*status);
@@ -172,6 +173,9 @@ std::string format_cluster_report(const Json& report, bool include_all_nodes) {
                         report["group_count"].dump(), report["degraded_group_count"].dump(),
                         report["unavailable_group_count"].dump(),
                         report["rebuild"]["summary"].get<std::string>());
+  }
+  if (const int count = report.value("replicating_group_count", 0); count != 0) {
+    text += fmt::format("deferred {} groups are getting their third copy\n", count);
   }
   text += format_problems(report["problem_details"]);
   return text + '\n' + format_node_table(report["nodes"], include_all_nodes);

@@ -14,6 +14,7 @@ struct ContainerArguments {
   uint64_t writer_timeout_ms = 0;
   uint64_t stall_timeout_ms = 0;
   uint64_t epoch_timeout_ms = 0;
+  std::string replication;
   bool force = false;
 };
 
@@ -28,6 +29,9 @@ Result<wire::ContainerSettings> encode_settings(const ContainerArguments& argume
   settings.set_writer_timeout_ms(arguments.writer_timeout_ms);
   settings.set_stall_timeout_ms(arguments.stall_timeout_ms);
   settings.set_epoch_timeout_ms(arguments.epoch_timeout_ms);
+  if (!arguments.replication.empty()) {
+    settings.set_is_replication_deferred(arguments.replication == "deferred");
+  }
   return settings;
 }
 
@@ -48,6 +52,9 @@ Json describe_container(const wire::ContainerInfo& container) {
       {"retain_count", container.settings().retain_count()},
       {"retain_by_age", format_age_rules(container.settings().retain_by_age())},
       {"max_retained_count", coordinator::count_max_retained_epochs(container.settings())},
+      {"replication", format_replication(container.settings().is_replication_deferred())},
+      {"replicated_epoch",
+       container.has_replicated_epoch() ? Json(container.replicated_epoch()) : Json()},
       {"writer_timeout_ms", container.settings().writer_timeout_ms()},
       {"stall_timeout_ms", container.settings().stall_timeout_ms()},
       {"epoch_timeout_ms", container.settings().epoch_timeout_ms()}};
@@ -142,6 +149,10 @@ void add_name_and_settings(const CommandTable::Command<ContainerArguments>& comm
              "Abort an epoch when no unfinished rank writes for this long", 1, kMaxTimeoutValue);
   add_number(parser, "--epoch-timeout-ms", arguments.epoch_timeout_ms,
              "Abort an epoch that is undecided for this long", 1, kMaxTimeoutValue);
+  parser
+      .add_option("--replication", arguments.replication,
+                  "deferred: commit with two copies, and make the third afterwards")
+      ->check(CLI::IsMember({"immediate", "deferred"}));
 }
 
 }  // namespace

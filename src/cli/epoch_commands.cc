@@ -33,6 +33,8 @@ Json describe_epoch(const wire::EpochInfo& epoch) {
           {"joined_count", epoch.joined_count()},
           {"finished_count", epoch.finished_count()},
           {"min_copy_count", epoch.min_copy_count()},
+          {"replication", format_replication(epoch.is_replication_deferred())},
+          {"unreplicated_group_count", epoch.unreplicated_group_count()},
           {"age_seconds", describe_time(epoch.open_unix_ms())},
           {"decision_age_seconds", describe_time(epoch.decision_unix_ms())},
           {"detail", epoch.detail()},

@@ -11,6 +11,7 @@ namespace {
 void add_cluster_samples(const wire::ClusterStatus& status, Exposition& exposition) {
   exposition.add_sample("cluster_groups", {}, status.group_count());
   exposition.add_sample("cluster_degraded_groups", {}, status.degraded_group_count());
+  exposition.add_sample("cluster_replicating_groups", {}, status.replicating_group_count());
   exposition.add_sample("cluster_unavailable_groups", {}, status.unavailable_group_count());
   exposition.add_sample("cluster_moving_groups", {}, status.moving_group_count());
   exposition.add_sample("cluster_rebuild_remaining_bytes", {},

@@ -64,4 +64,8 @@ class ProgressBar {
   std::chrono::steady_clock::time_point last_draw_time_ = std::chrono::steady_clock::now();
 };
 
+inline const char* format_replication(bool is_deferred) {
+  return is_deferred ? "deferred" : "immediate";
+}
+
 }  // namespace epochstore::cli

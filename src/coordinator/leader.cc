@@ -150,8 +150,10 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   }
   EpochId id{get_request_traits(request)->container.value_or(0)};
   std::optional<uint64_t> writing_client;  // A lease or an active run starts with the response.
+  std::optional<wire::Deferral> deferral;
   if (request.has_join_epoch()) {
     id.epoch = request.join_epoch().epoch();
+    deferral = commits_.get_replication().plan_deferral(request.join_epoch());
     writing_client = request.join_epoch().process().client_id();
   } else if (request.has_take_over()) {
     writing_client = request.take_over().process().client_id();
@@ -161,6 +163,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   }
   const auto space_limit = monitor_.get_space().find_request_limit(request);
   stored::Command command = make_request_command(requester.principal, std::move(request));
+  if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
       std::move(command), [this, requester, id, writing_client](Reply reply) {
@@ -300,7 +303,11 @@ void Leader::record_decision(EpochId id) {
   const wire::EpochInfo info = container->describe_epoch(id.epoch);
   if (info.state() == wire::EpochInfo::COMMITTED) {
     context_.increment_metric("committed_epochs_total");
-    if (info.min_copy_count() < kReplicaCount) context_.increment_metric("degraded_commits_total");
+    if (info.is_replication_deferred()) {
+      context_.increment_metric("deferred_commits_total");
+    } else if (info.min_copy_count() < kReplicaCount) {
+      context_.increment_metric("degraded_commits_total");
+    }
     context_.runtime.log(LogLevel::kDebug, "epoch {} of container {} committed with {} copies",
                          id.epoch, id.container, info.min_copy_count());
   } else {

@@ -140,6 +140,7 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       return sessions_.make_map_response(request.get_cluster_map());
     case Message::kGetClusterStatus:
       *response.mutable_cluster_status() = monitor_.describe_cluster();
+      commits_.get_replication().describe_cluster(*response.mutable_cluster_status());
       for (const auto& [id, container] : context_.state.get_containers()) {
         for (wire::Problem& problem : find_replica_problems(monitor_, container)) {
           *response.mutable_cluster_status()->add_problems() = std::move(problem);
@@ -216,6 +217,7 @@ void QueryService::fail_held_requests(const Status& error) {
 wire::EpochInfo QueryService::describe_epoch(const Container& container, EpochNumber epoch) const {
   wire::EpochInfo info = container.describe_epoch(epoch);
   if (info.detail().empty()) info.set_detail(commits_.describe_wait({container.get_id(), epoch}));
+  commits_.get_replication().describe_epoch(container, info);
   return info;
 }
 

@@ -108,6 +108,13 @@ class PatternTest(BenchTestCase):
         process = self.start_checkpoint("--corrupt-write", payload_directory=directory)
         self.assertGreater(self.wait_for_report(process, 1)["violation_count"], 0)
 
+    def test_deferred_replication(self):
+        report = self.run_verified_checkpoint(replication="deferred", epoch_interval_seconds=0.5)
+        self.assertGreater(report["deferred_epoch_count"], 0)
+        self.assertEqual(report["unreplicated_epoch_count"], 0)
+        self.assertGreater(report["replication_seconds"]["max"], 0)
+        self.assertGreaterEqual(report["write_amplification"], 0.95)
+
     def test_patterns(self):
         for pattern in ("tiles", "blocks", "interleaved", "scatter", "keys", "partial", "append"):
             with self.subTest(pattern):

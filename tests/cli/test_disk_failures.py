@@ -107,6 +107,32 @@ class DiskFailureTest(CliTestCase):
         parts = {loss["part"] for loss in objects if loss["object"] == "state"}
         self.assertEqual(parts, {"data", "definition", "attributes"})
 
+    def test_replicated_epoch_survives_two_losses_after_a_deferred_commit(self):
+        directories = self.create_container(3, 1)
+        settings = ["--replication", "deferred", "--retain-count", 1]
+        self.assertEqual(
+            self.run_json("container", "set", "ocean", *settings)["replication"], "deferred"
+        )
+        self.run_command("put", "ocean", "state", stdin=encode_bytes(b"1111"))
+        wait_until(lambda: self.run_json("container", "show", "ocean")["replicated_epoch"] is None)
+        self.assertIn(b"cluster_replicating_groups 0", self.run_command("metrics"))
+        self.run_command("cluster", "down")
+        self.start_command("coordinator", "--id", 0)
+        servers = [self.start_command("server", "--id", index) for index in range(2)]
+        self.run_command("put", "ocean", "state", stdin=encode_bytes(b"2222"))
+        self.assertEqual(self.run_json("epoch", "show", "ocean", 2)["unreplicated_group_count"], 1)
+        self.assertEqual(self.run_json("container", "show", "ocean")["retained_epochs"], [1, 2])
+
+        for server, directory in zip(servers, directories, strict=False):
+            server.kill()
+            server.wait(TIMEOUT_SECONDS)
+            shutil.rmtree(directory)
+        for index in range(3):
+            self.start_command("server", "--id", index)
+        self.wait_for_problem("data_lost")
+        snapshot = self.run_json("loss", "accept", "ocean")["snapshot"]
+        self.assertEqual(self.read_array(0, 4, "--snapshot", snapshot), b"1111")
+
     def test_rollback_replaces_lost_definitions(self):
         self.lose_whole_group()
         self.run_command("container", "rollback", "ocean", "--snapshot", "before-loss-1")

@@ -19,3 +19,7 @@ add_test(NAME fault_harness
 add_test(NAME fault_harness_five_coordinators
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
                  --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1 --coordinators 5 --episodes 1)
+add_test(NAME fault_harness_deferred_replication
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
+                 --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 2 --replication deferred
+                 --episodes 12)

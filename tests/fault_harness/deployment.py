@@ -215,6 +215,7 @@ class Deployment:
             "writer-processes": options.writer_processes,
             "max-value-bytes": options.max_value_bytes,
             "writer-timeout-ms": options.writer_timeout_ms,
+            "replication": options.replication,
             "fields": options.fields,
             "pause-ms": options.pause_ms,
         }

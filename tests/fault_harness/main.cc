@@ -15,13 +15,18 @@ struct Arguments {
   std::string history_directory;
   std::string container_name = "faults";
   uint32_t writer_timeout_ms = 3000;
+  std::string replication = "immediate";
   WorkloadOptions options;
 };
 
 Status create_container(const Client& client, const Arguments& arguments, History& history) {
   const std::chrono::milliseconds timeout(arguments.writer_timeout_ms);
   RETURN_IF_ERROR(client.create_container(
-      arguments.container_name, {.writer_timeout = timeout, .stall_timeout = 2 * timeout}));
+      arguments.container_name,
+      {.writer_timeout = timeout,
+       .stall_timeout = 2 * timeout,
+       .replication = arguments.replication == "deferred" ? Replication::kDeferred
+                                                          : Replication::kImmediate}));
   Json row_counts{{kArrayName, arguments.options.get_row_count()},
                   {kTilesName, arguments.options.get_row_count()},
                   {kBulkName, kBulkRowCount},
@@ -77,6 +82,8 @@ int run_main(int argument_count, char** argument_values) {
   parser.add_option("--pause-ms", options.pause_ms, "Between epochs or rounds of reads");
   parser.add_option("--seconds", options.seconds, "0: until SIGTERM");
   parser.add_option("--writer-timeout-ms", arguments.writer_timeout_ms, "For setup");
+  parser.add_option("--replication", arguments.replication, "For setup")
+      ->check(CLI::IsMember({"immediate", "deferred"}));
   CLI11_PARSE(parser, argument_count, argument_values);
   if (arguments.role == "writer" && (options.index >= options.writer_process_count ||
                                      options.writer_process_count > options.rank_count)) {

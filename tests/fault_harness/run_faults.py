@@ -58,6 +58,12 @@ def parse_options() -> argparse.Namespace:
         default="auto",
         help="the job's EPOCHSTORE_AGENT; with on, agents are also killed and paused",
     )
+    parser.add_argument(
+        "--replication",
+        choices=["immediate", "deferred"],
+        default="immediate",
+        help="of the container",
+    )
     options = parser.parse_args()
     options.bin_directory = options.bin_directory.resolve()
     settings = DEFAULT_SETTINGS | dict(setting.split("=", 1) for setting in options.set)

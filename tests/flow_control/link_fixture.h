@@ -99,6 +99,7 @@ class LinkFixture : public testing::Test {
 
   simulation::Simulation simulation_{1};
   ClusterDefinition cluster_;
+  ContainerOptions container_options_;
   Nodes coordinator_nodes_;
   Nodes server_nodes_;
   Nodes client_nodes_;  // The writers, and then the reader.
@@ -126,8 +127,9 @@ class LinkFixture : public testing::Test {
       ClientCore& core =
           cores_.emplace_back(*client_nodes_.back(), cluster_,
                               CoreOptions{.write_buffer_bytes = shape_.write_buffer_bytes});
-      containers_.push_back(*simulation_.run_task(index == 0 ? core.create_container("test")
-                                                             : core.open_container("test")));
+      containers_.push_back(
+          *simulation_.run_task(index == 0 ? core.create_container("test", container_options_)
+                                           : core.open_container("test")));
     }
     simulation_.run_for(std::chrono::seconds(2));
   }

@@ -69,7 +69,8 @@ Task<> Administrator::wait_until_ready(const ClusterNode& node) {
 Task<> Administrator::wait_until_replicated() {
   while (true) {
     const auto status = co_await get_cluster_status();
-    if (status.is_ok() && status->degraded_group_count() == 0) break;
+    if (status.is_ok() && status->degraded_group_count() + status->replicating_group_count() == 0)
+      break;
     co_await runtime_.sleep_for(kPollInterval);
   }
 }
@@ -91,10 +92,16 @@ Task<std::string> Administrator::find_health_problem() {
   }
   const auto status = co_await get_cluster_status();
   if (!status.is_ok()) co_return status.status().to_string();
-  if (status->degraded_group_count() == 0 && status->moving_group_count() == 0) co_return "";
-  co_return fmt::format("degraded_group_count={} unavailable_group_count={} moving_group_count={}",
-                        status->degraded_group_count(), status->unavailable_group_count(),
-                        status->moving_group_count());
+  if (status->degraded_group_count() + status->replicating_group_count() +
+          status->moving_group_count() ==
+      0) {
+    co_return "";
+  }
+  co_return fmt::format(
+      "degraded_group_count={} replicating_group_count={} unavailable_group_count={} "
+      "moving_group_count={}",
+      status->degraded_group_count(), status->replicating_group_count(),
+      status->unavailable_group_count(), status->moving_group_count());
 }
 
 }  // namespace epochstore::simulation

@@ -81,6 +81,10 @@ Task<> FaultInjector::change_retention() {
   const uint32_t retain_count = environment_.scenario.workload.container.retain_count.value();
   for (const uint32_t count : {retain_count + 4, retain_count}) {
     update.mutable_settings()->set_retain_count(count);
+    // Epochs of both modes then overlap.
+    if (environment_.scenario.workload.container.replication) {
+      update.mutable_settings()->set_is_replication_deferred(count == retain_count);
+    }
     update.set_token(random_.generate());
     const Response response = co_await administrator_.call_leader(request);
     const bool is_refused_increase = count > retain_count && environment_.has_filled_disks &&

@@ -75,7 +75,8 @@ Task<Status> leak_pins(TestEnvironment& environment, const ContainerClient& cont
 
 Task<Status> run_full_disk_workload(TestEnvironment& environment) {
   const auto container = co_await environment.writers.front()->get_core().create_container(
-      "full", {.retain_count = 1});
+      "full",
+      {.retain_count = 1, .replication = environment.scenario.workload.container.replication});
   CO_RETURN_IF_ERROR(container);
   co_await set_free_bytes(environment, kFreeBytes);
   CO_RETURN_IF_ERROR(co_await leak_pins(environment, *container));

@@ -163,6 +163,12 @@ MUTATIONS: dict[str, list[Edit]] = {
             "",
         )
     ],
+    "retention_of_replicated_epoch": [
+        Edit("src/coordinator/state/container.cc", "retain_replicated_epoch(epoch, command);", "")
+    ],
+    "base_replication_at_commit": [
+        Edit("src/coordinator/commit/certifier.cc", "tally_->is_base_replicated()", "true")
+    ],
     "dependency_check": [
         Edit("src/coordinator/state/container.cc", "} epoch.add_dependency(dependency);", "}")
     ],

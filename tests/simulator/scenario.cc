@@ -149,6 +149,7 @@ Scenario generate_scenario(Random& random, Profile profile) {
                     .workload = generate_workload(random),
                     .faults = generate_faults(random)};
   if (profile == Profile::kMembership) apply_membership_profile(random, scenario);
+  if (random.generate_bool(0.4)) scenario.workload.container.replication = Replication::kDeferred;
   return scenario;
 }
 
@@ -156,14 +157,15 @@ std::string describe_scenario(const Scenario& scenario) {
   const Settings& settings = scenario.cluster.settings;
   std::string text = fmt::format(
       "coordinator_count={} server_count={} group_count={} container_count={} retain_count={} "
-      "has_age_rules={} "
+      "has_age_rules={} is_replication_deferred={} "
       "suspect_timeout={}ms lag_timeout={}ms rebuild_delay={}ms log_snapshot_entry_count={} "
       "server_memory_bytes={} segment_bytes={} write_buffer_bytes={} stall_probability={} "
       "reset_probability={} duplication_probability={} corruption_probability={} faults:",
       scenario.cluster.coordinator_addresses.size(), scenario.cluster.initial_servers.size(),
       scenario.cluster.group_count, scenario.workload.container_count,
       scenario.workload.container.retain_count.value_or(0),
-      scenario.workload.container.retain_by_age.has_value(), settings.suspect_timeout.count(),
+      scenario.workload.container.retain_by_age.has_value(),
+      scenario.workload.container.replication.has_value(), settings.suspect_timeout.count(),
       settings.lag_timeout.count(), settings.rebuild_delay.count(),
       settings.log_snapshot_entry_count, settings.server_memory_bytes, settings.segment_bytes,
       scenario.workload.write_buffer_bytes, scenario.network.stall_probability,

@@ -4,6 +4,7 @@
 
 #include "benchmarks/checkpoint/clock.h"
 #include "benchmarks/checkpoint/epochstore/fault_injector.h"
+#include "benchmarks/checkpoint/epochstore/replication_monitor.h"
 #include "benchmarks/checkpoint/epochstore/session.h"
 #include "benchmarks/checkpoint/epochstore/usage_monitor.h"
 #include "cluster/local_cluster.h"
@@ -28,6 +29,11 @@ class StoreDeployment final : public Deployment {
     RETURN_IF_ERROR(admin);
     admin_ = *std::move(admin);
     RETURN_IF_ERROR(admin_->get_cluster_status(timeout_));
+    if (options_.replication == "deferred") {
+      auto replication_admin = AdminClient::create(*config);
+      RETURN_IF_ERROR(replication_admin);
+      replication_admin_ = *std::move(replication_admin);
+    }
     auto monitor_admin = AdminClient::create(*config);
     RETURN_IF_ERROR(monitor_admin);
     monitor_ =
@@ -42,9 +48,11 @@ class StoreDeployment final : public Deployment {
     creation.set_token(admin_->generate_token());
     creation.mutable_settings()->set_retain_count(kRetainCount);
     creation.mutable_settings()->set_writer_timeout_ms(options_.writer_timeout_ms);
+    creation.mutable_settings()->set_is_replication_deferred(replication_admin_ != nullptr);
     const auto response = admin_->call_leader(std::move(request), timeout_);
     RETURN_IF_ERROR(response);
     container_id_ = response->container_info().id();
+    if (replication_admin_) replication_.emplace(*replication_admin_, container_id_);
     return {};
   }
 
@@ -62,6 +70,7 @@ class StoreDeployment final : public Deployment {
   }
 
   Result<Commit> complete_epoch(EpochNumber epoch) override {
+    if (replication_) replication_->add_commit(epoch);
     Commit commit;
     commit.set_epoch(epoch);
     return commit;
@@ -81,6 +90,7 @@ class StoreDeployment final : public Deployment {
 
   Status finish_checkpoints(Json& report, double start_time) override {
     if (injector_) RETURN_IF_ERROR(injector_->finish(report, start_time));
+    if (replication_) replication_->finish(report, options_.timeout_seconds);
     return add_compression_ratio(report);
   }
 
@@ -147,6 +157,8 @@ class StoreDeployment final : public Deployment {
   std::unique_ptr<AdminClient> admin_;
   std::unique_ptr<UsageMonitor> monitor_;
   std::unique_ptr<FaultInjector> injector_;
+  std::unique_ptr<AdminClient> replication_admin_;  // Null unless replication is deferred.
+  std::optional<ReplicationMonitor> replication_;
   uint64_t container_id_ = 0;
 };
 

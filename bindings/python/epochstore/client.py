@@ -6,7 +6,7 @@ import os
 import uuid
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
@@ -227,8 +227,13 @@ class Client:
         writer_timeout: float | None = None,
         stall_timeout: float | None = None,
         epoch_timeout: float | None = None,
+        replication: Literal["immediate", "deferred"] = "immediate",
     ) -> Container:
         """Raises AlreadyExistsError if `name` is in use."""
+        if replication not in ("immediate", "deferred"):
+            raise InvalidArgumentError(
+                f"replication is {replication!r}; it must be 'immediate' or 'deferred'"
+            )
         handle = self._handle.create_container(
             name,
             check_optional_unsigned("retain_count", retain_count, 32),
@@ -236,6 +241,7 @@ class Client:
             stall_timeout,
             epoch_timeout,
             list(retain_by_age),
+            replication == "deferred",
         )
         return Container(self, name, handle)
 

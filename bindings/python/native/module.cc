@@ -558,16 +558,19 @@ void bind_client(nb::module_& module) {
           "create_container",
           [](const Client& self, std::string_view name, std::optional<uint32_t> retain_count,
              Seconds writer_timeout, Seconds stall_timeout, Seconds epoch_timeout,
-             const AgeRuleSeconds& retain_by_age) {
+             const AgeRuleSeconds& retain_by_age, bool is_replication_deferred) {
             const ContainerOptions options{
-                retain_count, to_milliseconds("writer_timeout", writer_timeout),
+                retain_count,
+                to_milliseconds("writer_timeout", writer_timeout),
                 to_milliseconds("stall_timeout", stall_timeout),
-                to_milliseconds("epoch_timeout", epoch_timeout), to_age_rules(retain_by_age)};
+                to_milliseconds("epoch_timeout", epoch_timeout),
+                to_age_rules(retain_by_age),
+                is_replication_deferred ? Replication::kDeferred : Replication::kImmediate};
             return call_blocking([&] { return self.create_container(name, options); });
           },
           nb::arg("name"), nb::arg("retain_count").none(), nb::arg("writer_timeout").none(),
           nb::arg("stall_timeout").none(), nb::arg("epoch_timeout").none(),
-          nb::arg("retain_by_age"))
+          nb::arg("retain_by_age"), nb::arg("is_replication_deferred"))
       .def("open_container",
            [](const Client& self, std::string_view name) {
              return call_blocking([&] { return self.open_container(name); });

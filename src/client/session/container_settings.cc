@@ -16,6 +16,9 @@ Result<wire::ContainerSettings> encode_settings(const ContainerOptions& options)
   settings.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
   settings.set_stall_timeout_ms(encode_timeout(options.stall_timeout));
   settings.set_epoch_timeout_ms(encode_timeout(options.epoch_timeout));
+  if (options.replication) {
+    settings.set_is_replication_deferred(options.replication == Replication::kDeferred);
+  }
   if (!options.retain_by_age) return settings;
   wire::AgeRules& rules = *settings.mutable_retain_by_age();
   for (const auto& [interval, duration] : *options.retain_by_age) {

@@ -98,15 +98,44 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
     }
     pending->targets.back().is_departing = member.departure_version() != 0;
   }
+  if (previous_targets.empty()) defer_target(*pending);
   if (previous_targets.empty() && settings_.should_relay_writes) {
-    choose_relay(*pending, relay_choice_count_++,
-                 [this](const BatchTarget& target) { return is_impaired(target); });
+    choose_relay(*pending, relay_choice_count_++, [this](const BatchTarget& target) {
+      return target.delivery == Delivery::kDeferred || is_impaired(target);
+    });
   }
   for (const BatchTarget& target : pending->targets) {
     if (target.delivery == Delivery::kQueued && find_previous(target) == previous_targets.end()) {
       queues_[target.server.value].batches.push_back(pending);
     }
   }
+}
+
+void BatchSender::defer_target(PendingBatch& pending) {
+  BatchEpoch& epoch = *pending.batch.epoch;
+  if (!epoch.deferral) return;
+  if (!epoch.deferral_table) {
+    if (!deferral_table_ ||
+        !deferral_table_->is_valid_for(epoch.min_map_version, *epoch.deferral)) {
+      // A table of another map could name another member than the other writers skip.
+      if (monitor_.get_map().version() != epoch.min_map_version) return;
+      deferral_table_ = std::make_shared<DeferralTable>(monitor_.get_map(), *epoch.deferral);
+    }
+    epoch.deferral_table = deferral_table_;
+  }
+  const std::optional<ServerId> server =
+      epoch.deferral_table->find_deferred_member(pending.batch.group, epoch.deferral->rotation());
+  BatchTarget* const target = server ? pending.find_target(*server, Delivery::kQueued) : nullptr;
+  if (target == nullptr) return;
+  target->delivery = Delivery::kDeferred;
+  if (!can_reach_quorum_without_deferred(pending)) target->delivery = Delivery::kQueued;
+}
+
+bool BatchSender::can_reach_quorum_without_deferred(const PendingBatch& pending) {
+  return std::ranges::count_if(pending.targets, [this](const BatchTarget& target) {
+           return !target.is_departing && target.delivery != Delivery::kDeferred &&
+                  (target.delivery == Delivery::kAcknowledged || !is_impaired(target));
+         }) >= static_cast<ptrdiff_t>(kMinCopyCount);
 }
 
 // A member that only this client cannot reach is never replaced. If the quorum needs it, the batch
@@ -384,6 +413,12 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
     complete_batch(pending, {ErrorCode::kEpochAborted, {}});
     return;
   }
+  BatchTarget* const deferred = pending.find_deferred_target();
+  if (deferred != nullptr && !can_reach_quorum_without_deferred(pending)) {
+    runtime_.get_metrics().increment("client_deferral_fallbacks_total");
+    deferred->delivery = Delivery::kQueued;
+    queues_[deferred->server.value].retries.push_back(*pending.position);
+  }
   const auto count_targets = [&](Delivery delivery) {
     return static_cast<size_t>(
         std::ranges::count(pending.targets, delivery, &BatchTarget::delivery));
@@ -396,12 +431,14 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
         return target.delivery == Delivery::kAcknowledged && !target.is_departing;
       })) >= quorum_count;
   if (!has_quorum) pending.quorum_time.reset();  // A map change can end a quorum.
-  if (has_quorum && acknowledged_count == pending.targets.size()) {
+  if (has_quorum &&
+      acknowledged_count + count_targets(Delivery::kDeferred) == pending.targets.size()) {
     complete_batch(pending, {});
   } else if (has_quorum) {
     if (!pending.quorum_time) pending.quorum_time = runtime_.get_time();
     if (std::ranges::all_of(pending.targets, [&](const BatchTarget& target) {
-          return target.delivery == Delivery::kAcknowledged || can_skip(pending, target);
+          return target.delivery == Delivery::kAcknowledged ||
+                 target.delivery == Delivery::kDeferred || can_skip(pending, target);
         })) {
       runtime_.get_metrics().increment("client_skipped_replicas_total");
       complete_batch(pending, {});
@@ -480,7 +517,10 @@ void BatchSender::handle_tick() {
 }
 
 void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
-  if (pending.quorum_time && now - *pending.quorum_time >= settings_.lag_timeout) {
+  // With a deferred member, a lagging one keeps the batch from its quorum.
+  const std::optional<Time> wait_start_time =
+      pending.find_deferred_target() != nullptr ? pending.submit_time : pending.quorum_time;
+  if (wait_start_time && now - *wait_start_time >= settings_.lag_timeout) {
     for (const BatchTarget& target : pending.targets) {
       // A wait for credit is no lag: other writers may be ahead in the server's queue.
       ServerQueue& queue = queues_[target.server.value];

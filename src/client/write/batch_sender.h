@@ -41,6 +41,8 @@ class BatchSender {
   };
 
   void assign_targets(const PendingPointer& pending);
+  void defer_target(PendingBatch& pending);
+  bool can_reach_quorum_without_deferred(const PendingBatch& pending);
   void send_all_queued();
   void send_queued(ServerId server);
   // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
@@ -89,6 +91,7 @@ class BatchSender {
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerPool links_;
   uint64_t relay_choice_count_ = 0;
+  std::shared_ptr<const DeferralTable> deferral_table_;  // The last one, which epochs share.
   uint64_t tick_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;

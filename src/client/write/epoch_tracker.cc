@@ -233,6 +233,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       active_run_timeouts_.erase(join->container->id);
     }
     session->min_map_version = body.map_version();
+    if (body.has_deferral()) session->deferral = body.deferral();
     monitor_.observe_map_version(body.map_version());
     session->unfinished_rank_count += join->ranks.size();
     for (const auto& rank : join->ranks) {

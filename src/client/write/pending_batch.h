@@ -12,8 +12,9 @@
 
 namespace epochstore::client {
 
-// kRelayed: the batch's relay is to pass it on.
-enum class Delivery : uint8_t { kQueued, kRelayed, kSent, kAcknowledged, kRefused };
+// kRelayed: the batch's relay is to pass it on. kDeferred: the member fetches it after the commit,
+// unless the quorum needs that member.
+enum class Delivery : uint8_t { kDeferred, kQueued, kRelayed, kSent, kAcknowledged, kRefused };
 
 struct BatchTarget {
   ServerId server;
@@ -38,6 +39,11 @@ struct PendingBatch {
   std::unique_ptr<Status> last_error;
   bool is_done = false;
   PendingList::iterator position;
+
+  BatchTarget* find_deferred_target() {
+    const auto target = std::ranges::find(targets, Delivery::kDeferred, &BatchTarget::delivery);
+    return target != targets.end() ? &*target : nullptr;
+  }
 
   // Returns null if the batch is done, or if `server` is no longer a member.
   BatchTarget* find_target(ServerId server, Delivery delivery) {

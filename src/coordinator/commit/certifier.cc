@@ -33,6 +33,7 @@ Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, Epoch
       base_epoch_(get_container().get_committed_epoch()),
       expected_(context.state.find_open_epoch(id)->get_digest()),
       open_map_version_(context.state.find_open_epoch(id)->get_open_map_version()),
+      is_deferred_(context.state.find_open_epoch(id)->get_deferral().has_value()),
       start_time_(context.get_time()),
       third_copy_timeout_(compute_third_copy_timeout(context, id)),
       // Differs from the attempts of any earlier certifier, of this leader or another.
@@ -74,6 +75,7 @@ std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
   std::set<uint32_t> ordered_servers;
   const auto plan_group = [&](uint32_t id) {
     const SealTally::Group& group = tally_->get_group(id);
+    if (!should_repair(group)) return;
     for (const SealTally::Replica& replica : group.replicas) {
       if (replica.has_report && replica.digest != group.candidate && plan_repair(id, replica)) {
         ordered_servers.insert(replica.server);
@@ -90,6 +92,20 @@ std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
     }
   }
   return ordered_servers;
+}
+
+// A deferred epoch gets only the repairs that its commit needs, since the others would share their
+// links.
+bool Certifier::should_repair(const SealTally::Group& group) const {
+  if (!is_deferred_) return true;
+  if (context_.get_time() - start_time_ >= third_copy_timeout_) {
+    // A missing batch can be on the deferred member of any group.
+    return group.count_copies() < kMinCopyCount || tally_->get_sum() != expected_;
+  }
+  return std::ranges::count_if(group.replicas, [&](const SealTally::Replica& replica) {
+           return replica.has_report ? replica.digest == group.candidate
+                                     : !monitor_.is_suspected(replica.server);
+         }) < kMinCopyCount;
 }
 
 bool Certifier::is_usable_source(const SealTally::Replica& replica) const {
@@ -162,7 +178,7 @@ std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
   }
   if (tally_->get_sum() != expected_ || tally_->get_under_replicated_group_count() != 0)
     return std::nullopt;
-  if (is_third_copy_awaited() || !may_commit) return std::nullopt;
+  if ((!is_deferred_ && is_third_copy_awaited()) || !may_commit) return std::nullopt;
   return make_commit();
 }
 
@@ -261,6 +277,7 @@ stored::Command Certifier::make_commit() const {
   commit.set_base_epoch(base_epoch_);
   commit.mutable_incarnations()->Add(incarnations_.begin(), incarnations_.end());
   tally_->add_certificates(commit);
+  commit.set_is_base_replicated(tally_->is_base_replicated());
   return command;
 }
 

@@ -42,6 +42,7 @@ class Certifier {
   };
 
   const Container& get_container() const;
+  bool should_repair(const SealTally::Group& group) const;
   bool plan_repair(uint32_t group, const SealTally::Replica& target);
   // Returns whether `order` lacked a usable source.
   bool add_sources(const SealTally::Group& group, const SealTally::Replica& target,
@@ -60,6 +61,7 @@ class Certifier {
   const EpochNumber base_epoch_;
   const Digest expected_;
   const uint64_t open_map_version_;
+  const bool is_deferred_;
   const Duration start_time_;
   const Duration third_copy_timeout_;
   std::optional<SealTally> tally_;

@@ -86,6 +86,7 @@ void CommitDriver::handle_session_end(uint32_t server) {
 
 void CommitDriver::handle_tick(bool may_commit) {
   may_commit_ = may_commit;
+  replication_.handle_tick();
   for (const auto& [container, certification] : certifications_)
     evaluate_container(container, true);
 }

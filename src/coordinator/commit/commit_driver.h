@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "coordinator/commit/certifier.h"
+#include "coordinator/commit/replication_tracker.h"
 #include "coordinator/leader/server_sessions.h"
 
 namespace epochstore::coordinator {
@@ -30,6 +31,7 @@ class CommitDriver {
                        wire::ContainerDirective& directive) const;
   // Empty unless the epoch is being certified.
   std::string describe_wait(EpochId id) const;
+  const ReplicationTracker& get_replication() const { return replication_; }
 
  private:
   struct EpochProgress {
@@ -55,6 +57,7 @@ class CommitDriver {
   LeaderContext& context_;
   ServerMonitor& monitor_;
   ServerSessions& sessions_;
+  ReplicationTracker replication_{context_, monitor_};
   std::map<EpochId, EpochProgress> epochs_;
   std::map<uint64_t, Certification> certifications_;  // By container.
   std::set<uint64_t> pending_containers_;

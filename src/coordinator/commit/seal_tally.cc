@@ -112,6 +112,12 @@ std::optional<Digest> SealTally::sum_agreed_digests(
   return sum;
 }
 
+bool SealTally::is_base_replicated() const {
+  return std::ranges::all_of(groups_, [](const Group& group) {
+    return std::ranges::count_if(group.replicas, &Replica::is_complete) >= kReplicaCount;
+  });
+}
+
 void SealTally::add_certificates(stored::CommitEpoch& command) const {
   for (uint32_t id = 0; id < groups_.size(); ++id) {
     const Group& group = groups_[id];

@@ -66,6 +66,8 @@ class SealTally {
   // Groups in which too few members have space for the candidate.
   const std::set<uint32_t>& get_full_groups() const { return full_groups_; }
 
+  // Whether kReplicaCount members of every group are complete through the base epoch.
+  bool is_base_replicated() const;
   void add_certificates(stored::CommitEpoch& command) const;
 
  private:

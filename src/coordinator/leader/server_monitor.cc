@@ -253,6 +253,15 @@ bool ServerMonitor::is_caught_up(uint32_t group, const wire::Member& member) con
 }
 
 std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() const {
+  return find_lagging_members(
+      [this](const auto& container, const auto& history, const auto& member) {
+        return is_caught_up(container, history.group(), member);
+      });
+}
+
+std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members(
+    absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
+        is_current) const {
   const Membership& membership = context_.get_membership();
   std::vector<MemberMask> masks(membership.get_group_count());
   const auto mark_members = [&](uint32_t group, auto is_lagging) {
@@ -267,7 +276,7 @@ std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() con
   for (const auto& [id, container] : context_.state.get_containers()) {
     for (const auto& [group, history] : container.get_histories()) {
       mark_members(group,
-                   [&](const auto& member) { return !is_caught_up(container, group, member); });
+                   [&](const auto& member) { return !is_current(container, history, member); });
     }
   }
   return masks;

@@ -87,6 +87,10 @@ class ServerMonitor {
   // The same for all groups, in time proportional to the groups that containers have written. Bit i
   // of a group's mask is set if its member i is not caught up.
   std::vector<MemberMask> find_lagging_members() const;
+  // The same with another test than is_caught_up().
+  std::vector<MemberMask> find_lagging_members(
+      absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
+          is_current) const;
   // The server's last reports of the replicas that are damaged or miss data.
   std::span<const wire::ContainerReport::Group> list_impaired_replicas(uint32_t server,
                                                                        uint64_t container) const;

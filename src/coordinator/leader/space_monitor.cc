@@ -101,6 +101,12 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
   const auto unfilled_count = static_cast<double>(
       count_max_retained_epochs(container.get_settings()) - policy_epochs.size());
   const bool has_next_checkpoint = is_active(container);
+  // While a server is down, the newest epoch with three copies falls behind the newest epochs.
+  const EpochNumber replicated_epoch = retention.get_replicated_epoch().value_or(0);
+  const bool has_extra_epoch =
+      replicated_epoch != 0 && std::ranges::count(policy_epochs, replicated_epoch) == 0;
+  const double reserved_count =
+      container.get_settings().is_replication_deferred() && !has_extra_epoch ? 1 : 0;
   for (uint32_t server = 0; server < spaces_.size(); ++server) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
     if (!space) continue;
@@ -115,7 +121,8 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
     forecast.unheld_bytes +=
         next_bytes + kSpaceAmplification * estimate_stored_bytes(*space, policy_epochs);
     forecast.required_bytes +=
-        next_bytes + retained_bytes + kSpaceAmplification * held_count * checkpoint_bytes;
+        next_bytes + retained_bytes +
+        kSpaceAmplification * (held_count + reserved_count) * checkpoint_bytes;
     forecast.unfilled_bytes += kSpaceAmplification * unfilled_count * checkpoint_bytes;
   }
 }

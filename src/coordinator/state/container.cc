@@ -99,6 +99,7 @@ Container::Container(const stored::Container& saved)
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());
+  next_deferral_rotation_ = saved.next_deferral_rotation();
 }
 
 stored::Container Container::save_state() const {
@@ -111,6 +112,7 @@ stored::Container Container::save_state() const {
   *saved.mutable_ownership() = ownership_.get_state();
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   *saved.mutable_total() = encode_digest(total_digest_);
+  saved.set_next_deferral_rotation(next_deferral_rotation_);
   return saved;
 }
 
@@ -122,6 +124,7 @@ Status Container::update_settings(const wire::ContainerSettings& settings, Apply
   RETURN_IF_ERROR(admit_settings(updated, context));
   *info_.mutable_settings() = std::move(updated);
   retention_.apply_settings(get_settings());
+  if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
   context.changes.containers.insert(get_id());
   return {};
 }
@@ -167,7 +170,9 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   info_.set_next_epoch(std::max(info_.next_epoch(), request.epoch() + 1));
   const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
                                                                : get_settings().writer_timeout_ms();
+  if (is_new_epoch) defer_replication(epoch, context);
   wire::JoinEpochResponse response;
+  if (epoch.get_deferral()) *response.mutable_deferral() = *epoch.get_deferral();
   response.set_highest_committed_epoch(get_committed_epoch());
   response.set_map_version(epoch.get_open_map_version());
   response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
@@ -362,6 +367,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     append_commit(command.epoch(), certificate.digest(), history);
     total_digest_ += decode_digest(certificate.digest());
   }
+  retain_replicated_epoch(epoch, command);
   info_.set_highest_committed_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);
   retention_.add_committed_epoch(command.epoch(), make_commit_time(command.epoch(), context),
@@ -409,6 +415,7 @@ wire::ContainerInfo Container::describe_container() const {
   wire::ContainerInfo info = info_;
   for (const EpochNumber epoch : retention_.list_retained_epochs()) info.add_retained_epochs(epoch);
   for (const auto& [number, epoch] : open_epochs_) info.add_open_epochs(number);
+  if (const auto epoch = retention_.get_replicated_epoch()) info.set_replicated_epoch(*epoch);
   ownership_.describe_ownership(info);
   return info;
 }

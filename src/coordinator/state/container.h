@@ -38,6 +38,7 @@ struct ApplyContext {
   uint64_t uptime_ms = 0;  // See stored::LogEntry.
   Principal principal;
   const stored::SpaceLimit* space_limit = nullptr;
+  const wire::Deferral* deferral = nullptr;
   const Membership& membership;
   Changes& changes;
 };
@@ -73,6 +74,7 @@ class Container {
   Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
+  Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
 
   Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
                                     bool may_refuse_for_space = false);
@@ -122,6 +124,9 @@ class Container {
   std::vector<EpochNumber> list_restart_candidates() const;
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
+  void defer_replication(OpenEpoch& epoch, const ApplyContext& context);
+  // Precedes the commit of `epoch`.
+  void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   Status make_aborted_error(EpochNumber epoch) const;
   Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
   // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
@@ -141,6 +146,7 @@ class Container {
   Ownership ownership_;
   std::map<uint32_t, wire::GroupHistory> histories_;
   Digest total_digest_;
+  uint32_t next_deferral_rotation_ = 0;
 };
 
 }  // namespace epochstore::coordinator

@@ -30,6 +30,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       open_map_version_(saved.open_map_version()),
       digest_(decode_digest(saved.digest())),
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()) {
+  if (saved.has_deferral()) deferral_ = saved.deferral();
   if (saved.has_writes()) writes_.emplace(saved.writes());
   for (const auto& process : saved.processes()) {
     processes_[process.identity().client_id()].record = process;
@@ -49,6 +50,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.set_open_map_version(open_map_version_);
   *saved.mutable_digest() = encode_digest(digest_);
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());
+  if (deferral_) *saved.mutable_deferral() = *deferral_;
   if (writes_) *saved.mutable_writes() = writes_->save_state();
   for (const auto& [client_id, process] : processes_) *saved.add_processes() = process.record;
   for (const auto& [number, rank] : ranks_) {
@@ -140,6 +142,7 @@ wire::EpochInfo OpenEpoch::describe_epoch() const {
   info.set_joined_count(static_cast<uint32_t>(ranks_.size()));
   info.set_finished_count(finished_count_);
   info.set_open_unix_ms(open_unix_ms_);
+  info.set_is_replication_deferred(deferral_.has_value());
   return info;
 }
 

@@ -35,6 +35,8 @@ class OpenEpoch {
   void finish_ranks(const wire::FinishEpochRequest& request);
   void add_dependency(EpochNumber epoch) { dependencies_.insert(epoch); }
 
+  void set_deferral(wire::Deferral deferral) { deferral_ = std::move(deferral); }
+
   // The result lists no ranks.
   wire::EpochInfo describe_epoch() const;
   // Appends one rank that has joined to `info`.
@@ -51,6 +53,7 @@ class OpenEpoch {
   uint32_t get_writer_count() const { return writer_count_; }
   uint32_t get_finished_count() const { return finished_count_; }
   uint64_t get_open_map_version() const { return open_map_version_; }
+  const std::optional<wire::Deferral>& get_deferral() const { return deferral_; }
   const Digest& get_digest() const { return digest_; }
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
   const std::string& get_run_id() const { return run_id_; }
@@ -74,6 +77,7 @@ class OpenEpoch {
   uint32_t writer_count_;
   uint64_t open_unix_ms_;
   uint64_t open_map_version_;
+  std::optional<wire::Deferral> deferral_;
   uint32_t finished_count_ = 0;
   Digest digest_;
   std::set<EpochNumber> dependencies_;

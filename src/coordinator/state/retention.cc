@@ -22,6 +22,7 @@ Retention::Retention(const stored::Retention& saved)
   for (const auto& pin : saved.pins()) add_pin(pin);
   for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
   for (const uint64_t pin : saved.released_pins()) released_pins_.insert_entry(pin, true);
+  if (saved.has_replicated_epoch()) set_replicated_epoch(saved.replicated_epoch());
   if (saved.has_held_epoch_limit()) held_epoch_limit_ = saved.held_epoch_limit();
 }
 
@@ -33,6 +34,7 @@ stored::Retention Retention::save_state() const {
   for (const auto& [id, pin] : pins_) *saved.add_pins() = pin;
   for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
   for (const uint64_t pin : released_pins_.get_keys()) saved.add_released_pins(pin);
+  if (replicated_epoch_) saved.set_replicated_epoch(*replicated_epoch_);
   if (held_epoch_limit_) *saved.mutable_held_epoch_limit() = *held_epoch_limit_;
   return saved;
 }
@@ -71,6 +73,12 @@ void Retention::trim_newest_epochs(uint32_t retain_count) {
     drop_reference(newest_epochs_.front());
     newest_epochs_.pop_front();
   }
+}
+
+void Retention::set_replicated_epoch(std::optional<EpochNumber> epoch) {
+  if (epoch.value_or(0) != 0) ++reference_counts_[*epoch];
+  const EpochNumber previous_epoch = std::exchange(replicated_epoch_, epoch).value_or(0);
+  if (previous_epoch != 0) drop_reference(previous_epoch);
 }
 
 void Retention::add_pin(stored::Pin pin) {

@@ -31,6 +31,10 @@ class Retention {
                            const wire::ContainerSettings& settings);
   void apply_settings(const wire::ContainerSettings& settings);
 
+  // See wire::ContainerInfo::replicated_epoch. It must be retained or 0, and stays retained.
+  void set_replicated_epoch(std::optional<EpochNumber> epoch);
+  std::optional<EpochNumber> get_replicated_epoch() const { return replicated_epoch_; }
+
   // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
   void add_named_snapshot(wire::PinInfo snapshot);
@@ -45,6 +49,11 @@ class Retention {
   bool is_released(uint64_t pin) const { return released_pins_.find_value(pin) != nullptr; }
   size_t get_retained_count() const { return reference_counts_.size(); }
   std::vector<EpochNumber> list_retained_epochs() const;
+  // Returns 0 if no epoch up to `max_epoch` is retained.
+  EpochNumber find_newest_retained_epoch(EpochNumber max_epoch) const {
+    const auto next = reference_counts_.upper_bound(max_epoch);
+    return next == reference_counts_.begin() ? 0 : std::prev(next)->first;
+  }
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
@@ -80,6 +89,7 @@ class Retention {
   std::deque<EpochNumber> newest_epochs_;
   std::set<EpochNumber> aged_epochs_;
   std::map<EpochNumber, stored::CommitTime> commit_times_;
+  std::optional<EpochNumber> replicated_epoch_;
   std::map<uint64_t, stored::Pin> pins_;
   std::map<std::string, wire::PinInfo> snapshots_;
   BoundedMap<bool, kReleasedPinCount> released_pins_;

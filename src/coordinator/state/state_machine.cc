@@ -185,6 +185,11 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return apply_to_container(command.drop_digests(), [](Container& target, const auto& body) {
         return target.drop_digests(body);
       });
+    case stored::Command::kRecordReplication:
+      return apply_to_container(command.record_replication(),
+                                [&](Container& target, const auto& body) {
+                                  return target.record_replication(body, context);
+                                });
     case stored::Command::kExpirePin:
       return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
         return target.expire_pin(body, context);
@@ -238,6 +243,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
     context.principal = {can_write ? Access::kReadWrite : Access::kReadOnly,
                          ContainerId(request.container()), request.credential()};
   }
+  if (request.has_deferral()) context.deferral = &request.deferral();
   if (request.has_space_limit()) context.space_limit = &request.space_limit();
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
   const RequestTraits traits = *get_request_traits(request.message());

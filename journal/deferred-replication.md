@@ -1,0 +1,28 @@
+# Deferred replication
+
+## Problem
+
+With full links and compressed data, only fewer bytes before the commit can shorten a checkpoint. The links are idle for
+14 of every 15 minutes, and the first promise needs only two copies.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| How do writers learn the deferred members? | one entry per group in each join response | Not built: 1 kB for each of 20,000 joins, and again from each process to its agent. |
+| | member `(group + epoch) % 3` | Not built: by calculation, the busiest of 400 servers with 30 groups each would get 27 groups instead of 20. |
+| | a balanced table that each sender derives from the map; the log holds a rotation and the avoided servers | Chosen. A greedy order with two more passes keeps each server's three counts within 3 of each other on random maps. |
+| How is the backlog bounded? | make an epoch immediate while its predecessor lacks copies | Rejected: with a server down, that is every epoch until the rebuild ends. |
+| | defer another member each time | Chosen. The existing rule that a certifier has all earlier epochs then bounds it to one epoch. |
+| What about a member that is up but late? | defer it in all its groups | Rejected by calculation: it then has to fetch 1.5 times what the others receive, and never catches up under continuous writes. |
+| | make the epoch immediate | Chosen. |
+| When does the retained replicated epoch advance? | only when the leader logs a completion | Rejected: with `retain_count` 1 the next commit can release the epoch first, and then it would never advance. |
+| | also in the commit command, from the seal reports | Chosen. |
+| Which repairs does a seal order? | all, after `third_copy_timeout` | Rejected: after a server failure, the few that the commit needs would share their streams with the whole third copy. |
+| | those of groups with fewer than two copies | Chosen; all of them only if the sums differ. |
+
+## What went wrong
+
+- **Overriding the table for an avoided server unbalanced it.** With one of 12 servers down, a simulated checkpoint took
+  24% longer, where 9% is the minimum. Groups with an avoided server now stay out of the balancing.
+- **A group could count as on time with one copy,** if a second member had lost only the newest epoch. It is now degraded.

@@ -1,0 +1,153 @@
+#include "coordinator/commit/replication_tracker.h"
+
+#include <algorithm>
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// Every join response lists them. With more, deferring saves little.
+constexpr int kMaxAvoidedServerCount = 32;
+// The third copy takes half of the epoch's duration on idle links, and 1.5 times it beside the next
+// epoch's writes.
+constexpr uint64_t kLateDurationFactor = 2;
+
+}  // namespace
+
+bool ReplicationTracker::is_member_on_time(const Container& container,
+                                           const wire::GroupHistory& history,
+                                           const wire::Member& member) const {
+  if (!monitor_.is_up(member.server())) return false;
+  if (monitor_.is_caught_up(container, history.group(), member)) return true;
+  const auto& commits = history.digests();
+  if (commits.empty()) return false;
+  const EpochNumber previous_epoch =
+      commits.size() == 1 ? history.digest_floor() : commits[commits.size() - 2].epoch();
+  if (monitor_.get_durable_through(container.get_id(), history.group(), member) < previous_epoch) {
+    return false;
+  }
+  const wire::EpochInfo info = container.describe_epoch(commits.rbegin()->epoch());
+  const uint64_t duration_ms =
+      info.decision_unix_ms() - std::min(info.open_unix_ms(), info.decision_unix_ms());
+  return info.is_replication_deferred() &&
+         context_.runtime.get_unix_milliseconds() <
+             info.decision_unix_ms() + kLateDurationFactor * duration_ms +
+                 static_cast<uint64_t>(context_.settings.lag_timeout.count());
+}
+
+EpochNumber ReplicationTracker::find_replicated_epoch(const Container& container,
+                                                      const wire::GroupHistory& history) const {
+  absl::InlinedVector<EpochNumber, kMaxMemberCount> epochs;
+  for (const wire::Member& member :
+       context_.get_membership().get_group(history.group()).members()) {
+    epochs.push_back(monitor_.get_durable_through(container.get_id(), history.group(), member));
+  }
+  std::ranges::sort(epochs, std::greater());
+  const EpochNumber third_epoch = epochs.size() < kReplicaCount ? 0 : epochs[kReplicaCount - 1];
+  if (third_epoch < history.digest_floor()) return third_epoch;
+  for (const wire::GroupHistory::Commit& commit : history.digests()) {
+    if (commit.epoch() > third_epoch) return commit.epoch() - 1;
+  }
+  return container.get_committed_epoch();
+}
+
+const ReplicationTracker::Backlog& ReplicationTracker::get_backlog(
+    const Container& container) const {
+  if (std::exchange(backlog_log_index_, context_.applied_index) != context_.applied_index) {
+    backlogs_.clear();
+  }
+  const auto [entry, is_new] = backlogs_.try_emplace(container.get_id());
+  Backlog& backlog = entry->second;
+  if (!is_new) return backlog;
+  for (const auto& [group, history] : container.get_histories()) {
+    const EpochNumber epoch = find_replicated_epoch(container, history);
+    if (epoch == container.get_committed_epoch()) continue;
+    backlog.replicated_epochs.push_back(epoch);
+    for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
+      backlog.has_late_member = backlog.has_late_member ||
+                                (!member.is_learner() && !monitor_.is_suspected(member.server()) &&
+                                 !monitor_.get_slow_server_detector().is_slow(member.server()) &&
+                                 !is_member_on_time(container, history, member));
+    }
+  }
+  std::ranges::sort(backlog.replicated_epochs);
+  return backlog;
+}
+
+std::optional<wire::Deferral> ReplicationTracker::plan_deferral(
+    const wire::JoinEpochRequest& request) const {
+  const Container* container = find_or_null(context_.state.get_containers(), request.container());
+  if (!container || !container->get_settings().is_replication_deferred() ||
+      container->get_open_epochs().contains(request.epoch())) {
+    return std::nullopt;
+  }
+  // The commit would wait for a late member in the groups that defer another one.
+  if (get_backlog(*container).has_late_member) return std::nullopt;
+  wire::Deferral deferral;
+  for (const uint32_t server : monitor_.get_suspected_servers()) {
+    if (!context_.get_membership().get_groups_of(server).empty()) {
+      deferral.add_avoided_servers(server);
+    }
+  }
+  // Of two slow members, writers skip the one with the higher id.
+  std::vector<uint32_t> slow_servers = monitor_.get_slow_server_detector().get_slow_servers();
+  std::ranges::sort(slow_servers, std::greater());
+  deferral.mutable_avoided_servers()->Add(slow_servers.begin(), slow_servers.end());
+  if (deferral.avoided_servers_size() > kMaxAvoidedServerCount) return std::nullopt;
+  return deferral;
+}
+
+void ReplicationTracker::handle_tick() {
+  backlogs_.clear();
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    const Retention& retention = container.get_retention();
+    if (!retention.get_replicated_epoch() || proposing_containers_.contains(id)) continue;
+    const std::vector<EpochNumber>& epochs = get_backlog(container).replicated_epochs;
+    const EpochNumber epoch = epochs.empty() ? container.get_committed_epoch() : epochs.front();
+    if (retention.find_newest_retained_epoch(epoch) <= *retention.get_replicated_epoch()) continue;
+    stored::Command command;
+    command.mutable_record_replication()->set_container(id);
+    command.mutable_record_replication()->set_epoch(epoch);
+    proposing_containers_.insert(id);
+    context_.increment_metric("replication_records_total");
+    context_.proposer.propose_command(
+        std::move(command), [this, id](const Reply&) { proposing_containers_.erase(id); });
+  }
+}
+
+void ReplicationTracker::describe_epoch(const Container& container, wire::EpochInfo& info) const {
+  const std::optional<EpochNumber> replicated_epoch =
+      container.get_retention().get_replicated_epoch();
+  if (info.state() != wire::EpochInfo::COMMITTED || !replicated_epoch ||
+      info.epoch() <= *replicated_epoch) {
+    return;
+  }
+  const std::vector<EpochNumber>& epochs = get_backlog(container).replicated_epochs;
+  info.set_unreplicated_group_count(
+      static_cast<uint32_t>(std::ranges::lower_bound(epochs, info.epoch()) - epochs.begin()));
+}
+
+void ReplicationTracker::describe_cluster(wire::ClusterStatus& status) const {
+  const auto& containers = context_.state.get_containers();
+  const auto has_backlog = [](const auto& entry) {
+    return entry.second.get_retention().get_replicated_epoch().has_value();
+  };
+  if (status.degraded_group_count() == 0 || std::ranges::none_of(containers, has_backlog)) return;
+  const Membership& membership = context_.get_membership();
+  const auto late_members = monitor_.find_lagging_members(
+      [this](const Container& container, const wire::GroupHistory& history,
+             const wire::Member& member) { return is_member_on_time(container, history, member); });
+  const auto lagging_members = monitor_.find_lagging_members();
+  uint32_t degraded_count = 0;
+  for (uint32_t group = 0; group < late_members.size(); ++group) {
+    const int member_count = membership.get_group(group).members_size();
+    degraded_count +=
+        member_count - static_cast<int>(late_members[group].count()) < kReplicaCount ||
+        member_count - static_cast<int>(lagging_members[group].count()) < kMinCopyCount;
+  }
+  status.set_replicating_group_count(status.degraded_group_count() - degraded_count);
+  status.set_degraded_group_count(degraded_count);
+}
+
+}  // namespace epochstore::coordinator

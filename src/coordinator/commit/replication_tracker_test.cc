@@ -1,0 +1,143 @@
+#include "coordinator/test_cluster.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// One group, whose container retains one epoch. No server catches up until a test lets it.
+class ReplicationTrackerTest : public ClusterTest {
+ protected:
+  ReplicationTrackerTest() {
+    start_cluster(3, 1);
+    set_deferred(true);
+    for (const auto& server : servers_) server->can_transfer = false;
+    commit_epoch(1);
+    simulation_.run_for(1s);
+  }
+
+  void set_deferred(bool is_deferred) {
+    expect_success(parse_text(
+        "update_container <container: 1 settings <retain_count: 1 is_replication_deferred: {}>>",
+        is_deferred));
+  }
+
+  wire::JoinEpochResponse join_epoch(EpochNumber epoch) {
+    return call_leader(make_join(epoch))->message.join_epoch_response();
+  }
+
+  wire::EpochInfo commit_without_server(EpochNumber epoch, uint32_t server) {
+    const Batches batches = write_epoch(epoch);
+    servers_[server]->batches.erase({epoch, 0});
+    return finish_and_wait(epoch, batches);
+  }
+
+  wire::ContainerInfo get_container() {
+    return call_leader(parse_text("get_container <container: 1>"))->message.container_info();
+  }
+};
+
+TEST_F(ReplicationTrackerTest, CommitsTwoCopiesWithoutARepairAndRetainsTheReplicatedEpoch) {
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(1));
+  EXPECT_EQ(commit_without_server(2, 2).min_copy_count(), 2);
+  simulation_.run_for(1s);
+  EXPECT_EQ(sum_metric("repair_orders_total"), 0);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(1, 2));
+  EXPECT_EQ(get_epoch(2).unreplicated_group_count(), 1);
+  EXPECT_EQ(get_epoch(1).unreplicated_group_count(), 0);
+  EXPECT_EQ(get_cluster_status().replicating_group_count(), 1);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 0);
+
+  servers_[2]->can_transfer = true;
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(2));
+  EXPECT_FALSE(get_container().has_replicated_epoch());
+  EXPECT_EQ(get_epoch(2).unreplicated_group_count(), 0);
+  EXPECT_EQ(get_cluster_status().replicating_group_count(), 0);
+}
+
+TEST_F(ReplicationTrackerTest, FirstJoinFixesTheModeAndSuccessiveEpochsRotate) {
+  const uint32_t rotation = join_epoch(2).deferral().rotation();
+  EXPECT_NE(join_epoch(5).deferral().rotation(), rotation);
+  set_deferred(false);
+  stop_coordinator(find_leader());
+  EXPECT_TRUE(join_epoch(2).has_deferral());
+  EXPECT_EQ(join_epoch(2).deferral().rotation(), rotation);
+  EXPECT_FALSE(join_epoch(6).has_deferral());
+}
+
+TEST_F(ReplicationTrackerTest, LateCopyIsDegradedAndMakesTheNextEpochImmediate) {
+  commit_without_server(2, 2);
+  simulation_.run_for(2 * cluster_.settings.lag_timeout);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
+  EXPECT_EQ(get_cluster_status().replicating_group_count(), 0);
+  EXPECT_FALSE(join_epoch(3).has_deferral());
+}
+
+TEST_F(ReplicationTrackerTest, GroupWithOneCopyIsDegradedAtOnce) {
+  commit_without_server(2, 2);
+  servers_[1]->stop_process();
+  servers_[1]->batches.erase({2, 0});
+  servers_[1]->installed[0] = 1;
+  servers_[1]->start_process();
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
+}
+
+TEST_F(ReplicationTrackerTest, DefersAServerThatIsDownAndKeepsTheEpochFromBefore) {
+  servers_[1]->stop_process();
+  simulation_.run_for(1s);
+  EXPECT_THAT(join_epoch(2).deferral().avoided_servers(), ElementsAre(1));
+  for (EpochNumber epoch = 2; epoch <= 20; ++epoch) EXPECT_EQ(commit_epoch(epoch), 2);
+  const uint32_t leader = find_leader();
+  stop_coordinator(leader);
+  start_coordinator(leader);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(1, 20));
+  set_deferred(false);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(20));
+}
+
+TEST_F(ReplicationTrackerTest, NextCommitWaitsForTheThirdCopyAndReleasesTheEpochBefore) {
+  commit_without_server(2, 2);
+  const Batches batches = write_epoch(3);
+  servers_[0]->batches.erase({3, 0});
+  servers_[0]->can_repair = false;
+  expect_success(make_finish(3, 0, batches));
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_epoch(3).state(), wire::EpochInfo::SEALING);
+  servers_[2]->installs_late = servers_[2]->can_transfer = true;
+  EXPECT_EQ(get_epoch(3, /*wait_for_decision=*/true).min_copy_count(), 2);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(2, 3));
+}
+
+TEST_F(ReplicationTrackerTest, RepairsTheDeferredMemberIfAnotherFailsBeforeTheSeal) {
+  const Batches batches = write_epoch(2);
+  servers_[2]->batches.erase({2, 0});
+  servers_[0]->stop_process();
+  const Time start_time = get_time();
+  EXPECT_EQ(finish_and_wait(2, batches).min_copy_count(), 2);
+  EXPECT_LT(get_time() - start_time, cluster_.settings.third_copy_timeout);
+}
+
+TEST_F(ReplicationTrackerTest, FindsABatchThatOnlyTheDeferredMemberHas) {
+  join_epoch(2);
+  servers_[0]->batches[{2, 0}] = servers_[1]->batches[{2, 0}] = {1, 2};
+  servers_[2]->batches[{2, 0}] = {3};
+  EXPECT_EQ(finish_and_wait(2, {1, 2, 3}).state(), wire::EpochInfo::COMMITTED);
+}
+
+TEST_F(ReplicationTrackerTest, ForecastReservesOneMoreCheckpoint) {
+  const auto has_space_problem = [&] {
+    simulation_.run_for(1s);
+    return !get_cluster_status().problems().empty();
+  };
+  // Enough for the retained epoch and the next one.
+  for (const auto& server : servers_) server->capacity_bytes = 2500;
+  EXPECT_TRUE(has_space_problem());
+  set_deferred(false);
+  EXPECT_FALSE(has_space_problem());
+}
+
+}  // namespace
+}  // namespace epochstore::coordinator

@@ -1,0 +1,70 @@
+#include "flow_control/link_fixture.h"
+
+namespace epochstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DeferredReplicationTest : public LinkFixture {
+ protected:
+  // The time that the links need for three copies.
+  static constexpr double kImmediateSeconds = 6;
+
+  void start_deferred_cluster() {
+    container_options_.replication = Replication::kDeferred;
+    start_cluster({.server_count = 12, .server_mbit = 100, .epoch_bytes = 300'000'000});
+  }
+
+  double wait_for_third_copy() {
+    const Duration start_time = simulation_.get_elapsed();
+
+    const double record_count = sum_metric("replication_records_total");
+    while (sum_metric("replication_records_total") == record_count &&
+           simulation_.get_elapsed() < start_time + 60s) {
+      simulation_.run_for(20ms);
+    }
+    return std::chrono::duration<double>(simulation_.get_elapsed() - start_time).count();
+  }
+
+  double record_seconds(const std::string& name, double seconds) {
+    RecordProperty(name, std::to_string(seconds));
+    return seconds;
+  }
+};
+
+TEST_F(DeferredReplicationTest, CommitTakesTheTimeOfTwoCopies) {
+  start_deferred_cluster();
+  for (const std::string name : {"first", "second"}) {
+    const CheckpointResult result = run_checkpoint();
+    EXPECT_LT(record_seconds(name, result.seconds), kImmediateSeconds / 1.35);
+    EXPECT_EQ(result.min_copy_count, 2);
+    record_seconds(name + "_copy", wait_for_third_copy());
+  }
+  EXPECT_EQ(sum_metric("repair_orders_total") + sum_metric("transferred_bytes_total"), 0);
+  EXPECT_EQ(sum_metric("client_write_bytes_total"), 2 * sum_metric("repaired_bytes_total"));
+  run_restart();
+}
+
+TEST_F(DeferredReplicationTest, BackToBackEpochsTakeTheTimeOfThreeCopies) {
+  start_deferred_cluster();
+  run_checkpoint();
+  double seconds = 0;
+  for (int index = 0; index < 3; ++index) seconds += run_checkpoint().seconds;
+  EXPECT_LT(record_seconds("mean", seconds / 3), 1.15 * kImmediateSeconds);
+  // Only the last epoch lacks copies.
+  EXPECT_GE(sum_metric("repaired_bytes_total"), 3.0 * static_cast<double>(get_array_bytes()));
+}
+
+TEST_F(DeferredReplicationTest, PausedServerCostsAFractionOfTheCheckpoint) {
+  start_deferred_cluster();
+  const double healthy_seconds = run_checkpoint().seconds;
+  wait_for_third_copy();
+  const auto timer = client_nodes_[0]->start_timer(2s, [this] { server_nodes_[0]->pause(); });
+  EXPECT_LT(record_seconds("interrupted", run_checkpoint().seconds), 1.25 * healthy_seconds);
+  simulation_.run_for(5s);
+  EXPECT_LT(record_seconds("next", run_checkpoint().seconds), 1.25 * healthy_seconds);
+  run_restart();
+}
+
+}  // namespace
+}  // namespace epochstore::client
