@@ -15,6 +15,7 @@ Usage: check_launches.py DIRECTORY    Exits with 1 if there is a violation.
     tool_failure    a process of a tool failed or hung, although all its ranks ran
     outcome         what one rank was told about its `epoch`
     damage          every copy of the value with this `tag` is about to be damaged
+    epoch_loss      all servers are about to lose these `epochs`, which are not read again
     log_loss        the coordinators have lost their disks
     read            the contents of a committed `epoch`; the driver reads each at least once
     audit           the `retained_epochs`, and the process of each pin
@@ -67,7 +68,9 @@ class LaunchChecker:
             self.events[event["type"]].append(event)
         self.first_reads = {read["epoch"]: read for read in reversed(self.events["read"])}
         self.states: dict[int, Items] = {0: {}}  # Of each committed epoch, with its lost items.
-        self.authors: dict[int, Event] = {}  # Its checkpoint or tool, or a takeover that copied it.
+        self.authors: dict[
+            int, Event
+        ] = {}  # Its checkpoint or tool, or the start of a copying model.
 
     def list_events(self, event_type: str, launch: str) -> list[Event]:
         return [event for event in self.events[event_type] if event["launch"] == launch]
@@ -83,15 +86,17 @@ class LaunchChecker:
             *self.check_progress(),
         ]
 
-    def find_restart_epoch(self, takeover: Event) -> int:
+    def find_restart_epoch(self, launch: str) -> int:
         """Returns the newest retained epoch without lost data that preceded the launch."""
-        start_time = self.list_events("start", takeover["launch"])[0]["time"]
+        start_time = self.list_events("start", launch)[0]["time"]
         audits = [audit for audit in self.events["audit"] if audit["time"] < start_time]
         lost = {
             read["epoch"]
             for read in self.events["read"]
             if read["lost_objects"] and read["time"] < start_time
         }
+        for loss in self.events["epoch_loss"]:
+            lost.update(loss["epochs"] if loss["time"] < start_time else [])
         return int(max(set(audits[-1]["retained_epochs"] if audits else []) - lost, default=0))
 
     def list_candidates(self, epoch: int, previous_epoch: int) -> Iterator[tuple[Event, Items]]:
@@ -106,11 +111,13 @@ class LaunchChecker:
             if is_unused and epochs <= {epoch} and tool["time"] < self.first_reads[epoch]["time"]:
                 kept = select_items(previous, is_tree=False) if tool["tool"] == "put-files" else {}
                 yield tool, tool["items"] | kept
-        for takeover in self.events["takeover"]:
-            if takeover["committed_epoch"] == epoch:
-                source = self.find_restart_epoch(takeover)
+        # A launch that is killed during its takeover can commit the copy, and record nothing.
+        previous_time = self.first_reads.get(previous_epoch, {}).get("time", 0)
+        for start in self.events["start"]:
+            if previous_time < start["time"] < self.first_reads[epoch]["time"]:
+                source = self.find_restart_epoch(start["launch"])
                 if source < previous_epoch:
-                    yield takeover, self.states[source]
+                    yield start, self.states[source]
 
     def find_authors(self) -> Iterator[Violation]:
         previous_epoch = 0
@@ -161,7 +168,8 @@ class LaunchChecker:
 
     def check_restarts(self) -> Iterator[Violation]:
         for takeover in self.events["takeover"]:
-            launch, expected_epoch = takeover["launch"], self.find_restart_epoch(takeover)
+            launch = takeover["launch"]
+            expected_epoch = self.find_restart_epoch(launch)
             for restart in self.list_events("restart", launch)[:1]:
                 # A checkpoint that was in flight at the audit can make the restart epoch higher.
                 if restart["epoch"] < expected_epoch or (
@@ -235,9 +243,7 @@ class LaunchChecker:
                 "EpochAbortedError",
                 "SnapshotReleasedError",
             ):
-                yield Violation(
-                    PROGRESS, f"{event['launch']}: {error}: {event.get('message', event)}"
-                )
+                yield Violation(PROGRESS, f"{event['launch']}: {error}: {event.get('message')}")
         if not self.authors or not self.events["restart"]:
             yield Violation(COVERAGE, "the history needs a committed epoch and a restart")
 

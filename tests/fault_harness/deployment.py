@@ -106,14 +106,14 @@ class Deployment:
         output = self.run_cli(*arguments, "--json", "--config", self.config_path).stdout
         return json.loads(output) if output else {}
 
-    def start_cluster(self) -> None:
+    def start_cluster(self, *init_arguments: object) -> None:
         options = self.options
         (self.directory / "hosts").write_text("\n".join(self.network.addresses[: options.hosts]))
         arguments = ["--directory", ".", "--hosts", "hosts", "--data-directory", "data"]
         arguments += ["--servers-per-host", options.servers_per_host]
         arguments += ["--coordinators", options.coordinators]
         arguments += [f"--set={setting}" for setting in options.settings]
-        if (result := self.run_cli("cluster", "init", *arguments)).returncode != 0:
+        if (result := self.run_cli("cluster", "init", *arguments, *init_arguments)).returncode != 0:
             raise HarnessError(f"cluster init: {result.stderr}")
         if options.separate_coordinators:
             self.move_coordinators()
@@ -300,3 +300,11 @@ class Deployment:
             process.kill()
         self.signal_agents(self.list_agent_pids(), signal.SIGKILL)
         self.network.close()
+
+    def conclude_run(self, has_failed: bool) -> int:
+        """Returns the exit code. Only a failed run keeps its directory."""
+        if not has_failed:
+            shutil.rmtree(self.directory)
+            return 0
+        print(f"FAILED with seed {self.options.seed}; its files remain in {self.directory}")
+        return 1

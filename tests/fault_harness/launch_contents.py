@@ -16,6 +16,7 @@ import epochstore
 CONTAINER = "launches"
 VALUE_BYTES = 2048
 ROW_COUNT = 2
+ARRAY_SHAPE = (ROW_COUNT + 1, VALUE_BYTES)  # The last row stays unwritten.
 
 
 def make_value(tag: str) -> bytes:
@@ -32,7 +33,8 @@ def read_object(snapshot: epochstore.Snapshot, name: str) -> dict[str, Any]:
         return dict(snapshot.attrs)
     if name == "table":
         return dict(snapshot.open_key_value(name).items())
-    return {str(index): row.tobytes() for index, row in enumerate(snapshot.open_array(name)[...])}
+    rows = enumerate(snapshot.open_array(name)[...])
+    return {str(index): row.tobytes() for index, row in rows if row.any()}
 
 
 def read_contents(snapshot: epochstore.Snapshot) -> dict[str, Any]:

@@ -8,11 +8,12 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from deployment import Deployment, HarnessError
+from deployment import Deployment, HarnessError, Process
 from disjoint_corruption import flip_bit
 from launch_contents import CONTAINER, History, find_tag, make_value, read_contents
 from network import DIE_WITH_PARENT
@@ -35,6 +36,7 @@ class ModelLaunch:
         script = Path(__file__).with_name("launch_model.py")
         self.process = driver.start_process(self.name, [sys.executable, script, *arguments])
         driver.history.record_event("start", launch=self.name, pid=self.process.pid)
+        self.run_steps(["open_container"])
 
     def run_steps(self, steps: Sequence[str]) -> None:
         """Does nothing after an error, which the launch has recorded."""
@@ -50,6 +52,12 @@ class ModelLaunch:
                 if self.process.wait() != 0:
                     raise HarnessError(f"{self.name} exited with {self.process.returncode}")
                 self.kill()
+
+    def kill_during_step(self, step: str) -> None:
+        assert self.process.stdin
+        self.process.stdin.write(f"{step}\n".encode())
+        time.sleep(self.driver.random.expovariate(20))
+        self.kill()
 
     def kill(self) -> None:
         self.process.kill()
@@ -70,6 +78,7 @@ class ToolLaunch:
     ) -> None:
         self.driver = driver
         self.name = driver.make_name(tool)
+        self.restart_count = 0
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         directory = driver.deployment.directory / self.name
         if tool == "put-files":
@@ -103,7 +112,8 @@ class ToolLaunch:
         """Leaves time between the ranks, in which the earlier ones can join another launch."""
         executable = self.driver.deployment.options.bin_directory / "epochstore"
         for rank in ranks:
-            command = [executable, *self.commands[rank]]
+            command = ["env", f"SLURM_RESTART_COUNT={self.restart_count}", executable]
+            command += self.commands[rank]
             self.processes[rank] = self.driver.start_process(f"{self.name}-{rank}", command)
             time.sleep(self.driver.random.uniform(0.1, 0.4) if len(self.commands) > 1 else 0)
 
@@ -141,6 +151,7 @@ class LaunchDriver:
         self.processes: list[subprocess.Popen[bytes]] = []
         self.name_count = 0
         self.contents: dict[int, dict[str, Any]] = {}  # Of the retained epochs, at the last audit.
+        self.lost_contents: dict[int, dict[str, Any]] = {}  # Replaces reads of wholly lost epochs.
 
     def make_name(self, kind: str) -> str:
         self.name_count += 1
@@ -195,7 +206,7 @@ class LaunchDriver:
 
     def audit_container(self, should_read_all: bool = False) -> None:
         """Must run at least once per RETAIN_COUNT commits, so that every epoch is read."""
-        known = {} if should_read_all else self.contents
+        known = ({} if should_read_all else self.contents) | self.lost_contents
         epochs = self.run_command("container", "show", CONTAINER)["retained_epochs"]
         self.contents = {
             epoch: known.get(epoch) or self.read_epoch(epoch) for epoch in epochs if epoch
@@ -209,18 +220,24 @@ class LaunchDriver:
         node.kill()
         node.start()
 
+    def stop_nodes(self, nodes: Sequence[Process]) -> None:
+        for node in nodes:
+            node.send_signal(signal.SIGTERM)
+            node.wait_for_success(self.deployment.options.timeout_seconds)
+
+    def erase_nodes(self, nodes: Sequence[Process]) -> None:
+        for node in nodes:
+            assert node.data_directory
+            node.kill()
+            shutil.rmtree(node.data_directory)
+
     def rebuild_log(self) -> None:
         """Follows the runbook after the loss of all coordinators' disks."""
         self.deployment.wait_until_healthy()
         servers = self.deployment.list_processes("server") if self.random.random() < 0.5 else []
-        for server in servers:
-            server.send_signal(signal.SIGTERM)
-            server.wait_for_success(self.deployment.options.timeout_seconds)
+        self.stop_nodes(servers)
         coordinators = self.deployment.list_processes("coordinator")
-        for coordinator in coordinators:
-            assert coordinator.data_directory
-            coordinator.kill()
-            shutil.rmtree(coordinator.data_directory)
+        self.erase_nodes(coordinators)
         self.history.record_event("log_loss")
         for node in servers + coordinators:
             node.start()
@@ -257,6 +274,29 @@ class LaunchDriver:
 
         self.deployment.wait_until("accepted loss", has_accepted_loss)
         self.deployment.wait_until_healthy()
+        self.audit_container(should_read_all=True)
+
+    @contextmanager
+    def lose_epochs(self) -> Iterator[None]:
+        """One server misses the epochs of the block, and then the others lose their disks."""
+        self.deployment.wait_until_healthy()
+        servers = self.random.sample(self.deployment.list_processes("server"), 3)
+        self.stop_nodes(servers[:1])
+        last_kept_epoch = max(self.contents)
+        yield
+        epochs = [epoch for epoch in self.contents if epoch > last_kept_epoch]
+        self.history.record_event("epoch_loss", epochs=epochs)
+        self.lost_contents |= {epoch: {"lost_objects": ["all"]} for epoch in epochs}
+        self.erase_nodes(servers[1:])
+        for server in servers:
+            server.start()
+        self.deployment.wait_for_problem("data_lost")
+
+        def has_accepted_all_losses() -> bool:
+            self.try_command("loss", "accept", CONTAINER)
+            return bool(self.deployment.query_cluster("cluster", "status").get("healthy"))
+
+        self.deployment.wait_until("healthy cluster", has_accepted_all_losses)
         self.audit_container(should_read_all=True)
 
     def kill_processes(self) -> None:

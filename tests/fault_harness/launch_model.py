@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import mpi4py
 import numpy as np
-from launch_contents import CONTAINER, ROW_COUNT, VALUE_BYTES, History, make_value, read_contents
+from launch_contents import ARRAY_SHAPE, CONTAINER, ROW_COUNT, History, make_value, read_contents
 
 import epochstore
 
@@ -48,9 +48,7 @@ class Model:
         self.random = random.Random(seed)
         self.size = size
         self.pool = ThreadPoolExecutor(size)
-        self.containers = self.run_ranks(
-            lambda _: epochstore.connect(config).open_container(CONTAINER)
-        )
+        self.config = config
         self.restart_stacks = [ExitStack() for _ in range(size)]
         self.items: dict[str, str] = {}  # The state in memory.
         self.stored_items: dict[str, str] = {}  # Of the restart, or the last committed checkpoint.
@@ -61,6 +59,11 @@ class Model:
 
     def record_event(self, event_type: str, **fields: object) -> None:
         self.history.record_event(event_type, launch=self.name, **fields)
+
+    def open_container(self) -> None:
+        self.containers = self.run_ranks(
+            lambda _: epochstore.connect(self.config).open_container(CONTAINER)
+        )
 
     def take_over(self) -> None:
         shared = (self.size, threading.Barrier(self.size), {})
@@ -137,9 +140,7 @@ class Model:
                 else:
                     del mapping[part]
             elif tag:
-                rows = epoch.require_array(
-                    name, (ROW_COUNT, VALUE_BYTES), "uint8", compression=False
-                )
+                rows = epoch.require_array(name, ARRAY_SHAPE, "uint8", compression=False)
                 rows[int(part)] = np.frombuffer(make_value(tag), "uint8")
             else:
                 epoch.delete_object(name)
@@ -152,7 +153,12 @@ class Model:
 
     def wait_for_checkpoint(self) -> None:
         for outcome in self.run_ranks(lambda rank: self.checkpointers[rank].wait_for_checkpoint()):
-            self.record_event("outcome", epoch=outcome.epoch, is_committed=not outcome.is_aborted)
+            self.record_event(
+                "outcome",
+                epoch=outcome.epoch,
+                is_committed=not outcome.is_aborted,
+                message=outcome.abort_reason,
+            )
         if not outcome.is_aborted:
             self.stored_items = dict(self.items)
 

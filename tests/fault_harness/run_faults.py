@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import shutil
 import signal
 import sys
 import tempfile
@@ -132,11 +131,7 @@ def main() -> int:
     finally:
         deployment.close()
     print(json.dumps({"fault_count": injector.counts.total(), "faults": injector.counts}))
-    if report_violations([directory / "history"]) or has_failed:
-        print(f"FAILED with seed {options.seed}; histories, logs and data remain in {directory}")
-        return 1
-    shutil.rmtree(directory)
-    return 0
+    return deployment.conclude_run(bool(report_violations([directory / "history"]) or has_failed))
 
 
 if __name__ == "__main__":

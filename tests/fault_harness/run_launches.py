@@ -1,7 +1,6 @@
 """Relaunches models and restart tools among recovery commands, and checks the history."""
 
 import argparse
-import shutil
 import signal
 import sys
 import tempfile
@@ -73,15 +72,20 @@ class Episodes:
         model.run_steps(steps[step_count:])
         self.finish_model(model)
 
-    def requeue_tool(self, tool: str, first_ranks: list[int], is_suspended: bool) -> None:
-        """Some ranks of a launch never start. The next launch has its run id and another input."""
+    def requeue_tool(self, tool: str, first_ranks: list[int], signal_name: str) -> None:
+        """Some ranks of a launch never start. The next launch has its run id and another input.
+
+        The first launch's processes get `signal_name`. If they keep running, only the restart count
+        tells them from those of the second.
+        """
         rank_count = max(*first_ranks, len(first_ranks)) + 1
         run_id = self.driver.make_name("job")
         sources = (self.random.sample(epochs := self.driver.list_intact_epochs(), len(epochs))) * 2
         first = ToolLaunch(self.driver, tool, rank_count, run_id, sources[0])
         first.start_ranks(first_ranks)
-        first.send_signal(signal.SIGSTOP if is_suspended else signal.SIGKILL)
+        first.send_signal(signal.Signals[signal_name])
         second = ToolLaunch(self.driver, tool, rank_count, run_id, sources[1])
+        second.restart_count = 1 if signal_name == "SIGCONT" else 0
         # The ranks that were missing go first, since they would complete the first launch's epoch.
         second.start_ranks([rank for rank in range(rank_count) if rank not in first_ranks])
         second.start_ranks(self.random.sample(first_ranks, len(first_ranks)))
@@ -108,7 +112,20 @@ class Episodes:
         self.driver.lose_value(epoch, self.random.choice(items))
         model.run_steps(CHECKPOINT * later_checkpoint_count)
         self.finish_model(model)
-        if next_action == "rebuild-log":
+        self.relaunch_model(next_action)
+
+    def lose_epochs(self, epoch_count: int, next_action: str) -> None:
+        """The last checkpoints of a model are lost whole, with the names that they created."""
+        model = self.start_model(self.random.randint(0, 2))
+        with self.driver.lose_epochs():
+            model.run_steps(CHECKPOINT * epoch_count)
+            self.finish_model(model)
+        self.relaunch_model(next_action)
+
+    def relaunch_model(self, next_action: str) -> None:
+        if next_action == "killed takeover":
+            ModelLaunch(self.driver).kill_during_step("take_over")
+        elif next_action == "rebuild-log":
             self.driver.rebuild_log()
         elif next_action in TOOLS:
             self.run_launch(next_action)
@@ -119,10 +136,11 @@ class Episodes:
         return [
             partial(self.interrupt_model, "read_restart", True, False, "model"),
             partial(self.interrupt_model, "open_checkpoint", True, True, "model"),
-            *(partial(self.requeue_tool, tool, [0], True) for tool in TOOLS),
+            *(partial(self.requeue_tool, tool, [0], "SIGSTOP") for tool in TOOLS),
             partial(self.lose_data, "mean", 0, 0, "put-files"),
             partial(self.lose_data, "state", 2, 2, "model"),
             partial(self.lose_data, "attributes", 0, 0, "rollback"),
+            partial(self.lose_epochs, 2, "model"),
         ]
 
     def choose_episode(self) -> partial[None]:
@@ -132,6 +150,7 @@ class Episodes:
             choose(RESTART + CHECKPOINT),
             choose(["model", "model", "import", "rollback"]),
         )
+        next_action = choose(["model", "killed takeover", "rebuild-log", "import", "rollback"])
         object_name = choose(["mean", "state", "table", "attributes"])
         return choose(
             [
@@ -141,15 +160,16 @@ class Episodes:
                     self.requeue_tool,
                     choose(TOOLS),
                     choose([[0], [1], [0, 1], [2, 0]]),
-                    is_suspended,
+                    choose(["SIGKILL", "SIGSTOP", "SIGCONT"]),
                 ),
                 partial(
                     self.lose_data,
                     object_name,
-                    choose(range(5)),
+                    choose([0, 0, 0, 1, 2, 4]),
                     choose([0, 0, 1, 3]),
-                    choose(["model", "rebuild-log", *TOOLS]),
+                    choose([next_action, next_action, "put-files"]),
                 ),
+                partial(self.lose_epochs, choose([1, 2]), next_action),
             ]
         )
 
@@ -171,7 +191,8 @@ def parse_options() -> argparse.Namespace:
 
 
 def run_episodes(driver: LaunchDriver, episode_count: int) -> None:
-    driver.deployment.start_cluster()
+    # With few groups, a lost epoch affects the names that later launches declare.
+    driver.deployment.start_cluster("--group-count", 3)
     driver.create_container()
     episodes = Episodes(driver)
     episodes.run_launch("model")
@@ -200,11 +221,7 @@ def main() -> int:
     finally:
         driver.kill_processes()
         deployment.close()
-    if report_violations(driver.history_directory) or has_failed:
-        print(f"FAILED with seed {options.seed}; histories, logs and data remain in {directory}")
-        return 1
-    shutil.rmtree(directory)
-    return 0
+    return deployment.conclude_run(bool(report_violations(driver.history_directory) or has_failed))
 
 
 if __name__ == "__main__":

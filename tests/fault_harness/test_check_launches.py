@@ -85,6 +85,7 @@ class LaunchCheckerTest(unittest.TestCase):
             ("outcome 5", {"epoch": 7}, promises.OWN_DECISION),
             ("restart b", {"epoch": 1}, promises.NEWEST_RESTART),
             ("restart b", {"epoch": 3, "lost_objects": ["state"]}, promises.NEWEST_RESTART),
+            ("damage 3", {"type": "epoch_loss", "epochs": [2, 3]}, promises.ONE_LAUNCH),
             ("checkpoint 5", {"launch": "a"}, promises.FENCING),
             ("audit b", {"pin_pids": [ord("b")]}, promises.RESTART_PIN),
             ("audit c", {"pin_pids": [ord("b"), ord("b"), ord("c")]}, promises.RESTART_PIN),
