@@ -182,19 +182,23 @@ def test_agent_has_only_the_permissions_of_its_clients(container, output_directo
     assert writer.borrow_snapshot(1).open_key_value("table")["key"] == b"value"
 
 
-def test_live_agent_does_not_hide_a_paused_rank(container):
+# The shorter lease is renewed directly.
+@pytest.mark.parametrize("writer_timeout", [2, 4])
+def test_live_agent_does_not_hide_a_paused_rank(container, writer_timeout):
     source = """
         import sys
-        rank = int(sys.argv[1])
-        epoch = container.open_epoch(1, run_id="job", rank=rank, writer_count=2, writer_timeout=2)
+        rank, timeout = map(int, sys.argv[1:])
+        epoch = container.open_epoch(
+            1, run_id="job", rank=rank, writer_count=2, writer_timeout=timeout
+        )
         epoch.require_array("a", (2, 100_000))[rank] = range(100_000)
         print(client.get_metrics()["client_agent_pid"], flush=True), input()
         epoch.commit()
     """
     command, environment = make_python_command(container, source), make_environment(AGENT="on")
     with (
-        start_process(*command, 0, env=environment) as live,
-        start_process(*command, 1, env=environment) as paused,
+        start_process(*command, 0, writer_timeout, env=environment) as live,
+        start_process(*command, 1, writer_timeout, env=environment) as paused,
     ):
         assert read_report(live) == read_report(paused)
         paused.send_signal(signal.SIGSTOP)

@@ -1,2 +1,2 @@
-epochstore_add_module(agent DEPENDS epochstore_client)
+epochstore_add_module(agent DEPENDS epochstore_client TEST_DEPENDS epochstore_simulated_runtime)
 epochstore_add_executable(epochstore-agent epochstore_agent)

@@ -30,15 +30,16 @@ Acceptor::Acceptor(SystemRuntime& runtime, ScopedDescriptor listener, AcceptorOp
     : runtime_(runtime),
       listener_(std::move(listener)),
       options_(std::move(options)),
-      session_(std::make_unique<client::DirectSession>(runtime, options_.worker.cluster)) {
+      relay_(runtime, options_.worker.cluster) {
   wire::Message request;
   request.mutable_get_cluster_map()->set_should_pack_groups(true);
-  session_->call(std::move(request), std::nullopt, [this](const Response& response) {
+  const auto on_map = [this](const Response& response) {
     start_accepting(response.is_ok()
                         ? static_cast<size_t>(response->message.cluster_map().servers_size())
                         : kAssumedServerCount);
-    session_.reset();
-  });
+  };
+  relay_.add_call(relay_.allocate_call_id(),
+                  {.request = std::move(request), .on_response = on_map});
   accept_timer_ = runtime_.start_timer(options_.worker.cluster.settings.suspect_timeout,
                                        [this] { start_accepting(kAssumedServerCount); });
 }
@@ -84,8 +85,9 @@ Result<WorkerThread*> Acceptor::choose_worker() {
     auto runtime =
         create_agent_runtime(options_.credentials, limits.get_max_socket_count(thread_count_));
     RETURN_IF_ERROR(runtime);
-    workers_.push_back(std::make_unique<WorkerThread>(
-        *std::move(runtime), options_.worker, limits.get_response_pool_bytes(), budget_table_));
+    workers_.push_back(std::make_unique<WorkerThread>(*std::move(runtime), options_.worker, relay_,
+                                                      runtime_, limits.get_response_pool_bytes(),
+                                                      budget_table_));
   }
   return std::ranges::min_element(workers_, {}, &WorkerThread::get_process_count)->get();
 }

@@ -5,7 +5,6 @@
 
 #include "agent/worker_thread.h"
 #include "client/agent/agent_limits.h"
-#include "client/session/coordinator_transport.h"
 #include "runtime/event_loop.h"
 
 namespace epochstore::agent {
@@ -20,8 +19,8 @@ struct AcceptorOptions {
 Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const Credentials& credentials,
                                                             uint64_t max_socket_count);
 
-// The agent's main thread. It gives each process that connects to the worker with the fewest, and
-// stops `runtime` once no process is left.
+// The agent's main thread, which runs the CoordinatorRelay. It gives each process that connects to
+// the worker with the fewest, and stops `runtime` once no process is left.
 class Acceptor final : private EventHandler {
  public:
   Acceptor(SystemRuntime& runtime, ScopedDescriptor listener, AcceptorOptions options);
@@ -41,7 +40,7 @@ class Acceptor final : private EventHandler {
   const AcceptorOptions options_;
   uint32_t thread_count_ = 0;  // 0 until the agent accepts processes.
   BudgetTableHolder budget_table_;
-  std::unique_ptr<client::DirectSession> session_;
+  CoordinatorRelay relay_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
   std::unique_ptr<Timer> accept_timer_;
   std::unique_ptr<Timer> idle_timer_;

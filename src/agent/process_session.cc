@@ -20,7 +20,9 @@ ProcessSession::ProcessSession(SessionContext& shared, uint64_t id,
       runtime_(shared.cluster.runtime),
       context_(shared.cluster),
       id_(id),
-      channel_(std::move(channel)) {
+      channel_(std::move(channel)),
+      coordinator_addresses_(context_.cluster.coordinator_addresses) {
+  shared_.relay.add_processes(1);
   const auto on_message = [this](wire::AgentMessage& message, BufferList buffers) {
     Status status = handle_message(message, std::move(buffers));
     if (!status.is_ok()) channel_->close(std::move(status));
@@ -30,6 +32,8 @@ ProcessSession::ProcessSession(SessionContext& shared, uint64_t id,
 
 ProcessSession::~ProcessSession() {
   for (const auto& [key, epoch] : epochs_) epoch->is_closed = true;
+  for (const auto& [id, relay_id] : relayed_calls_) shared_.relay.cancel_call(relay_id);
+  shared_.relay.add_processes(-1);
 }
 
 Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList buffers) {
@@ -38,7 +42,11 @@ Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList bu
   if (message.has_cluster_map()) {
     return context_.monitor.adopt_map(std::move(*message.mutable_cluster_map()));
   }
-  if (message.has_call()) {
+  if (message.call().has_coordinator_request()) {
+    relay_call(*message.mutable_call());
+  } else if (message.has_cancel_call()) {
+    cancel_relayed_call(message.cancel_call());
+  } else if (message.has_call()) {
     tasks_.spawn(serve_call(std::move(*message.mutable_call())));
   } else if (message.has_close_epoch()) {
     const auto epoch =
@@ -130,6 +138,23 @@ void ProcessSession::set_bypassed_servers(const std::vector<uint32_t>& servers) 
   channel_->send_message(std::move(message), {});
 }
 
+void ProcessSession::relay_call(wire::AgentMessage::Call& call) {
+  CoordinatorRelay::Call relayed{.request = std::move(*call.mutable_coordinator_request()),
+                                 .max_delay = Duration(call.max_delay_ns()),
+                                 .on_response = [this, id = call.id()](Response response) {
+                                   relayed_calls_.erase(id);
+                                   send_call_result(id, std::move(response));
+                                 }};
+  if (call.has_unreachable_timeout_ns())
+    relayed.unreachable_timeout = Duration(call.unreachable_timeout_ns());
+  cancel_relayed_call(call.id());  // No callback may outlive this session, even if an id repeats.
+  relayed_calls_[call.id()] = shared_.relay.add_call(std::move(relayed));
+}
+
+void ProcessSession::cancel_relayed_call(uint64_t id) {
+  if (const auto call = relayed_calls_.extract(id)) shared_.relay.cancel_call(call.mapped());
+}
+
 Task<> ProcessSession::serve_call(wire::AgentMessage::Call call) {
   Response response = Envelope();
   if (call.has_server_request()) {
@@ -139,9 +164,18 @@ Task<> ProcessSession::serve_call(wire::AgentMessage::Call call) {
   } else {
     response = get_metrics();
   }
+  send_call_result(call.id(), std::move(response));
+}
+
+void ProcessSession::send_call_result(uint64_t id, Response response) {
   wire::AgentMessage message;
   wire::AgentMessage::CallResult& result = *message.mutable_call_result();
-  result.set_id(call.id());
+  result.set_id(id);
+  if (const auto& addresses = shared_.relay.get_addresses();
+      !addresses.empty() && addresses != coordinator_addresses_) {
+    coordinator_addresses_ = addresses;
+    result.mutable_coordinator_addresses()->Add(addresses.begin(), addresses.end());
+  }
   Buffer payload;
   if (response.is_ok()) {
     *result.mutable_response() = std::move(response->message);

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "agent/relay_client.h"
 #include "client/agent/local_channel.h"
 #include "client/cluster_context.h"
 
@@ -11,13 +12,14 @@ namespace epochstore::agent {
 // What the sessions of one Worker share.
 struct SessionContext {
   client::ClusterContext& cluster;
+  RelayClient& relay;
   std::string token;
   uint32_t pid = 0;
   Callback<client::OutgoingBatch> on_batch;
 };
 
-// The agent's side of one process's AgentConnection. Its end drops the process's unsent batches,
-// and tells the coordinators nothing: the process may be alive, and sends them again.
+// The agent's side of one process's AgentConnection. Its end drops the process's unsent batches and
+// requests, and tells the coordinators nothing: the process may be alive, and sends them again.
 class ProcessSession {
  public:
   // The batches that it passes to `on_batch` have `id` as the `process_id` of their epoch.
@@ -35,6 +37,9 @@ class ProcessSession {
   Status handle_hello(const wire::AgentMessage& message);
   Status accept_batches(const wire::AgentMessage::Batches& batches, BufferList buffers);
   void send_batch_results();
+  void relay_call(wire::AgentMessage::Call& call);
+  void cancel_relayed_call(uint64_t id);
+  void send_call_result(uint64_t id, Response response);
   Task<> serve_call(wire::AgentMessage::Call call);
   Task<Response> call_server(wire::AgentMessage::Call& call);
   Task<Response> list_catalog(const wire::AgentMessage::ListCatalog& request);
@@ -54,7 +59,9 @@ class ProcessSession {
   std::unique_ptr<Timer> result_timer_;
 
   bool has_called_server_ = false;
-  std::vector<uint32_t> bypassed_servers_;  // As last sent.
+  std::vector<uint32_t> bypassed_servers_;                 // As last sent.
+  std::map<uint64_t, RelayClient::CallId> relayed_calls_;  // By the process's id.
+  std::vector<std::string> coordinator_addresses_;         // As the process knows them.
   TaskScope tasks_;
 };
 

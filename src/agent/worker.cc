@@ -2,12 +2,15 @@
 
 namespace epochstore::agent {
 
-Worker::Worker(Runtime& runtime, const WorkerOptions& options, Callback<> on_process_end)
+Worker::Worker(Runtime& runtime, const WorkerOptions& options, std::unique_ptr<RelayClient> relay,
+               Callback<> on_process_end)
     : runtime_(runtime),
       on_process_end_(std::move(on_process_end)),
+      relay_(*relay),
       context_(runtime, options.cluster, {.unreachable_timeout = options.unreachable_timeout},
-               {.on_batch_done = std::bind_front(&Worker::handle_batch_done, this)}),
-      session_context_{context_, options.token, options.pid,
+               {.on_batch_done = std::bind_front(&Worker::handle_batch_done, this)},
+               std::move(relay)),
+      session_context_{context_, relay_, options.token, options.pid,
                        std::bind_front(&Worker::queue_batch, this)} {
   handle_tick();
 }

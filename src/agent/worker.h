@@ -19,7 +19,8 @@ struct WorkerOptions {
 class Worker {
  public:
   // `on_process_end` runs once for each add_process().
-  Worker(Runtime& runtime, const WorkerOptions& options, Callback<> on_process_end);
+  Worker(Runtime& runtime, const WorkerOptions& options, std::unique_ptr<RelayClient> relay,
+         Callback<> on_process_end);
 
   void add_process(std::unique_ptr<client::LocalChannel> channel);
 
@@ -30,6 +31,7 @@ class Worker {
 
   Runtime& runtime_;
   Callback<> on_process_end_;
+  RelayClient& relay_;  // `context_` owns it.
   client::ClusterContext context_;
   SessionContext session_context_;
   std::map<uint64_t, std::unique_ptr<ProcessSession>> sessions_;

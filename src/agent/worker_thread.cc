@@ -5,11 +5,16 @@
 namespace epochstore::agent {
 
 WorkerThread::WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerOptions& options,
+                           CoordinatorRelay& relay, SystemRuntime& relay_runtime,
                            size_t response_pool_bytes, BudgetTableHolder& budget_table)
     : response_pool_bytes_(response_pool_bytes),
       budget_table_(budget_table),
       runtime_(std::move(runtime)),
-      worker_(*runtime_, options, [this] { --process_count_; }),
+      worker_(*runtime_, options,
+              std::make_unique<RelayClient>(relay,
+                                            std::bind_front(&SystemRuntime::post, &relay_runtime),
+                                            std::bind_front(&SystemRuntime::post, runtime_.get())),
+              [this] { --process_count_; }),
       thread_([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); }) {}
 
 void WorkerThread::add_process(ScopedDescriptor socket, pid_t pid) {

@@ -29,7 +29,8 @@ class BudgetTableHolder {
 class WorkerThread {
  public:
   WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerOptions& options,
-               size_t response_pool_bytes, BudgetTableHolder& budget_table);
+               CoordinatorRelay& relay, SystemRuntime& relay_runtime, size_t response_pool_bytes,
+               BudgetTableHolder& budget_table);
   ~WorkerThread() { runtime_->stop(); }
 
   // These two are thread-safe.

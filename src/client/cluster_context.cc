@@ -1,5 +1,6 @@
 #include "client/cluster_context.h"
 
+#include "client/agent/agent_session.h"
 #include "client/agent/agent_transport.h"
 
 namespace epochstore::client {
@@ -13,7 +14,9 @@ CoreOptions assign_client_id(Runtime& runtime, CoreOptions options) {
 }
 
 std::unique_ptr<CoordinatorTransport> make_session(const ClusterContext& context) {
-  return std::make_unique<DirectSession>(context.runtime, context.cluster);
+  if (!context.agent) return std::make_unique<DirectSession>(context.runtime, context.cluster);
+  return std::make_unique<AgentSession>(context.runtime, context.cluster, *context.agent,
+                                        context.options.process.client_id());
 }
 
 }  // namespace
@@ -40,7 +43,7 @@ ClusterContext::ClusterContext(Runtime& event_loop, ClusterDefinition cluster_de
                           : nullptr),
       transport(agent ? *agent_transport : direct_transport),
       reads(runtime, cluster.settings, options, monitor, transport) {
-  // Now, so that an agent starts while this client loads the cluster map.
+  // Now, so that an agent starts while the application prepares its first call.
   if (agent) agent->try_attach();
 }
 

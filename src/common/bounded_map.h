@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "common/lookup.h"
+
 namespace epochstore {
 
 // Keeps the `kCapacity` most recently inserted entries.
@@ -20,10 +22,8 @@ class BoundedMap {
     keys_.pop_front();
   }
 
-  const Value* find_value(uint64_t key) const {
-    const auto found = values_.find(key);
-    return found == values_.end() ? nullptr : &found->second;
-  }
+  const Value* find_value(uint64_t key) const { return find_or_null(values_, key); }
+  Value* find_value(uint64_t key) { return find_or_null(values_, key); }
 
   // Oldest first.
   const std::deque<uint64_t>& get_keys() const { return keys_; }

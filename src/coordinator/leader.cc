@@ -184,8 +184,12 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
 }
 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
-  contacts_.record_contact(requester.principal, heartbeat.client_id());
-  leases_.record_heartbeat(requester.principal, heartbeat);
+  const auto record_heartbeat = [&](const wire::HeartbeatRequest& entry) {
+    contacts_.record_contact(requester.principal, entry.client_id());
+    leases_.record_heartbeat(requester.principal, entry);
+  };
+  record_heartbeat(heartbeat);
+  std::ranges::for_each(heartbeat.merged(), record_heartbeat);
   for (const uint32_t server : heartbeat.silent_servers()) prober_.handle_complaint(server);
   wire::Message message;
   wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();

@@ -1,2 +1,2 @@
-epochstore_add_module(client_faults DEPENDS epochstore_simulated_runtime epochstore_client
-                      epochstore_server epochstore_coordinator)
+epochstore_add_module(client_faults DEPENDS epochstore_simulated_agent epochstore_server
+                      epochstore_coordinator)

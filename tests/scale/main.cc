@@ -17,6 +17,7 @@ void define_options(CLI::App& application, ScaleOptions& options) {
   application.add_option("--seed", options.seed);
   add_positive_option("--processes", options.process_count, "One rank each");
   add_positive_option("--processes-per-host", options.processes_per_host);
+  application.add_flag("--agents", options.uses_agents, "The processes of a host share an agent");
   add_positive_option("--servers", options.server_count);
   add_positive_option("--servers-per-host", options.servers_per_host);
   add_positive_option("--coordinators", options.coordinator_count);
@@ -38,7 +39,8 @@ void define_options(CLI::App& application, ScaleOptions& options) {
       ->transform(CLI::CheckedTransformer(faults));
   const std::map<std::string, FaultTarget> targets = {{"leader", FaultTarget::kLeader},
                                                       {"follower", FaultTarget::kFollower},
-                                                      {"server", FaultTarget::kServer}};
+                                                      {"server", FaultTarget::kServer},
+                                                      {"agent", FaultTarget::kAgent}};
   application.add_option("--fault-target", options.fault_target)
       ->transform(CLI::CheckedTransformer(targets));
   application.add_flag("--fault-before-writes", options.is_fault_before_writes);
@@ -68,6 +70,7 @@ void print_report(const ScaleReport& report) {
   fmt::print("reconnect_count {}\n", report.reconnect_count);
   fmt::print("server_session_count {}\n", report.server_session_count);
   fmt::print("degraded_commit_count {}\n", report.degraded_commit_count);
+  fmt::print("agent_failure_count {}\n", report.agent_failure_count);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "client/client_core.h"
 #include "coordinator/coordinator.h"
 #include "server/server.h"
+#include "simulated_agent/agent_host.h"
 #include "simulated_runtime/simulation.h"
 
 namespace epochstore::simulation {
@@ -34,6 +35,9 @@ class ScaleScenario {
   }
 
   ScaleReport run_scenario() {
+    if (options_.fault_target == FaultTarget::kAgent && !options_.uses_agents) {
+      return {Status(ErrorCode::kInvalidArgument, "a fault of an agent needs uses_agents")};
+    }
     ScaleReport report{.status = start_cluster()};
     if (!report.status.is_ok()) return report;
     report.idle = measure_wait();
@@ -48,6 +52,7 @@ class ScaleScenario {
     report.reconnect_count = get_increase("leader_reconnects_total");
     report.server_session_count = get_increase("server_sessions_total");
     report.degraded_commit_count = get_increase("degraded_commits_total");
+    report.agent_failure_count = get_increase("client_agent_failures_total");
     for (const SimulatedNode* node : coordinator_nodes_) {
       const Host& host = node->get_host();
       report.max_coordinator_sent_bytes =
@@ -126,6 +131,15 @@ class ScaleScenario {
     return {};
   }
 
+  std::shared_ptr<client::AgentConnector> make_connector(const SimulatedNode& process) {
+    if (ranks_.size() % options_.processes_per_host == 0) {
+      agent_hosts_.emplace_back(
+          simulation_, get_host_name(process), cluster_,
+          AgentHostOptions{.link = process.get_host().link, .processor = ProcessorCosts()});
+    }
+    return agent_hosts_.back().make_connector(process);
+  }
+
   Status run_job(ScaleReport& report) {
     for (SimulatedNode* node : add_nodes("client", options_.process_count,
                                          options_.processes_per_host, options_.client_host_mbit)) {
@@ -133,6 +147,7 @@ class ScaleScenario {
       core_options.process.set_host(get_host_name(*node));
       core_options.process.set_pid(ranks_.size() + 1);
       core_options.process.set_boot_id(std::string(36, 'b'));  // The length of a real one.
+      if (options_.uses_agents) core_options.agent_connector = make_connector(*node);
       ranks_.push_back({std::make_unique<client::ClientCore>(*node, cluster_, core_options)});
     }
     StepCost unreported;
@@ -241,6 +256,8 @@ class ScaleScenario {
 
   SimulatedNode& select_fault_target() const {
     if (options_.fault_target == FaultTarget::kServer) return *server_nodes_.front();
+    if (options_.fault_target == FaultTarget::kAgent)
+      return *agent_hosts_.front().list_agents().front();
     if (options_.fault_target == FaultTarget::kLeader) return *leader_node_;
     return *(coordinator_nodes_.front() == leader_node_ ? coordinator_nodes_.back()
                                                         : coordinator_nodes_.front());
@@ -249,7 +266,10 @@ class ScaleScenario {
   void inject_fault() {
     SimulatedNode& target = select_fault_target();
     target.log(LogLevel::kWarning, "the fault begins");
-    if (options_.fault == Fault::kKill) target.crash(CrashKind::kProcess);
+    if (options_.fault == Fault::kKill) {
+      target.crash(CrashKind::kProcess);
+      if (options_.fault_target == FaultTarget::kAgent) agent_hosts_.front().kill_agent(target);
+    }
     if (options_.fault == Fault::kPause) target.pause();
     if (options_.fault == Fault::kIsolate) simulation_.isolate_node(target);
   }
@@ -264,6 +284,7 @@ class ScaleScenario {
   uint64_t leader_received_bytes_ = 0;
   std::vector<std::unique_ptr<coordinator::Coordinator>> coordinators_;
   std::vector<std::unique_ptr<server::Server>> servers_;
+  std::deque<AgentHost> agent_hosts_;
   std::deque<Rank> ranks_;
   EpochNumber epoch_ = 1;
 };

@@ -11,12 +11,13 @@
 namespace epochstore::simulation {
 
 enum class Fault : uint8_t { kNone, kKill, kPause, kIsolate };
-enum class FaultTarget : uint8_t { kLeader, kFollower, kServer };
+enum class FaultTarget : uint8_t { kLeader, kFollower, kServer, kAgent };
 
 struct ScaleOptions {
   uint64_t seed = 1;
   uint32_t process_count = 20'000;
   uint32_t processes_per_host = 200;
+  bool uses_agents = false;  // One per host, with one thread.
   uint32_t server_count = 400;
   uint32_t servers_per_host = 1;
   uint32_t coordinator_count = 5;
@@ -60,6 +61,7 @@ struct ScaleReport {
   uint64_t reconnect_count = 0;
   uint64_t server_session_count = 0;
   uint64_t degraded_commit_count = 0;
+  uint64_t agent_failure_count = 0;  // As the processes count them.
   uint64_t max_coordinator_sent_bytes = 0;
   double max_coordinator_cpu_seconds = 0;
 };

@@ -22,15 +22,16 @@ TEST(ScaleTest, IdleServersSendTheLeaderOneFrameASecond) {
   EXPECT_EQ(report.idle.log_entry_count, 0);
 }
 
-class FailoverTest : public testing::TestWithParam<std::tuple<Fault, FaultTarget, bool>> {};
+class FailoverTest : public testing::TestWithParam<std::tuple<Fault, FaultTarget, bool, bool>> {};
 
 // The seeds vary the time since the last heartbeats, and the election timeouts.
 TEST_P(FailoverTest, OneFaultAddsAtMostOneSecond) {
-  const auto [fault, target, is_before_writes] = GetParam();
+  const auto [fault, target, is_before_writes, uses_agents] = GetParam();
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(seed);
     const ScaleReport report = run_scale_scenario({.seed = seed,
                                                    .process_count = 60,
+                                                   .uses_agents = uses_agents,
                                                    .server_count = 12,
                                                    .rank_bytes = 2000,
                                                    .fault = fault,
@@ -48,7 +49,36 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(Fault::kKill, Fault::kPause, Fault::kIsolate),
                      testing::Values(FaultTarget::kLeader, FaultTarget::kFollower,
                                      FaultTarget::kServer),
-                     testing::Bool()));
+                     testing::Bool(), testing::Bool()));
+
+// A tenth of the 20,000 processes, with a tenth of the coordinators' speed.
+TEST(ScaleTest, AgentsMakeTheControlTrafficGrowWithHosts) {
+  const ScaleReport report = run_scale_scenario({.process_count = 2000,
+                                                 .uses_agents = true,
+                                                 .server_count = 40,
+                                                 .group_count = 4000,
+                                                 .cost_factor = 10});
+  ASSERT_EQ(report.status.to_string(), "ok");
+  EXPECT_LT(report.launch.seconds, 0.5);
+  EXPECT_LT(report.commit.seconds, 0.25);
+  EXPECT_LT(report.wait.leader_received_frame_count,
+            report.idle.leader_received_frame_count + 10 * 15);
+  EXPECT_EQ(report.agent_failure_count + report.election_count, 0);
+}
+
+TEST(ScaleTest, AFailedAgentAbortsNoEpoch) {
+  for (const auto& [fault, max_seconds] : {std::pair(Fault::kKill, 1.0), {Fault::kPause, 7.0}}) {
+    const ScaleReport report = run_scale_scenario({.process_count = 400,
+                                                   .uses_agents = true,
+                                                   .server_count = 12,
+                                                   .rank_bytes = 2000,
+                                                   .fault = fault,
+                                                   .fault_target = FaultTarget::kAgent});
+    ASSERT_EQ(report.status.to_string(), "ok");
+    EXPECT_LT(report.fault_commit.seconds, max_seconds);
+    EXPECT_EQ(report.agent_failure_count, 200);
+  }
+}
 
 // A tenth of the 20,000 processes, with a tenth of the coordinators' speed and the whole map.
 ScaleOptions make_overload_options(Fault fault, bool is_fault_on_leader) {

@@ -1,5 +1,5 @@
-epochstore_add_module(simulator DEPENDS epochstore_simulated_runtime epochstore_client
-                      epochstore_server epochstore_coordinator)
+epochstore_add_module(simulator DEPENDS epochstore_simulated_agent epochstore_server
+                      epochstore_coordinator)
 epochstore_add_executable(epochstore-simulator epochstore_simulator)
 
 include(ProcessorCount)

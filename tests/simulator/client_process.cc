@@ -20,11 +20,11 @@ Task<Result<client::ContainerClient>> ClientProcess::open_container(
 }
 
 void ClientProcess::start() {
-  // Every fault ends, so no call may time out, not even after a clock jump.
   client::CoreOptions options{.write_buffer_bytes = scenario_.workload.write_buffer_bytes,
-                              .unreachable_timeout = std::chrono::days(365)};
+                              .unreachable_timeout = kUnreachableTimeout};
   options.process.set_host(node_.get_name());
   options.process.set_pid(++pid_);
+  if (host_ != nullptr) options.agent_connector = host_->make_connector(node_);
   options.is_proven_dead = [this](const wire::ProcessIdentity& holder) {
     return holder.host() == node_.get_name() && holder.pid() < pid_;
   };

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/client_core.h"
+#include "simulated_agent/agent_host.h"
 #include "simulator/scenario.h"
 
 namespace epochstore::simulation {
@@ -17,7 +18,12 @@ struct ContainerHandle {
 // An application process with one production client.
 class ClientProcess {
  public:
-  ClientProcess(SimulatedNode& node, const Scenario& scenario) : node_(node), scenario_(scenario) {
+  // Every fault ends, so no call may time out, not even after a clock jump.
+  static constexpr Duration kUnreachableTimeout = std::chrono::days(365);
+
+  // Without a `host`, the client uses no agent.
+  ClientProcess(SimulatedNode& node, const Scenario& scenario, AgentHost* host = nullptr)
+      : node_(node), scenario_(scenario), host_(host) {
     start();
   }
 
@@ -30,6 +36,7 @@ class ClientProcess {
   Task<Result<client::ContainerClient>> open_container(const ContainerHandle& container);
   client::ClientCore& get_core() { return state_->core; }
   SimulatedNode& get_node() const { return node_; }
+  AgentHost* get_agent_host() const { return host_; }
   size_t get_task_count() const { return state_->tasks.get_task_count(); }
 
  private:
@@ -46,6 +53,7 @@ class ClientProcess {
 
   SimulatedNode& node_;
   const Scenario& scenario_;
+  AgentHost* host_;
   uint32_t pid_ = 0;
   std::unique_ptr<State> state_;
 };

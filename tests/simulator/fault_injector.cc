@@ -123,6 +123,9 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kPauseClient:
     case FaultKind::kIsolateClient:
       co_return co_await disturb_client(kind);
+    case FaultKind::kKillAgent:
+    case FaultKind::kPauseAgent:
+      co_return co_await disturb_agent(kind);
   }
 }
 
@@ -282,17 +285,38 @@ Task<> FaultInjector::disturb_client(FaultKind kind) {
   const bool is_writer = random_.generate_bool(0.6);
   ClientProcess& client =
       *random_.pick_element(is_writer ? environment_.writers : environment_.readers);
-  const AbortingFault fault(environment_.history, is_writer);
+  // Isolating a host cuts off its writers too.
+  const bool may_abort =
+      is_writer || (kind == FaultKind::kIsolateClient && client.get_agent_host());
+  const AbortingFault fault(environment_.history, may_abort);
   if (kind == FaultKind::kKillClient) {
     log_fault("killed", client.get_node());
     client.restart(random_.pick_value({CrashKind::kProcess, CrashKind::kPowerLoss}));
   } else if (kind == FaultKind::kPauseClient) {
     co_await pause_node(client.get_node());
   } else {
-    co_await isolate_node(client.get_node());
+    co_await isolate_client(client);
   }
   // The lease may still expire until the next heartbeat arrives.
-  if (is_writer) co_await environment_.controller.sleep_for(1s);
+  if (may_abort) co_await environment_.controller.sleep_for(1s);
+}
+
+Task<> FaultInjector::isolate_client(const ClientProcess& client) {
+  std::vector<SimulatedNode*> agents;
+  if (client.get_agent_host()) agents = client.get_agent_host()->list_agents();
+  for (const SimulatedNode* agent : agents) environment_.simulation.isolate_node(*agent);
+  co_await isolate_node(client.get_node());
+  for (const SimulatedNode* agent : agents) environment_.simulation.reconnect_node(*agent);
+}
+
+// Neither fault excuses an abort.
+Task<> FaultInjector::disturb_agent(FaultKind kind) {
+  const std::vector<SimulatedNode*> agents = environment_.agent_host.list_agents();
+  if (agents.empty()) co_return;
+  SimulatedNode& agent = *random_.pick_element(agents);
+  if (kind == FaultKind::kPauseAgent) co_return co_await pause_node(agent);
+  log_fault("killed", agent);
+  environment_.agent_host.kill_agent(agent);
 }
 
 Task<> FaultInjector::slow_disk(ClusterNode& node) {

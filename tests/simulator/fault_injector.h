@@ -50,6 +50,8 @@ class FaultInjector {
   Task<> lose_cluster_power();
   Task<> jump_clock();
   Task<> disturb_client(FaultKind kind);
+  Task<> isolate_client(const ClientProcess& client);
+  Task<> disturb_agent(FaultKind kind);
 
   Task<> slow_disk(ClusterNode& node);
   Task<> fail_disk_writes(ClusterNode& node);

@@ -68,6 +68,8 @@ WorkloadOptions generate_workload(Random& random) {
   workload.max_value_bytes = random.pick_value({40, 40, 3000, 50'000});
   workload.writer_process_count = random.generate_between(1, 3);
   workload.reader_process_count = random.generate_between(1, 2);
+  workload.agent_probability = random.pick_value({0.0, 0.7, 1.0});
+  workload.agent_worker_count = random.pick_value({1, 2});
   workload.write_buffer_bytes = random.pick_value({64 * kKibibyte, 128 * kMebibyte});
   workload.max_epoch_interval = random.pick_value<Duration>({5ms, 300ms, 1500ms});
   workload.pipeline_probability = random.pick_value({0.0, 0.3, 0.8});
@@ -207,6 +209,8 @@ std::string_view get_fault_name(FaultKind kind) {
       "change_retention",
       "kill_client",
       "pause_client",
+      "kill_agent",
+      "pause_agent",
       "isolate_client"};
   return kNames.at(static_cast<size_t>(kind));
 }

@@ -40,6 +40,8 @@ enum class FaultKind : uint8_t {
   kChangeRetention,
   kKillClient,
   kPauseClient,
+  kKillAgent,
+  kPauseAgent,
   kIsolateClient,
 };
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kIsolateClient) + 1;
@@ -54,6 +56,8 @@ struct WorkloadOptions {
   uint32_t max_value_bytes = 1;
   uint32_t writer_process_count = 1;
   uint32_t reader_process_count = 1;
+  double agent_probability = 0;  // That such a process is on the host with the agent.
+  uint32_t agent_worker_count = 1;
   size_t write_buffer_bytes = 0;
   Duration max_epoch_interval{};
   double pipeline_probability = 0;

@@ -131,7 +131,10 @@ class SeedRun {
   void add_clients(TestEnvironment::ClientList& clients, std::string_view role, uint32_t count) {
     for (uint32_t index = 0; index < count; ++index) {
       SimulatedNode& node = environment_.simulation.add_node(fmt::format("{}-{}", role, index));
-      clients.push_back(std::make_unique<ClientProcess>(node, environment_.scenario));
+      const bool uses_agent =
+          environment_.random.generate_bool(environment_.scenario.workload.agent_probability);
+      clients.push_back(std::make_unique<ClientProcess>(
+          node, environment_.scenario, uses_agent ? &environment_.agent_host : nullptr));
     }
   }
 

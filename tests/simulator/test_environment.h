@@ -24,7 +24,9 @@ struct TestEnvironment {
         history(controller),
         cluster(owner, scenario, history, controller),
         administrator(controller, scenario.cluster, cluster),
-        prober(administrator, history) {}
+        prober(administrator, history),
+        agent_host(owner, "host", scenario.cluster,
+                   {ClientProcess::kUnreachableTimeout, scenario.workload.agent_worker_count}) {}
 
   void count_event(std::string_view name) const {
     controller.get_metrics().increment(fmt::format("simulator_{}_total", name));
@@ -38,6 +40,7 @@ struct TestEnvironment {
   SimulatedCluster cluster;
   Administrator administrator;
   ReplicaProber prober;
+  AgentHost agent_host;
   std::vector<ContainerHandle> containers;
   ClientList writers;
   ClientList readers;

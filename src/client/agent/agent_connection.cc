@@ -78,6 +78,9 @@ void AgentConnection::limit_silence(Duration timeout) {
 
 void AgentConnection::handle_message(wire::AgentMessage& message, BufferList buffers) {
   silent_interval_count_ = 0;
+  if (const auto& addresses = message.call_result().coordinator_addresses(); !addresses.empty()) {
+    coordinator_addresses_.assign(addresses.begin(), addresses.end());
+  }
   if (message.has_hello_response()) {
     is_confirmed_ = true;
     runtime_.get_metrics().set_gauge("client_agent_pid", message.hello_response().pid());

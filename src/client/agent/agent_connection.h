@@ -41,6 +41,10 @@ class AgentConnection {
   bool is_confirmed() const { return is_confirmed_; }
   // The number of agents that this process has abandoned.
   uint32_t get_attachment_number() const { return attachment_number_; }
+  // Returns those that an agent has reported since the last call, if any.
+  std::vector<std::string> take_coordinator_addresses() {
+    return std::exchange(coordinator_addresses_, {});
+  }
   // Abandons any agent that is silent for `timeout`.
   void limit_silence(Duration timeout);
 
@@ -65,6 +69,7 @@ class AgentConnection {
   std::unique_ptr<Timer> ping_timer_;
 
   uint32_t attachment_number_ = 0;
+  std::vector<std::string> coordinator_addresses_;
   uint32_t generation_ = 0;
   size_t last_server_count_ = 0;
   uint32_t failure_count_ = 0;  // Since the last quiet period.

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "client/session/map_response.h"
 #include "common/error.h"
-#include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
 #include "protocol/timeouts.h"
 
@@ -37,13 +37,7 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
   absl::Cleanup cancel_call = [&] { transport_->cancel_call(id); };
   Response response = co_await completion;
   std::move(cancel_call).Cancel();
-  if (response.is_ok() && response->message.has_cluster_map_delta()) {
-    // A delta that does not apply is older than `map_`, which a concurrent fetch has replaced.
-    wire::ClusterMap map = unpack_map(map_);
-    const wire::ClusterMapDelta& delta = response->message.cluster_map_delta();
-    if (can_apply_map_delta(delta, map)) apply_map_delta(delta, map);
-    *response->message.mutable_cluster_map() = std::move(map);
-  }
+  if (response.is_ok()) expand_map_delta(map_, response->message);
   if (response.is_ok() && response->message.body_case() != expected) {
     co_return make_error(
         ErrorCode::kVersionMismatch, "the coordinator answered with message type {}; expected {}",
@@ -123,7 +117,7 @@ void ClusterMonitor::set_lease_timeout(std::optional<Duration> writer_timeout) {
 }
 
 void ClusterMonitor::schedule_heartbeat() {
-  if (is_heartbeat_outstanding_) return;
+  if (is_refresh_outstanding_ || (is_periodic_outstanding_ && !is_refresh_requested_)) return;
   const Duration interval = settings_.heartbeat_interval;
   const Timeouts timeouts(settings_);
   Duration period = is_refresh_requested_ ? interval : timeouts.idle_client_heartbeat_interval;
@@ -138,11 +132,13 @@ void ClusterMonitor::schedule_heartbeat() {
 }
 
 Task<> ClusterMonitor::send_heartbeat() {
-  is_heartbeat_outstanding_ = true;
-  is_refresh_requested_ = false;
+  const bool is_refresh = std::exchange(is_refresh_requested_, false);
+  bool& is_outstanding = is_refresh ? is_refresh_outstanding_ : is_periodic_outstanding_;
+  is_outstanding = true;
   last_heartbeat_time_ = runtime_.get_time();
   wire::Message request;
   request.mutable_heartbeat()->set_client_id(options_.process.client_id());
+  request.mutable_heartbeat()->set_is_refresh(is_refresh);
   for (const ServerId server : std::exchange(silent_servers_, {}))
     request.mutable_heartbeat()->add_silent_servers(server.value);
   if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(*request.mutable_heartbeat());
@@ -162,7 +158,7 @@ Task<> ClusterMonitor::send_heartbeat() {
   } else if (response.status().code() == ErrorCode::kTimeout && handlers_.on_unreachable) {
     handlers_.on_unreachable(response.status());
   }
-  is_heartbeat_outstanding_ = false;
+  is_outstanding = false;
   schedule_heartbeat();
 }
 

@@ -77,7 +77,9 @@ class ClusterMonitor {
 
   Time last_heartbeat_time_;
   bool is_refresh_requested_ = false;
-  bool is_heartbeat_outstanding_ = false;
+  // An agent may hold a periodic heartbeat, so a refresh does not wait for it.
+  bool is_periodic_outstanding_ = false;
+  bool is_refresh_outstanding_ = false;
   std::unique_ptr<Timer> heartbeat_timer_;
   TaskScope tasks_;
 };

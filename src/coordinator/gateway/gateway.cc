@@ -9,7 +9,7 @@ namespace {
 // A batch occupies the leader for a few milliseconds.
 constexpr size_t kMaxBatchRequestCount = 256;
 constexpr size_t kTargetBatchBytes = size_t{256} << 10;
-constexpr size_t kMaxUrgentRequestBytes = 1024;
+constexpr size_t kMaxUrgentRequestBytes = size_t{32} << 10;  // An agent merges heartbeats.
 constexpr size_t kRequestOverheadBytes = 128;
 // Above the total, only sessions within their reserve may add requests.
 constexpr size_t kMaxTotalRequestBytes = size_t{256} << 20;

@@ -34,7 +34,9 @@ Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
 
 // Covers the whole request, so that a reused token never returns another request's response.
 uint64_t get_token_key(stored::Request request) {
-  request.clear_space_limit();  // It differs between the retries of one call.
+  // These differ between the retries of one call.
+  request.clear_space_limit();
+  request.mutable_message()->clear_route();
   return compute_hash64(request.SerializeAsString());
 }
 
@@ -96,6 +98,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
     state.credentials_[credential.id()] = credential;
   state.uptime_ms_ = saved.uptime_ms();
   state.next_credential_ = saved.next_credential();
+  state.route_fence_.restore_entries(saved);
   for (const auto& result : saved.token_results()) {
     state.token_results_.insert_entry(result.key(), result.response());
   }
@@ -115,6 +118,7 @@ std::string StateMachine::save_snapshot() const {
   for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
   saved.set_uptime_ms(uptime_ms_);
   saved.set_next_credential(next_credential_);
+  route_fence_.save_entries(saved);
   for (const uint64_t key : token_results_.get_keys()) {
     stored::TokenResult& result = *saved.add_token_results();
     result.set_key(key);
@@ -246,6 +250,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   if (request.has_deferral()) context.deferral = &request.deferral();
   if (request.has_space_limit()) context.space_limit = &request.space_limit();
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
+  RETURN_IF_ERROR(route_fence_.admit_request(request.message().route()));
   const RequestTraits traits = *get_request_traits(request.message());
   if (traits.token != 0) {
     if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;

@@ -9,6 +9,7 @@
 #include "coordinator/state/container.h"
 #include "coordinator/state/lineage.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/route_fence.h"
 #include "coordinator/state/run_directory.h"
 
 namespace epochstore::coordinator {
@@ -91,6 +92,7 @@ class StateMachine {
   uint64_t next_credential_ = 1;
   uint64_t uptime_ms_ = 0;
   BoundedMap<wire::Message, kTokenResultCount> token_results_;
+  RouteFence route_fence_;
 };
 
 }  // namespace epochstore::coordinator

@@ -1,0 +1,116 @@
+#include "client/agent/agent_session.h"
+
+#include <algorithm>
+
+namespace epochstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxRequestDelay = 10ms;
+constexpr Duration kMaxHeartbeatDelay = 500ms;
+// A heartbeat is due after a fifth of writer_timeout. With these fractions for the agent's delay
+// and for its silence, a direct heartbeat follows a failure with over a third of the lease left.
+constexpr int kHeartbeatDelaysPerLease = 10;
+constexpr int kSilencesPerLease = 4;
+
+}  // namespace
+
+Duration get_max_relay_delay(const wire::Message& request, Duration writer_timeout) {
+  if (!request.has_heartbeat() || request.heartbeat().is_refresh()) return kMaxRequestDelay;
+  return std::min(kMaxHeartbeatDelay, writer_timeout / kHeartbeatDelaysPerLease);
+}
+
+AgentSession::CallId AgentSession::call(wire::Message request,
+                                        std::optional<Duration> unreachable_timeout,
+                                        Callback<Response> on_response) {
+  record_writer_timeout(request);
+  const CallId id = next_call_id_++;
+  Call& call = calls_[id] = {std::move(request), unreachable_timeout, std::move(on_response)};
+  if (should_use_agent()) {
+    send_to_agent(id, call);
+  } else {
+    send_directly(id, call);
+  }
+  return id;
+}
+
+void AgentSession::cancel_call(CallId id) {
+  const auto call = calls_.extract(id);
+  if (!call) return;
+  if (call.mapped().is_relayed) {
+    agent_.cancel_call(call.mapped().transport_id);
+  } else {
+    direct_->cancel_call(call.mapped().transport_id);
+  }
+}
+
+// A shorter lease could expire before a silent agent is told from a busy one. The first agent is
+// trusted before it has answered, or every process of a launch would connect directly.
+bool AgentSession::should_use_agent() {
+  return min_writer_timeout_ / kSilencesPerLease >= cluster_.settings.suspect_timeout &&
+         agent_.try_attach() && (agent_.is_confirmed() || agent_.get_attachment_number() == 0);
+}
+
+wire::Message AgentSession::add_route(wire::Message request, bool is_relayed) const {
+  if (!is_relayed && agent_.get_attachment_number() == 0) return request;
+  wire::Route& route = *request.mutable_route();
+  route.set_client_id(client_id_);
+  route.set_attachment(agent_.get_attachment_number());
+  route.set_is_relayed(is_relayed);
+  return request;
+}
+
+void AgentSession::send_to_agent(CallId id, Call& call) {
+  call.is_relayed = true;
+  if (direct_ &&
+      std::ranges::all_of(calls_, [](const auto& entry) { return entry.second.is_relayed; })) {
+    cluster_.coordinator_addresses = direct_->get_addresses();
+    direct_.reset();
+  }
+  wire::AgentMessage::Call relayed;
+  *relayed.mutable_coordinator_request() = add_route(call.request, /*is_relayed=*/true);
+  if (call.unreachable_timeout)
+    relayed.set_unreachable_timeout_ns(call.unreachable_timeout->count());
+  relayed.set_max_delay_ns(get_max_relay_delay(call.request, min_writer_timeout_).count());
+  call.transport_id =
+      agent_.call(std::move(relayed), [this, id](AgentConnection::CallResult result) {
+        if (result) return complete_call(id, *std::move(result));
+        send_directly(id, calls_.at(id));
+      });
+}
+
+void AgentSession::send_directly(CallId id, Call& call) {
+  if (!direct_) {
+    runtime_.get_metrics().increment("client_direct_sessions_total");
+    if (std::vector<std::string> addresses = agent_.take_coordinator_addresses();
+        !addresses.empty()) {
+      cluster_.coordinator_addresses = std::move(addresses);
+    }
+    direct_ = std::make_unique<LeaderChannel>(runtime_, cluster_);
+  }
+  call.is_relayed = false;
+  call.transport_id =
+      direct_->call(add_route(call.request, /*is_relayed=*/false), call.unreachable_timeout,
+                    std::bind_front(&AgentSession::complete_call, this, id));
+}
+
+void AgentSession::complete_call(CallId id, Response response) {
+  if (response.is_ok()) record_writer_timeout(response->message);
+  calls_.extract(id).mapped().on_response(std::move(response));
+}
+
+// A lease starts when the leader logs a join, so the timeout must be known before its response.
+void AgentSession::record_writer_timeout(const wire::Message& message) {
+  for (const uint64_t timeout_ms :
+       {message.container_info().settings().writer_timeout_ms(),
+        message.join_epoch().writer_timeout_ms(), message.join_epoch_response().writer_timeout_ms(),
+        message.take_over_response().writer_timeout_ms()}) {
+    if (timeout_ms == 0 || std::cmp_greater_equal(timeout_ms, min_writer_timeout_ / 1ms)) continue;
+    min_writer_timeout_ = std::chrono::milliseconds(timeout_ms);
+    agent_.limit_silence(std::max<Duration>(min_writer_timeout_ / kSilencesPerLease,
+                                            cluster_.settings.suspect_timeout));
+  }
+}
+
+}  // namespace epochstore::client

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "common/bounded_map.h"
+#include "coordinator/state/stored.pb.h"
+#include "epochstore/status.h"
+
+namespace epochstore::coordinator {
+
+// Refuses the requests that a resumed agent sends for a process that has abandoned it. The process
+// has repeated them since, and they could undo its later ones, such as the release of a pin. This
+// is part of the replicated state, so that the fence holds under a new leader.
+class RouteFence {
+ public:
+  void restore_entries(const stored::Snapshot& snapshot);
+  void save_entries(stored::Snapshot& snapshot) const;
+
+  // Called for each logged request, before it is applied.
+  Status admit_request(const wire::Route& route);
+
+ private:
+  // Only processes whose agent has failed get an entry.
+  static constexpr size_t kClientCount = 65'536;
+
+  BoundedMap<uint32_t, kClientCount> attachments_;  // The highest, by client id.
+};
+
+}  // namespace epochstore::coordinator

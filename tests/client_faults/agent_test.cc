@@ -1,0 +1,182 @@
+// Coordinator sessions through a production agent.
+#include "client_faults/client_fixture.h"
+#include "simulated_agent/agent_host.h"
+
+namespace epochstore::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class AgentSessionTest : public ClientFaultsTest {
+ protected:
+  struct Process {
+    SimulatedNode& node;
+    ClientCore core;
+    std::optional<ContainerClient> container;
+    std::unique_ptr<RankWriter> writer;
+  };
+
+  void start_processes(uint32_t count) {
+    start_cluster(3);
+    for (uint32_t index = 0; index < count; ++index) {
+      SimulatedNode& node = simulation_.add_node(fmt::format("process-{}", index));
+      CoreOptions options{.agent_connector = host_.make_connector(node)};
+      options.process.set_host("host");
+      options.process.set_pid(index + 1);
+      Process& process =
+          *processes_.emplace_back(new Process{node, ClientCore(node, cluster_, options)});
+      process.container = *run(process.core.open_container("test"));
+    }
+  }
+
+  void join_epoch(EpochNumber epoch, std::optional<std::chrono::milliseconds> writer_timeout = {}) {
+    for (uint32_t rank = 0; const auto& process : processes_) {
+      const EpochOptions options{.run_id = "run",
+                                 .rank = rank++,
+                                 .writer_count = static_cast<uint32_t>(processes_.size()),
+                                 .writer_timeout = writer_timeout};
+      process->writer = *run(process->container->open_epoch(epoch, options));
+    }
+  }
+
+  Status commit_epoch() {
+    std::vector<Task<Result<CommitResult>>> commits;
+    commits.reserve(processes_.size());
+    for (const auto& process : processes_) commits.push_back(process->writer->commit());
+    for (const auto& result : run(wait_for_all(std::move(commits)))) RETURN_IF_ERROR(result);
+    return {};
+  }
+
+  // Records the requests that the coordinator receives from agents.
+  void observe_requests() {
+    simulation_.get_network().set_frame_observer([this](const simulation::Host& source,
+                                                        const simulation::Host& target,
+                                                        std::string_view header) {
+      if (&target == &coordinator_node_.get_host() &&
+          simulation_.get_nodes()[source.index]->get_name().starts_with("host-agent")) {
+        requests_.emplace_back().ParseFromString(std::string(header));
+      }
+    });
+  }
+
+  size_t count_requests(wire::Message::BodyCase body) const {
+    return static_cast<size_t>(std::ranges::count(requests_, body, &wire::Message::body_case));
+  }
+
+  std::vector<uint32_t> list_pin_holders() {
+    LeaderChannel leader(client_node_, cluster_);
+    wire::Message request;
+    request.mutable_list_pins()->set_container(container_->get_id().value);
+    Completion<Response> completion;
+    leader.call(request, {}, completion.make_callback());
+    const Response response = simulation_.run_task(std::move(completion));
+    std::vector<uint32_t> pids;
+    for (const wire::PinInfo& pin : response->message.pin_list().pins())
+      pids.push_back(pin.holder().pid());
+    return pids;
+  }
+
+  SimulatedNode& get_agent() const { return *host_.list_agents().back(); }
+  double sum_counter(const std::string& name) const { return simulation_.sum_metrics()[name]; }
+
+  std::vector<wire::Message> requests_;
+  simulation::AgentHost host_{simulation_, "host", cluster_, {.worker_count = 2}};
+  std::vector<std::unique_ptr<Process>> processes_;
+};
+
+TEST_F(AgentSessionTest, AHostSharesItsConnectionItsFinishesAndTheDecision) {
+  start_processes(200);
+  observe_requests();
+  join_epoch(1);
+  EXPECT_EQ(count_requests(wire::Message::kGetEpoch), 1);
+  requests_.clear();
+  simulation_.run_for(10s);
+  EXPECT_LE(count_requests(wire::Message::kHeartbeat), 10s / 500ms + 2);
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+  EXPECT_LE(count_requests(wire::Message::kFinishEpoch), 2);
+  EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
+}
+
+TEST_F(AgentSessionTest, ALiveAgentDoesNotHideAPausedRank) {
+  start_processes(3);
+  join_epoch(1, 3s);
+  simulation_.run_for(10s);
+  processes_[1]->node.pause();
+  const Status status = run(processes_[0]->writer->commit()).status();
+  EXPECT_THAT(status.message(), HasSubstr("writer_timeout"));
+  EXPECT_THAT(status.message(), HasSubstr("pid 2"));
+  EXPECT_THAT(status.message(), testing::Not(HasSubstr("pid 3")));
+  EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
+}
+
+TEST_F(AgentSessionTest, RanksAndPinsSurviveEverySeriesOfAgentFailures) {
+  start_processes(4);
+  const auto snapshot = *run(processes_[2]->container->acquire_snapshot({}));
+  EpochNumber epoch = 0;
+  for (const auto writer_timeout : {30'000ms, 2400ms, 500ms}) {
+    for (const bool is_pause : {true, false}) {
+      simulation_.run_for(2min);  // The processes start to use agents again.
+      join_epoch(++epoch, writer_timeout);
+      // Each new agent fails too.
+      for (Duration elapsed{}; elapsed < 2 * writer_timeout; elapsed += 50ms) {
+        for (SimulatedNode* agent : host_.list_agents())
+          is_pause ? agent->pause() : host_.kill_agent(*agent);
+        simulation_.run_for(50ms);
+      }
+      EXPECT_EQ(commit_epoch().to_string(), "ok") << epoch;
+      for (SimulatedNode* agent : host_.list_agents()) agent->resume();
+    }
+  }
+  EXPECT_GT(sum_counter("client_agent_failures_total"), 4 * 4);
+  EXPECT_THAT(list_pin_holders(), ElementsAre(3));
+}
+
+// The request has left the agent, so nothing on its host can stop it.
+TEST_F(AgentSessionTest, TheRequestOfAnAbandonedAgentDoesNotRestoreAReleasedPin) {
+  start_processes(1);
+  SimulatedNode& agent = get_agent();
+  simulation_.get_network().block_link(agent.get_host(), coordinator_node_.get_host());
+  simulation_.schedule(50ms, [&] { agent.pause(); });
+  EXPECT_TRUE(run(processes_[0]->container->acquire_snapshot({})).is_ok());
+  simulation_.run_for(1s);
+  EXPECT_THAT(list_pin_holders(), IsEmpty());
+
+  observe_requests();
+  simulation_.get_network().unblock_link(agent.get_host(), coordinator_node_.get_host());
+  simulation_.run_for(1s);
+  EXPECT_EQ(count_requests(wire::Message::kAcquirePin), 1);
+  EXPECT_THAT(list_pin_holders(), IsEmpty());
+}
+
+TEST_F(AgentSessionTest, AQueryDoesNotJoinOneThatWasSentBeforeACommit) {
+  start_processes(2);
+  simulation::SimulatedNetwork& network = simulation_.get_network();
+  network.block_link(coordinator_node_.get_host(), get_agent().get_host());
+  TaskScope tasks;
+  std::vector<EpochNumber> epochs;
+  const auto record_epoch = [&](const Result<EpochNumber>& epoch) { epochs.push_back(*epoch); };
+  tasks.spawn(processes_[0]->container->get_committed_epoch(), record_epoch);
+  simulation_.run_for(50ms);
+  ASSERT_TRUE(run(open_epoch(1)->commit()).is_ok());
+  tasks.spawn(processes_[1]->container->get_committed_epoch(), record_epoch);
+  simulation_.run_for(50ms);
+  network.unblock_link(coordinator_node_.get_host(), get_agent().get_host());
+  simulation_.run_for(1s);
+  EXPECT_THAT(epochs, testing::UnorderedElementsAre(0, 1));
+}
+
+TEST_F(AgentSessionTest, ANewAgentServesReadsWhileTheCoordinatorsAreDown) {
+  start_processes(1);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  const auto snapshot = *run(processes_[0]->container->acquire_snapshot({}));
+  coordinator_node_.pause();
+  host_.kill_agent(get_agent());
+  simulation_.run_for(1ms);
+  EXPECT_TRUE(run(snapshot->open_array("array")).is_ok());
+  EXPECT_EQ(sum_counter("client_agent_failures_total"), 1);
+}
+
+}  // namespace
+}  // namespace epochstore::client

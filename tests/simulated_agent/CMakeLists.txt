@@ -1,0 +1,1 @@
+epochstore_add_module(simulated_agent DEPENDS epochstore_simulated_runtime epochstore_agent)
