@@ -33,11 +33,11 @@ PartitionName=compute Nodes=ALL Default=YES
 
 def start_slurm(hosts: dict[str, Namespaces], shared_directory: Path) -> None:
     """`shared_directory` is the hosts' /srv."""
-    library = shared_directory / "task_cgroup.so"
-    run_command("gcc", "-shared", "-fPIC", TEST_DIRECTORY / "task_cgroup.c", "-o", library)
+    sources = [TEST_DIRECTORY / name for name in ("idle_mpi.c", "task_cgroup.c")]
+    run_command("gcc", "-shared", "-fPIC", *sources, "-o", shared_directory / "preload.so")
     hosts["login"].run_script(
-        """printf '#!/bin/sh\\necho export LD_PRELOAD=/srv/task_cgroup.so\\n' >task_prolog.sh
-        chmod 755 task_prolog.sh task_cgroup.so
+        """printf '#!/bin/sh\\necho export LD_PRELOAD=/srv/preload.so\\n' >task_prolog.sh
+        chmod 755 task_prolog.sh preload.so
         mungekey --keyfile=/srv/munge.key"""
     )
     for name in "login", *COMPUTE_NODES:
