@@ -3,6 +3,16 @@ set(Protobuf_USE_STATIC_LIBS ON)
 find_package(Protobuf REQUIRED)
 find_package(Threads REQUIRED)
 
+# scripts/install_dependencies.sh fills this directory.
+set(dependency_cache_hints
+    $ENV{EPOCHSTORE_CACHE_DIRECTORY} $ENV{XDG_CACHE_HOME}/epochstore $ENV{HOME}/.cache/epochstore)
+
+find_file(EPOCHSTORE_FMT_HEADER fmt/core.h REQUIRED)
+file(STRINGS ${EPOCHSTORE_FMT_HEADER} fmt_version REGEX "^#define FMT_VERSION ")
+string(REGEX MATCH "[0-9]+" fmt_version ${fmt_version})
+find_file(EPOCHSTORE_FMT_SOURCE format.cc HINTS ${dependency_cache_hints}
+          PATH_SUFFIXES fmt-${fmt_version} NO_DEFAULT_PATH REQUIRED)
+
 # Defines the imported target `external::<name>` for the static library lib<name>.a.
 function(epochstore_import_static_library name header)
   set(prefix ${PROJECT_SOURCE_DIR}/build/dependencies/usr)

@@ -37,7 +37,7 @@ readonly compare_packages=(
 # Pinned, because later versions change the memory ownership rules of raft_step().
 readonly raft_version=0.22.1
 readonly dependency_directory=$PWD/build/dependencies
-# Outside the checkout, so that `pip install` finds it too. bindings/c/CMakeLists.txt has this path.
+# Outside the checkout, so that `pip install` finds it too. cmake/dependencies.cmake has this path.
 readonly cache_directory=${EPOCHSTORE_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/epochstore}
 
 exit_with_error() {
@@ -129,6 +129,15 @@ build_protobuf() (
   mv build/libprotobuf.a "$1"
 )
 
+# Puts the one source file of {fmt} into the directory $1. Debian has no static library of it, and
+# its header-only mode compiles it again in every source file.
+download_fmt_source() (
+  echo "Downloading the source of {fmt} into $1"
+  prepare_download "$1" deb-src "$codename"
+  apt-get "${options[@]}" source fmtlib >/dev/null
+  mv fmtlib-*/src/format.cc "$1"
+)
+
 unpack_slurm() (
   echo "Unpacking Slurm into $dependency_directory/slurm"
   prepare_download "$dependency_directory" deb "$codename"
@@ -177,3 +186,5 @@ esac
 protobuf_version=$(/usr/bin/protoc --version)
 protobuf_directory=$cache_directory/protobuf-${protobuf_version#libprotoc }
 [[ -f $protobuf_directory/libprotobuf.a ]] || build_protobuf "$protobuf_directory"
+fmt_directory=$cache_directory/fmt-$(sed -n 's/^#define FMT_VERSION //p' /usr/include/fmt/core.h)
+[[ -f $fmt_directory/format.cc ]] || download_fmt_source "$fmt_directory"

@@ -14,7 +14,7 @@ target_include_directories(epochstore_shared PUBLIC
 # Debian's libprotobuf.a is not position-independent, so scripts/install_dependencies.sh builds one
 # that is. It comes first on the command line, and the linker extracts nothing from the other.
 find_library(EPOCHSTORE_PIC_PROTOBUF libprotobuf.a REQUIRED
-  HINTS $ENV{EPOCHSTORE_CACHE_DIRECTORY} $ENV{XDG_CACHE_HOME}/epochstore $ENV{HOME}/.cache/epochstore
+  HINTS ${dependency_cache_hints}
   PATH_SUFFIXES protobuf-${Protobuf_VERSION} NO_CMAKE_PATH)
 target_link_libraries(epochstore_shared PRIVATE ${EPOCHSTORE_PIC_PROTOBUF}
                       $<LINK_LIBRARY:WHOLE_ARCHIVE,epochstore_client>)

@@ -13,11 +13,9 @@ add_custom_command(OUTPUT ${version_source}
   DEPENDS ${format_files} ${version_script} VERBATIM)
 
 epochstore_add_module(common DEPENDS Threads::Threads ${CMAKE_DL_LIBS}
-                      GENERATED_SOURCES ${version_source})
+                      GENERATED_SOURCES ${version_source} ${EPOCHSTORE_FMT_SOURCE})
 target_include_directories(epochstore_common PUBLIC
   ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_BINARY_DIR}/src)
-# Debian ships no static fmt.
-target_compile_definitions(epochstore_common PUBLIC FMT_HEADER_ONLY)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
   set_source_files_properties(hash_avx512.cc PROPERTIES COMPILE_OPTIONS -mavx512f)
