@@ -93,9 +93,10 @@ contains
     tile_start = [1, first_row, 1]
     allocate (temperature(0:nx + 1, first_row - 1:last_row + 1, nz), source=0.0_real64)
     allocate (salinity, source=temperature)
+    ! Diffusion soon removes the small patterns, but not the gradient in x.
     do concurrent (i = 1:nx, j = first_row:last_row, k = 1:nz)
-      temperature(i, j, k) = 20 - 2 * k + mod(i * j, 17) / 3.0_real64
-      salinity(i, j, k) = 35 + mod(i + 3 * j + k, 11) / 7.0_real64
+      temperature(i, j, k) = 20 - 2 * k + mod(i * j, 17) / 3.0_real64 + real(i, real64) / nx
+      salinity(i, j, k) = 35 + mod(i + 3 * j + k, 11) / 7.0_real64 + real(i, real64) / nx
     end do
     step = 0
   end subroutine
