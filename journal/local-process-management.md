@@ -17,10 +17,21 @@ The alternatives were only reasoned about; `cluster_test` checks the chosen one.
 | The data directory's lock | Lost when a test replaces the directory, and taken only some time after exec. |
 | **A POSIX record lock taken between vfork and exec** | Chosen. `F_GETLK` names the live holder, the lock excludes a second spawn, and nothing is stored. |
 
-Signals go through a pidfd that is opened between two `F_GETLK` calls. `posix_spawn` can neither take
+`/proc/PID/status` is opened between two `F_GETLK` calls, and is read before each signal
+([no pidfd](portable-build.md#substitutes-for-newer-system-calls)). `posix_spawn` can neither take
 the lock nor set the parent-death signal, hence `vfork`. That signal follows the spawning *thread*, so
 a benchmark that restarts a server from a short-lived thread would kill it; one dedicated thread
 therefore does all spawning.
+
+## Nodes of a service manager
+
+Under systemd nothing took that lock, so `cluster down` and `node remove` stopped nothing and succeeded. The units cannot write
+beside the config, and `flock` on the data directory names no pid. Each node therefore takes a read lock on one byte of its
+`IDENTITY` file, at an offset made of the cluster id and the node's id. SIGTERM ends it with exit code 0, after which systemd leaves
+it stopped. Refusing with "use systemctl" was the alternative, but would make every `node remove` on such a host end in an error.
+
+The first rule for new nodes, "start none if any running node is external", broke two tests that mix `cluster up` with foreground
+coordinators. A host now counts as service-managed only if `cluster up` has never run there.
 
 ## Ports
 
