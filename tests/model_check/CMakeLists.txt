@@ -5,7 +5,7 @@ function(add_model_check name model expected_error_count)
   set_tests_properties(${name} PROPERTIES LABELS release_only)
 endfunction()
 
-foreach(model_name replication departure)
+foreach(model_name replication departure coded_commit)
   set(model ${PROJECT_SOURCE_DIR}/spec/${model_name}.pml)
   add_model_check(model_check_${model_name} ${model} 0)
 
