@@ -53,3 +53,6 @@ behind that, never to reuse memory that a paused agent may still read, was unnec
 
 Under `ulimit -v`, mapping windows of each pool on demand would let a large budget exceed the agent's limit, but needs
 back-pressure when a mapping fails. A fixed part per rank is simpler, and was chosen.
+
+Under real Slurm, 32 ranks with records of 1 MiB reached 1.84 times a budget of 16 MiB: each checked for space and then added
+a record. The limit now leaves one record per process free.

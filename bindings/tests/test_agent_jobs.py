@@ -181,6 +181,7 @@ def test_ranks_in_containers_stay_within_one_budget(
             value_count=80,
             EPOCHSTORE_HOST_BUFFER_BYTES=BUDGET_BYTES,
             SLURM_STEP_TASKS_PER_NODE=4,
+            SLURM_LOCALID=index,
             TIMEOUT=300 + index * has_own_agents,
         )[0]
         for index in range(4)
@@ -191,6 +192,35 @@ def test_ranks_in_containers_stay_within_one_budget(
     # The agent ends with the PID namespace of the first rank, which started it.
     errors = finish_ranks(ranks[::-1])
     assert errors.count("EPOCHSTORE_HOST_BUFFER_BYTES is divided") == warning_count
+
+
+def test_clients_of_one_isolated_rank_share_its_part(job: Job) -> None:
+    variables = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES, "SLURM_STEP_TASKS_PER_NODE": 2}
+    launcher = make_namespace_launcher("true", *PID_NAMESPACE)
+    clients = [job.start_rank(launcher, MEBIBYTE, 40, **variables)[0] for _ in range(2)]
+    with job.pause_servers():
+        written_bytes = sum(state["written_bytes"] for state in wait_until_blocked(clients))
+    assert written_bytes <= BUDGET_BYTES / 2
+    finish_ranks(clients[::-1])
+
+
+def test_ranks_that_start_late_find_space_for_a_record(job: Job) -> None:
+    budget_bytes = 16 * MEBIBYTE
+    ranks = [
+        job.start_rank(value_count=20, EPOCHSTORE_HOST_BUFFER_BYTES=budget_bytes)[0]
+        for _ in range(6)
+    ]
+    with job.pause_servers():
+        wait_until_blocked(ranks[:1])
+        assert sum(state["shared_bytes"] for state in wait_until_blocked(ranks)) <= budget_bytes
+    finish_ranks(ranks)
+
+
+def test_agent_survives_the_signals_that_announce_a_time_limit(job: Job) -> None:
+    rank, state = job.start_rank()
+    for signal_number in (signal.SIGUSR1, signal.SIGUSR2):
+        os.kill(int(state["client_agent_pid"]), signal_number)
+    assert poll_state(rank)["client_agent_pid"] == state["client_agent_pid"]
 
 
 @pytest.mark.parametrize("value_bytes", [8192, MEBIBYTE])

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 
@@ -56,6 +57,9 @@ Result<AcceptorOptions> load_options(std::span<char*> arguments) {
 
 Status serve_processes(AcceptorOptions options) {
   ::prctl(PR_SET_NAME, std::string(client::kAgentProgramName).c_str());
+  // A scheduler sends these to all processes of a job, to ask for a last checkpoint.
+  for (const int signal_number : {SIGUSR1, SIGUSR2})
+    std::ignore = std::signal(signal_number, SIG_IGN);
   raise_address_space_limit();
   reserve_descriptor_table();
   options.worker.pid = static_cast<uint32_t>(::getpid());

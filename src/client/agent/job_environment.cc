@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstdlib>
 #include <ranges>
+#include <utility>
 
 #include "common/file.h"
 #include "common/hash.h"
@@ -48,13 +49,22 @@ uint32_t find_node_task_count(std::string_view task_counts, uint32_t node_index)
   return 0;
 }
 
-uint32_t read_local_rank_count(VariableReader read_variable) {
+// Returns the count, and this task's index.
+std::pair<uint32_t, uint32_t> read_local_ranks(VariableReader read_variable) {
+  const auto read_number = [&](const char* name) {
+    return parse_leading_count(read_variable(name));
+  };
   // These come first, because mpirun starts its ranks from one Slurm task per node.
-  for (const char* name : {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "PALS_LOCAL_SIZE"}) {
-    if (const uint32_t count = parse_leading_count(read_variable(name)); count != 0) return count;
+  for (const auto& [count_name, index_name] :
+       {std::pair("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK"),
+        {"MPI_LOCALNRANKS", "MPI_LOCALRANKID"},
+        {"PALS_LOCAL_SIZE", "PALS_LOCAL_RANKID"}}) {
+    if (const uint32_t count = read_number(count_name); count != 0)
+      return {count, read_number(index_name)};
   }
-  return find_node_task_count(read_variable("SLURM_STEP_TASKS_PER_NODE"),
-                              parse_leading_count(read_variable("SLURM_NODEID")));
+  return {
+      find_node_task_count(read_variable("SLURM_STEP_TASKS_PER_NODE"), read_number("SLURM_NODEID")),
+      read_number("SLURM_LOCALID")};
 }
 
 }  // namespace
@@ -73,7 +83,8 @@ JobEnvironment parse_job_environment(VariableReader read_variable, std::string_v
     if (!value.empty()) job += fmt::format(" {}={:?}", name, value);
   }
   const Hash128 hash = compute_hash128(job.empty() ? cgroups : std::string_view(job));
-  return {fmt::format("{:016x}{:016x}", hash.high, hash.low), read_local_rank_count(read_variable)};
+  const auto [rank_count, rank] = read_local_ranks(read_variable);
+  return {fmt::format("{:016x}{:016x}", hash.high, hash.low), rank_count, rank};
 }
 
 JobEnvironment read_job_environment() {

@@ -13,6 +13,7 @@ struct JobEnvironment {
   // A hash that is equal for the tasks of one job step, and differs between steps and jobs.
   std::string job_key;
   uint32_t local_rank_count = 0;  // The job step's tasks on this host; 0 if unknown.
+  uint32_t local_rank = 0;        // This task's index among them.
 };
 
 // Returns an empty value for a variable that is not set.

@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <span>
 #include <thread>
 
 #include "client/agent/shared_memory.h"
@@ -53,20 +54,17 @@ Result<ScopedDescriptor> open_own_file(const std::filesystem::path& path, int fl
 
 // It starts as zeros.
 struct BudgetTable::Counters {
-  void set_slot(uint32_t slot, bool is_used, int64_t byte_count) {
-    total_bytes += byte_count - slot_bytes[slot].exchange(byte_count);
-    if (is_slot_used[slot] == is_used) return;
-    is_slot_used[slot] = is_used;
-    process_count += is_used ? 1 : -1;
+  std::span<std::atomic<uint64_t>> get_slots() {
+    return std::span(slots).first(std::min(slot_end.load(), kSlotCount));
   }
 
-  std::atomic<int64_t> total_bytes;
-  std::atomic<int32_t> process_count;
+  std::atomic<uint32_t> slot_end;  // No slot from this index on was ever used.
+  std::atomic<uint32_t> rank_count;
   std::atomic<bool> has_warned;
   std::atomic<int64_t> reclaim_nanoseconds;
-  // Only the holder of a slot's lock changes these.
-  std::array<std::atomic<bool>, kSlotCount> is_slot_used;
-  std::array<std::atomic<int64_t>, kSlotCount> slot_bytes;
+  std::array<std::atomic<bool>, kSlotCount> has_rank;
+  // 0 if free, or else the process's bytes plus 1. Only the holder of a slot's lock changes it.
+  std::array<std::atomic<uint64_t>, kSlotCount> slots;
 };
 
 Result<std::unique_ptr<BudgetTable>> BudgetTable::join_file(const std::filesystem::path& path) {
@@ -107,7 +105,7 @@ void BudgetTable::remove_unused_file(const std::filesystem::path& path) {
 }
 
 BudgetTable::~BudgetTable() {
-  if (!mapping_.empty()) get_counters().set_slot(slot_, /*is_used=*/false, 0);
+  if (!mapping_.empty()) get_counters().slots[slot_] = 0;
   mapping_ = {};
   if (!path_.empty()) remove_unused_file(path_);
 }
@@ -129,8 +127,11 @@ Status BudgetTable::claim_slot() {
   }
   auto& counters = *reinterpret_cast<Counters*>(mapping->data());
   for (slot_ = 0; slot_ < kSlotCount; ++slot_) {
-    if (counters.is_slot_used[slot_] || !set_lock(file->get(), F_WRLCK, slot_, 1)) continue;
-    counters.set_slot(slot_, /*is_used=*/true, 0);
+    if (counters.slots[slot_] != 0 || !set_lock(file->get(), F_WRLCK, slot_, 1)) continue;
+    for (uint32_t end = 0; end <= slot_;) {
+      if (counters.slot_end.compare_exchange_weak(end, slot_ + 1)) break;
+    }
+    counters.slots[slot_] = 1;
     mapping_ = *std::move(mapping);
     return {};
   }
@@ -139,16 +140,26 @@ Status BudgetTable::claim_slot() {
 }
 
 void BudgetTable::set_used_bytes(size_t byte_count) {
-  get_counters().set_slot(slot_, /*is_used=*/true, static_cast<int64_t>(byte_count));
+  get_counters().slots[slot_].store(byte_count + 1, std::memory_order_relaxed);
 }
 
-size_t BudgetTable::get_total_bytes() const {
-  return static_cast<size_t>(std::max<int64_t>(get_counters().total_bytes, 0));
+BudgetTable::Usage BudgetTable::get_usage() const {
+  Usage usage;
+  for (const std::atomic<uint64_t>& slot : get_counters().get_slots()) {
+    const uint64_t value = slot.load(std::memory_order_relaxed);
+    if (value == 0) continue;
+    usage.byte_count += value - 1;
+    ++usage.process_count;
+  }
+  usage.process_count = std::max(usage.process_count, 1U);
+  return usage;
 }
 
-uint32_t BudgetTable::get_process_count() const {
-  return static_cast<uint32_t>(std::max<int32_t>(get_counters().process_count, 1));
+void BudgetTable::add_rank(uint32_t local_rank) {
+  if (!get_counters().has_rank[local_rank % kSlotCount].exchange(true)) ++get_counters().rank_count;
 }
+
+uint32_t BudgetTable::get_rank_count() const { return get_counters().rank_count; }
 
 void BudgetTable::reclaim_slots_periodically() {
   const int64_t now = std::chrono::steady_clock::now().time_since_epoch() / 1ns;
@@ -162,10 +173,10 @@ void BudgetTable::reclaim_slots_periodically() {
 }
 
 void BudgetTable::reclaim_slots() {
-  Counters& counters = get_counters();
-  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
-    if (!counters.is_slot_used[slot] || !set_lock(descriptor_.get(), F_WRLCK, slot, 1)) continue;
-    counters.set_slot(slot, /*is_used=*/false, 0);
+  const std::span slots = get_counters().get_slots();
+  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot] == 0 || !set_lock(descriptor_.get(), F_WRLCK, slot, 1)) continue;
+    slots[slot] = 0;
     set_lock(descriptor_.get(), F_UNLCK, slot, 1);
   }
 }

@@ -13,6 +13,11 @@ namespace epochstore::client {
 // others can tell when it has exited, also from another PID namespace.
 class BudgetTable {
  public:
+  struct Usage {
+    size_t byte_count = 0;
+    uint32_t process_count = 0;  // At least 1: this one.
+  };
+
   // Joins the table at `path`, which the first process creates and the last one removes.
   static Result<std::unique_ptr<BudgetTable>> join_file(const std::filesystem::path& path);
   // Joins the table behind `descriptor`, or a new one without a name if that is closed.
@@ -25,8 +30,11 @@ class BudgetTable {
   ~BudgetTable();
 
   void set_used_bytes(size_t byte_count);
-  size_t get_total_bytes() const;
-  uint32_t get_process_count() const;
+  // Sums the slots. A separate total would be wrong for good if a process died between two updates.
+  Usage get_usage() const;
+  // Counts the host's rank `local_rank` as one that has reached this table.
+  void add_rank(uint32_t local_rank);
+  uint32_t get_rank_count() const;
   // Frees the slots of processes that have exited, unless another process has just done so.
   void reclaim_slots_periodically();
   // Returns true to only one of the processes that call it.

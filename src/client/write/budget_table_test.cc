@@ -21,8 +21,8 @@ RC_GTEST_PROP(BudgetTableTest, CountsItsMembersAndEndsWithTheLast, ()) {
     std::unique_ptr<BudgetTable>& table = tables[member % tables.size()];
     if (!table) table = *BudgetTable::join_file(get_table_path());
     table->set_used_bytes(used_bytes[member % tables.size()] = byte_count);
-    RC_ASSERT(table->get_total_bytes() == std::reduce(used_bytes.begin(), used_bytes.end()));
-    RC_ASSERT(table->get_process_count() ==
+    RC_ASSERT(table->get_usage().byte_count == std::reduce(used_bytes.begin(), used_bytes.end()));
+    RC_ASSERT(table->get_usage().process_count ==
               tables.size() -
                   std::ranges::count(tables, nullptr, &std::unique_ptr<BudgetTable>::get));
     if (byte_count % 3 != 0) continue;

@@ -38,42 +38,59 @@ Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t 
   if (!table.is_ok()) {
     table = BudgetTable::join_descriptor(ScopedDescriptor());
     RETURN_IF_ERROR(table);
-  } else if ((*table)->get_process_count() == 1) {
+  } else if ((*table)->get_usage().process_count == 1) {
     remove_unused_tables(prefix);
   }
-  return std::make_unique<HostBudget>(
-      runtime, budget_bytes, may_be_isolated ? job.local_rank_count : 0, *std::move(table));
+  return std::make_unique<HostBudget>(runtime, budget_bytes, job, may_be_isolated,
+                                      *std::move(table));
 }
 
-size_t HostBudget::compute_share_bytes() const {
-  return budget_bytes_ / std::max(table_->get_process_count(), isolated_rank_count_);
+HostBudget::HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job,
+                       bool may_be_isolated, std::unique_ptr<BudgetTable> table)
+    : runtime_(runtime),
+      budget_bytes_(budget_bytes),
+      isolated_rank_count_(may_be_isolated ? job.local_rank_count : 0),
+      local_rank_(job.local_rank),
+      table_(std::move(table)) {
+  table_->add_rank(local_rank_);
 }
 
-bool HostBudget::check_full(size_t used_bytes) {
+size_t HostBudget::compute_table_bytes() const {
+  const uint32_t rank_count = table_->get_rank_count();
+  return rank_count < isolated_rank_count_ ? budget_bytes_ / isolated_rank_count_ * rank_count
+                                           : budget_bytes_;
+}
+
+bool HostBudget::check_full(size_t used_bytes, size_t record_bytes) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(reported_bytes_, used_bytes) != used_bytes) table_->set_used_bytes(used_bytes);
-  const size_t share_bytes = compute_share_bytes();
-  const size_t table_bytes = share_bytes * table_->get_process_count();
-  return table_->get_total_bytes() >= table_bytes - 2 * (table_bytes / kPartCount) &&
-         used_bytes >= share_bytes / kPartCount;
+  // Small records are charged by the block, so most of them need no look at the other processes.
+  if (std::exchange(reported_bytes_, used_bytes) == used_bytes && !was_full_) return false;
+  table_->set_used_bytes(used_bytes);
+  const auto [host_bytes, process_count] = table_->get_usage();
+  const size_t table_bytes = compute_table_bytes();
+  // Every process may be adding a record right now.
+  const size_t margin_bytes = 2 * (table_bytes / kPartCount) + process_count * record_bytes;
+  was_full_ = host_bytes + margin_bytes >= table_bytes &&
+              used_bytes >= table_bytes / process_count / kPartCount;
+  return was_full_;
 }
 
 size_t HostBudget::get_share_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return compute_share_bytes();
+  return compute_table_bytes() / table_->get_usage().process_count;
 }
 
 size_t HostBudget::get_reserved_bytes() const { return get_share_bytes() / kPartCount; }
 
 void HostBudget::handle_wait() {
   table_->reclaim_slots_periodically();
-  const uint32_t process_count = table_->get_process_count();
-  if (process_count >= isolated_rank_count_ || !table_->claim_warning()) return;
+  const uint32_t rank_count = table_->get_rank_count();
+  if (rank_count >= isolated_rank_count_ || !table_->claim_warning()) return;
   runtime_.log(
       LogLevel::kWarning,
       "EPOCHSTORE_HOST_BUFFER_BYTES is divided into {} bytes per rank: only {} of the host's "
       "{} ranks share {} or an agent with this process",
-      get_share_bytes(), process_count, isolated_rank_count_, kTableDirectory);
+      budget_bytes_ / isolated_rank_count_, rank_count, isolated_rank_count_, kTableDirectory);
 }
 
 Status HostBudget::move_to_table(ScopedDescriptor descriptor) {
@@ -81,6 +98,7 @@ Status HostBudget::move_to_table(ScopedDescriptor descriptor) {
   auto table = BudgetTable::join_descriptor(std::move(descriptor));
   RETURN_IF_ERROR(table);
   const std::scoped_lock lock(mutex_);
+  (*table)->add_rank(local_rank_);
   (*table)->set_used_bytes(reported_bytes_);
   table_ = *std::move(table);
   return {};

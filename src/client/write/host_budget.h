@@ -16,17 +16,14 @@ class HostBudget {
  public:
   static Result<std::unique_ptr<HostBudget>> create(Runtime& runtime, size_t budget_bytes,
                                                     const JobEnvironment& job);
-  // Unless `isolated_rank_count` is 0, that many ranks run on the host, and some may be unable to
-  // reach `table`. The budget is then divided in proportion to the processes that did.
-  HostBudget(Runtime& runtime, size_t budget_bytes, uint32_t isolated_rank_count,
-             std::unique_ptr<BudgetTable> table)
-      : runtime_(runtime),
-        budget_bytes_(budget_bytes),
-        isolated_rank_count_(isolated_rank_count),
-        table_(std::move(table)) {}
+  // If `may_be_isolated`, other ranks of the host may be unable to reach `table`. The budget is
+  // then divided in proportion to the ranks that did.
+  HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job, bool may_be_isolated,
+             std::unique_ptr<BudgetTable> table);
 
-  // Records that this process buffers `used_bytes`, and returns whether it must wait.
-  bool check_full(size_t used_bytes);
+  // Records that this process buffers `used_bytes`, and returns whether it must wait. If not, it
+  // may add up to `record_bytes` before it asks again.
+  bool check_full(size_t used_bytes, size_t record_bytes);
   // Returns the budget divided by the number of processes.
   size_t get_share_bytes() const;
   // A process may always use this much, so that a paused one cannot starve it, and may keep as much
@@ -41,14 +38,17 @@ class HostBudget {
   Status move_to_table(ScopedDescriptor descriptor);
 
  private:
-  size_t compute_share_bytes() const;  // Needs `mutex_`.
+  // The part of the budget that the table's processes share. Needs `mutex_`.
+  size_t compute_table_bytes() const;
 
   Runtime& runtime_;
   const size_t budget_bytes_;
-  const uint32_t isolated_rank_count_;
+  const uint32_t isolated_rank_count_;  // 0 if the budget is not divided.
+  const uint32_t local_rank_;
   mutable std::mutex mutex_;
   std::unique_ptr<BudgetTable> table_;
   size_t reported_bytes_ = 0;
+  bool was_full_ = false;  // At `reported_bytes_`.
 };
 
 }  // namespace epochstore::client

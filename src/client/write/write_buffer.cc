@@ -33,7 +33,7 @@ size_t WriteBuffer::get_capacity_bytes() const {
 
 bool WriteBuffer::is_full() const {
   const size_t used_bytes = staged_bytes_ + batch_bytes_;
-  return (host_budget_ != nullptr && host_budget_->check_full(used_bytes)) ||
+  return (host_budget_ != nullptr && host_budget_->check_full(used_bytes, max_charge_bytes_)) ||
          used_bytes >= get_capacity_bytes();
 }
 
@@ -52,6 +52,7 @@ void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
   batch_bytes_ += charged_bytes;
 
   std::unique_lock lock(mutex_);
+  if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
   const size_t previous_bytes = submitted_bytes_;
   submitted_bytes_ += charged_bytes;
   std::ranges::move(batches, std::back_inserter(submitted_batches_));
@@ -77,7 +78,7 @@ void WriteBuffer::forward_batches() {
 
 void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   if (--batch.charge->batch_count != 0) return;
-  batch_bytes_ -= batch.charge->byte_count;
+  if ((batch_bytes_ -= batch.charge->byte_count) == 0) max_charge_bytes_ = 0;
   // The margin lets a woken writer add many records before it waits again.
   const bool has_space = !is_full() && staged_bytes_ + batch_bytes_ <= get_capacity_bytes() / 8 * 7;
   if (has_space || batch_bytes_ == 0) wake_waiters();

@@ -66,6 +66,7 @@ class WriteBuffer {
   Callback<std::vector<OutgoingBatch>> on_batches_;
   std::atomic<size_t> staged_bytes_ = 0;
   std::atomic<size_t> batch_bytes_ = 0;
+  std::atomic<size_t> max_charge_bytes_ = 0;  // Of one submission, since the buffer was empty.
 
   std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next four fields.
   std::vector<OutgoingBatch> submitted_batches_;
