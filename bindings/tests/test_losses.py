@@ -233,3 +233,32 @@ def test_replacement_does_not_end_a_later_loss_of_names(ocean, output_directory)
         for index in INDEXES:
             with pytest.raises(epochstore.DataLostError):
                 snapshot.open_array(f"new-array{index}")
+
+
+def test_names_of_older_epochs_are_empty_after_a_restart(ocean, output_directory):
+    with ocean.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:
+            write_objects(epoch, "deleted", 1)
+        with checkpointer.open_checkpoint() as epoch:
+            for entry in ocean.borrow_snapshot(1).list_objects():
+                epoch.delete_object(entry.name)
+    with lose_epoch(output_directory, 3, "[012]"), ocean.open_epoch(3) as epoch:
+        write_objects(epoch, "new", 3)
+    with ocean.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
+        write_objects(epoch, "deleted", 4)
+    assert_objects_have_only(ocean, "deleted", 4)
+
+
+def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_directory):
+    with ocean.open_epoch(1) as epoch:
+        write_objects(epoch, "old", 1)
+    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+        write_objects(epoch, "old", 2)
+    ocean.rollback(1)
+    first, second = (ocean.open_epoch(number, independent=True) for number in (4, 5))
+    write_objects(first, "new", 4)
+    write_objects(second, "new", 5)
+    first.commit()
+    with pytest.raises(epochstore.EpochAbortedError, match="has since created it"):
+        second.commit()
+    assert_objects_have_only(ocean, "new", 4)

@@ -62,7 +62,9 @@ class RankWriter {
   // Returns the contents of the highest committed epoch. Lost data is no error.
   Task<Result<ContainerContents>> list_committed_contents();
   // Declares that this epoch deletes or replaces all of those contents; see read/lost_names.h.
-  Task<Status> record_replacement();
+  // After such a loss, returns the names of all retained epochs, whose data the loss has marked as
+  // lost even if they were deleted before it.
+  Task<Result<std::set<std::string>>> record_replacement();
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
@@ -99,6 +101,7 @@ class RankWriter {
     Object object;                  // Null if the object does not exist.
     std::optional<ArraySpec> base;  // See CatalogValue.
     bool replaces_any_base = false;
+    bool expects_no_object = false;
     bool was_deleted = false;
   };
   // Aborts the epoch unless it is dismissed, so that part of a call never commits.

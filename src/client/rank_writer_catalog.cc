@@ -106,7 +106,10 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   if (*object) {
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else {
-    if (names_with_remains_.contains(name)) CO_RETURN_IF_ERROR(co_await delete_object(name));
+    if (names_with_remains_.contains(name) && !catalog_.contains(name)) {
+      CO_RETURN_IF_ERROR(co_await delete_object(name));
+      catalog_.find(name)->second.expects_no_object = true;
+    }
     *object = make_object(*session_, name, std::move(completed));
   }
   declare_object(*object);
@@ -229,6 +232,7 @@ std::vector<Declaration> RankWriter::list_declarations() {
     wire::CatalogValue value;
     *value.mutable_base() = encode_object_spec(entry.base);
     value.set_replaces_any_base(entry.replaces_any_base);
+    value.set_expects_no_object(entry.expects_no_object);
     if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);
     if (!entry.object) continue;
     *value.mutable_spec() = encode_object_spec(entry.object->array);

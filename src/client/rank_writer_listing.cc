@@ -72,6 +72,29 @@ Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession
   co_return states;
 }
 
+// Returns the known object names of all retained epochs. Runs on the loop.
+Task<Result<std::set<std::string>>> list_retained_names(Context& context, EpochSession& session) {
+  ++session.server_wait_count;
+  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
+  wire::Message request;
+  request.mutable_get_container()->set_container(session.container->id.value);
+  const Response response = co_await context.monitor.call(request, wire::Message::kContainerInfo);
+  CO_RETURN_IF_ERROR(response);
+  std::set<std::string> names;
+  for (const EpochNumber epoch : response->message.container_info().retained_epochs()) {
+    if (epoch == 0) continue;
+    const ReadTarget target{.container = session.container->id,
+                            .epoch = epoch,
+                            .object = kCatalogObject,
+                            .may_omit_lost_keys = true};
+    auto entries = co_await list_all_keys(context, target, list_all_groups(context));
+    if (entries.status().code() == ErrorCode::kSnapshotReleased) continue;
+    CO_RETURN_IF_ERROR(entries);
+    for (KeyValuePair& entry : *entries) names.insert(std::move(entry.key));
+  }
+  co_return names;
+}
+
 }  // namespace
 
 Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
@@ -120,9 +143,9 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   co_return contents;
 }
 
-Task<Status> RankWriter::record_replacement() {
+Task<Result<std::set<std::string>>> RankWriter::record_replacement() {
   const ContainerState& container = *session_->epoch->container;
-  if (container.observed_epoch == 0) co_return Status();
+  if (container.observed_epoch == 0) co_return std::set<std::string>();
   const ReadTarget catalog{.container = container.id,
                            .epoch = container.observed_epoch,
                            .is_lower_bound = true,
@@ -131,11 +154,13 @@ Task<Status> RankWriter::record_replacement() {
   const ListOptions options{.limit = 1};
   const auto page = co_await context_.dispatcher.call(
       list_key_page(context_, catalog, list_all_groups(context_), options));
+  if (page.is_ok()) co_return std::set<std::string>();
   if (page.status().code() != ErrorCode::kDataLost) co_return page.status();
   WritableObject object{.id = get_replacement_object_id()};
   std::string value;
   append_varint(value, get_epoch());
-  co_return co_await put(object, kReplacementKey, value);
+  CO_RETURN_IF_ERROR(co_await put(object, kReplacementKey, value));
+  co_return co_await context_.dispatcher.call(list_retained_names(context_, *session_->epoch));
 }
 
 }  // namespace epochstore::client

@@ -29,9 +29,11 @@ Status delete_other_contents(Epoch& rank, const ContainerContents& previous, con
   for (const std::string& name : previous.attribute_names) {
     if (!plan.attributes.contains(name)) RETURN_IF_ERROR(rank.delete_attribute("", name));
   }
-  std::vector<std::string> names = previous.lost_object_names;
-  for (const ObjectInfo& object : previous.objects) names.push_back(object.name);
-  for (const std::string& name : names) {
+  auto names = rank.get_state().client->run(rank.get_state().object->record_replacement());
+  RETURN_IF_ERROR(names);
+  names->insert(previous.lost_object_names.begin(), previous.lost_object_names.end());
+  for (const ObjectInfo& object : previous.objects) names->insert(object.name);
+  for (const std::string& name : *names) {
     if (find_object(plan.objects, name) == nullptr) RETURN_IF_ERROR(rank.delete_object(name));
   }
   return {};
@@ -116,7 +118,6 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
   if (share.rank == 0) {
     RETURN_IF_ERROR(delete_other_contents(ranks.front(), *previous, plan));
     RETURN_IF_ERROR(set_attributes(ranks.front(), "", plan.attributes));
-    RETURN_IF_ERROR(first_rank.client->run(first_rank.object->record_replacement()));
   }
   std::vector<Block> blocks(ranks.size());
   std::vector<const PlannedObject*> current_objects(ranks.size());

@@ -57,6 +57,7 @@ struct CatalogChange {
   std::optional<ObjectSpec> spec;  // Empty for a deletion.
   ObjectSpec base;
   bool replaces_any_base = false;
+  bool expects_no_object = false;
 };
 
 Result<CatalogChange> decode_catalog_change(std::string_view name, const std::string& encoded) {
@@ -65,7 +66,9 @@ Result<CatalogChange> decode_catalog_change(std::string_view name, const std::st
     const auto spec = decode_object_spec(value.spec());
     const auto base = decode_object_spec(value.has_base() ? value.base() : value.spec());
     if (spec.is_ok() && base.is_ok()) {
-      CatalogChange change{.base = *base, .replaces_any_base = value.replaces_any_base()};
+      CatalogChange change{.base = *base,
+                           .replaces_any_base = value.replaces_any_base(),
+                           .expects_no_object = value.expects_no_object()};
       if (value.has_spec()) change.spec.emplace(*spec);
       return change;
     }
@@ -190,6 +193,11 @@ Status check_catalog_updates(std::string_view name, const std::optional<std::str
 
     Result<CatalogChange> change = decode_catalog_change(name, update.value);
     RETURN_IF_ERROR(change);
+    if (committed && change->expects_no_object) {
+      return make_error(ErrorCode::kConflict,
+                        "rank {} created object {}, but an earlier epoch has since created it",
+                        update.order.rank, quote_text(name));
+    }
     if (committed && !change->replaces_any_base && *committed != change->base) {
       return make_error(ErrorCode::kConflict, "rank {} used object {} as {}, but it is {}",
                         update.order.rank, quote_text(name), describe_object_spec(change->base),
