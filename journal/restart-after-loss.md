@@ -67,3 +67,9 @@ definitions made that listing fail. And a client that does see the loss marks th
 
 The data of the unknown names takes space until such a name is declared or the container is deleted. A listing that a
 loss may have shortened no longer proves that a name is absent.
+
+**Wrong guess:** that erasing an absent name is harmless. Two overlapping epochs that create the same name both erase
+it, and the later removed the earlier one's committed writes. An epoch limit on the tombstone would let both commit, but
+changes what storage must interpret; the declaration instead states that it expects no object, and the seal aborts it.
+
+A second loss showed that the candidates must reach below the last full checkpoint, which can itself be the lost epoch.

@@ -153,6 +153,18 @@ def test_restart_finds_an_intact_epoch_between_two_losses(ocean, output_director
         assert (snapshot.open_array("state")[...] == make_block(4)).all()
 
 
+def test_restart_returns_to_an_earlier_loss_if_its_recovery_is_lost(ocean, output_directory):
+    with ocean.start_checkpointer() as checkpointer:
+        for step in 1, 2:
+            write_state(checkpointer, step)
+    lose_blocks(output_directory, {2: 2})
+    with lose_epoch(output_directory, 3), ocean.start_checkpointer() as checkpointer:
+        assert checkpointer.restart_epoch == 1
+    with ocean.start_checkpointer() as checkpointer, checkpointer.open_restart() as snapshot:
+        assert snapshot.epoch == 1
+        assert (snapshot.open_array("state")[...] == make_block(1)).all()
+
+
 def test_rollback_replaces_and_deletes_lost_attributes(ocean, output_directory):
     with ocean.open_epoch(1) as epoch:
         epoch.attrs["history"] = "first"

@@ -121,6 +121,17 @@ TEST_F(RunsTest, NoEpochAboveLostNamesIsARestartCandidate) {
   EXPECT_THAT(list_candidates(), testing::ElementsAre(4, 3, 1));
   record_loss(/*intact_epoch=*/3, /*last_lost_epoch=*/4, /*has_lost_names=*/true);
   EXPECT_THAT(list_candidates(), testing::ElementsAre(3, 1));
+
+  // Full checkpoints end those losses. A later loss brings their snapshots back as candidates.
+  ASSERT_TRUE(run(container_->create_named_snapshot("incomplete", 4)).is_ok());
+  ASSERT_EQ(commit_element(*container_, "state", {"first"}), "ok");
+  ASSERT_TRUE(run(container_->create_named_snapshot("also incomplete", 5)).is_ok());
+  for (int step = 0; step < 2; ++step) {
+    ASSERT_EQ(commit_element(*container_, "state", {.run_id = "first", .independent = true}), "ok");
+  }
+  EXPECT_THAT(list_candidates(), testing::IsEmpty());
+  record_loss(/*intact_epoch=*/6, /*last_lost_epoch=*/7);
+  EXPECT_THAT(list_candidates(), testing::ElementsAre(7, 6, 3, 1));
 }
 
 TEST_F(RunsTest, TimeoutNamesEachRankOnce) {

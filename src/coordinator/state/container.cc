@@ -374,7 +374,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
                                  get_settings());
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
-  record_writes(epoch, info);
+  record_writes(epoch, info, context);
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};
 }

@@ -117,11 +117,13 @@ class Container {
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.
-  void record_writes(const OpenEpoch& epoch, wire::EpochInfo& info);
+  void record_writes(const OpenEpoch& epoch, wire::EpochInfo& info, ApplyContext& context);
   // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
   Status check_rebuild_id(uint64_t rebuild_id) const;
   // See wire::TakeOverResponse.
-  std::vector<EpochNumber> list_restart_candidates() const;
+  std::vector<EpochNumber> list_restart_candidates(const ApplyContext& context) const;
+  // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.
+  void record_recovery_epochs(ApplyContext& context);
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context);

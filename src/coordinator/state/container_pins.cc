@@ -119,6 +119,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
       std::max(request.last_lost_epoch(), existing ? existing->last_lost_epoch() : 0));
   snapshot.set_has_lost_names(request.has_lost_names() || (existing && existing->has_lost_names()));
   retention_.add_named_snapshot(snapshot);
+  if (snapshot.has_lost_names()) record_recovery_epochs(context);
   context.changes.containers.insert(get_id());
   context.changes.snapshot_containers.insert(get_id());
   return snapshot;

@@ -69,7 +69,8 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
   return make_aborted_error(number);
 }
 
-void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info) {
+void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info,
+                              ApplyContext& context) {
   const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
     const Author author = epoch.get_author();
@@ -77,6 +78,7 @@ void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info) {
     write_history_.add_commit(number, author, writes->writes);
     if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
       info_.set_last_full_epoch(number);
+      record_recovery_epochs(context);
     }
   } else {
     write_history_.add_unknown_commit(number);
@@ -90,25 +92,47 @@ void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch) {
 
 // A full checkpoint replaces what the job needs of lost data. If no owner has written one, later
 // epochs may have replaced the data, and an error is better than discarding them unnoticed.
-std::vector<EpochNumber> Container::list_restart_candidates() const {
+std::vector<EpochNumber> Container::list_restart_candidates(const ApplyContext& context) const {
   const EpochNumber full_epoch =
       info_.last_full_epoch() != 0 ? info_.last_full_epoch() : get_committed_epoch();
-  EpochNumber oldest = get_committed_epoch();
-  EpochNumber newest = get_committed_epoch();
-  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
-    if (snapshot.last_lost_epoch() < full_epoch) continue;
-    oldest = std::min(oldest, snapshot.epoch());
-    if (snapshot.has_lost_names()) newest = std::min(newest, snapshot.epoch());
-  }
-  if (oldest == get_committed_epoch()) return {};
   std::vector<EpochNumber> epochs = retention_.list_retained_epochs();
-  std::erase_if(epochs, [&](EpochNumber epoch) { return epoch < oldest || epoch > newest; });
+  EpochNumber oldest = get_committed_epoch();
+  bool has_current_loss = false;
+  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
+    const bool is_current = snapshot.last_lost_epoch() >= full_epoch;
+    // The epochs before a current loss can have an earlier one.
+    if (!is_current && (snapshot.last_lost_epoch() == 0 || context.format_version < 4)) continue;
+    has_current_loss |= is_current && snapshot.epoch() < get_committed_epoch();
+    oldest = std::min(oldest, snapshot.epoch());
+    if (!snapshot.has_lost_names()) continue;
+    const EpochNumber end = std::max(snapshot.recovery_epoch(), snapshot.last_lost_epoch() + 1);
+    std::erase_if(epochs, [&](EpochNumber epoch) {
+      return epoch > snapshot.epoch() && (is_current || epoch < end);
+    });
+  }
+  if (!has_current_loss) return {};
+  std::erase_if(epochs, [&](EpochNumber epoch) { return epoch < oldest; });
   std::ranges::reverse(epochs);
   return epochs;
 }
 
+void Container::record_recovery_epochs(ApplyContext& context) {
+  std::vector<wire::PinInfo> recovered;
+  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
+    if (snapshot.has_lost_names() && snapshot.recovery_epoch() == 0 &&
+        snapshot.last_lost_epoch() < info_.last_full_epoch()) {
+      recovered.push_back(snapshot);
+    }
+  }
+  for (wire::PinInfo& snapshot : recovered) {
+    snapshot.set_recovery_epoch(info_.last_full_epoch());
+    retention_.add_named_snapshot(std::move(snapshot));
+    context.changes.snapshot_containers.insert(get_id());
+  }
+}
+
 Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
-  const std::vector<EpochNumber> candidates = list_restart_candidates();
+  const std::vector<EpochNumber> candidates = list_restart_candidates(context);
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
   pin.set_epoch(candidates.empty() ? get_committed_epoch() : candidates.back());
@@ -151,7 +175,8 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   RETURN_IF_ERROR(apply_takeover(request, context));
   wire::TakeOverResponse response = ownership_.get_state().takeover();
   response.set_highest_committed_epoch(get_committed_epoch());
-  for (const EpochNumber epoch : list_restart_candidates()) response.add_restart_candidates(epoch);
+  for (const EpochNumber epoch : list_restart_candidates(context))
+    response.add_restart_candidates(epoch);
   return response;
 }
 
