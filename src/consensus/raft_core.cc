@@ -320,6 +320,18 @@ void RaftCore::receive_append(raft_event& event, VoterMessage& message) {
                                            .entries = entries.data(),
                                            .n_entries = static_cast<unsigned>(entries.size())};
   run_step(event, &message);
+  stagger_election_timeout();
+}
+
+// Followers lose a leader at the same moment, and two close random timeouts split the vote. Evenly
+// spaced ones have the same mean. The timeouts of later rounds stay random.
+void RaftCore::stagger_election_timeout() {
+  const std::optional<uint32_t> leader = get_leader();
+  if (!leader || is_leader()) return;
+  const uint32_t position =
+      (options_.voter + options_.voter_count - *leader) % options_.voter_count;
+  raft_->follower_state.randomized_election_timeout =
+      raft_->election_timeout + raft_->election_timeout / options_.voter_count * position;
 }
 
 // A reordered rejection would break the library's invariant that match index < next index.

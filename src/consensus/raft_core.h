@@ -75,6 +75,7 @@ class RaftCore {
   void adapt_election_timeout(const wire::VoterMessage& heartbeat);
   bool has_lost_leader(uint32_t candidate) const;
   void expire_election_timeout();
+  void stagger_election_timeout();
   void add_output_message(const raft_message& message, bool answers_stale_request);
 
   Runtime& runtime_;
