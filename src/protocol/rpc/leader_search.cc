@@ -75,6 +75,10 @@ void LeaderSearch::handle_close(const Status& reason) {
 }
 
 void LeaderSearch::follow_hint(const Status& redirect) {
+  if (is_target_announced_ && !relayed_leader_) {
+    start_move(target_, {});
+    return;
+  }
   coordinators_.record_redirect(target_, redirect);
   const std::optional<size_t> hint = coordinators_.find_index(redirect.message());
   if (!relayed_leader_ && hint == failed_target_ &&
@@ -107,6 +111,7 @@ void LeaderSearch::move_to(size_t index) {
 void LeaderSearch::start_move(size_t index, Duration delay) {
   connection_.disconnect();
   relayed_leader_.reset();
+  is_target_announced_ = false;
   target_ = index;
   move_timer_ = runtime_.start_timer(delay, [this] {
     move_timer_.reset();
@@ -149,11 +154,11 @@ void LeaderSearch::handle_announcement(size_t sender,
   // A coordinator that resumes after a pause still announces the leader of its old term.
   if (announcement.term() < std::max<uint64_t>(known_term, 1) || leader >= watches_.size()) return;
   // Followers announce a leader a moment before it serves requests and announces itself.
-  const bool is_news = announcement.term() > known_term || sender == leader;
-  const bool is_in_use = relayed_leader_.value_or(target_) == leader && !move_timer_;
-  if (!is_news || is_in_use) return;
-  runtime_.get_metrics().increment("announced_leaders_total");
+  if (announcement.term() == known_term && sender != leader) return;
   coordinators_.forget_failures();
+  is_target_announced_ = relayed_leader_.value_or(target_) == leader && !move_timer_;
+  if (is_target_announced_) return;
+  runtime_.get_metrics().increment("announced_leaders_total");
   start_move(leader, {});
 }
 

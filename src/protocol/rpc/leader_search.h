@@ -54,6 +54,8 @@ class LeaderSearch {
   std::unique_ptr<Timer> move_timer_;     // While it runs, the target is not in use yet.
   std::optional<size_t> relayed_leader_;  // The unreachable leader to which the target relays.
   bool has_found_leader_ = false;         // At any time.
+  // While the target was in use. A refusal from before its election may then still arrive.
+  bool is_target_announced_ = false;
   // The coordinator whose connection failed last, and how many times in a row.
   size_t failed_target_ = 0;
   uint32_t target_failure_count_ = 0;

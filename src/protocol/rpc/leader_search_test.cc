@@ -55,6 +55,14 @@ class LeaderSearchTest : public ::testing::TestWithParam<int> {
       if (request.message.has_watch_leader()) {
         coordinator.watchers.push_back(&*channel);
         channel->respond(request_id, coordinator.announcement);
+      } else if (index == late_refuser_) {
+        late_refuser_.reset();
+        elect_leader(index);
+        simulation_.schedule(2ms, [&channel, request_id] {
+          channel->respond_with_error(request_id, {ErrorCode::kNotLeader, ""});
+        });
+      } else if (late_refuser_) {
+        channel->respond_with_error(request_id, {ErrorCode::kNotLeader, ""});
       } else if (leader != index && request.message.requires_leader()) {
         channel->respond_with_error(
             request_id, {ErrorCode::kNotLeader, cluster_.coordinator_addresses[leader]});
@@ -107,6 +115,9 @@ class LeaderSearchTest : public ::testing::TestWithParam<int> {
   ClusterDefinition cluster_;
   std::array<Coordinator, kCoordinatorCount> coordinators_;
   uint64_t term_ = 0;
+  // Nobody leads until this one wins an election, while its refusal of the next registration is in
+  // transit.
+  std::optional<uint32_t> late_refuser_;
   std::optional<uint32_t> answering_coordinator_;
   int registration_count_ = 0;
   Status refusal_;
@@ -127,6 +138,13 @@ TEST_P(LeaderSearchTest, FailsOverFromAPausedLeader) {
 TEST_P(LeaderSearchTest, FailsOverFromAnIsolatedLeader) {
   simulation_.isolate_node(*coordinators_[0].node);
   check_failover();
+}
+
+TEST_P(LeaderSearchTest, AnnouncementThatOvertakesARefusalEndsTheBackoff) {
+  coordinators_[0].node->crash(simulation::CrashKind::kProcess);
+  late_refuser_ = next_leader_;
+  ASSERT_TRUE(simulation_.run_until([&] { return !late_refuser_; }, 10s));
+  EXPECT_TRUE(wait_for_registration(next_leader_, 20ms));
 }
 
 TEST_P(LeaderSearchTest, TreatsAMinorityWithAWrongKeyAsDown) {
