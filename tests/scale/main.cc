@@ -35,7 +35,7 @@ void define_options(CLI::App& application, ScaleOptions& options) {
                                                {"kill", Fault::kKill},
                                                {"pause", Fault::kPause},
                                                {"isolate", Fault::kIsolate}};
-  application.add_option("--fault", options.fault, "Begins as a second epoch commits")
+  application.add_option("--fault", options.fault, "Begins in a second epoch")
       ->transform(CLI::CheckedTransformer(faults));
   const std::map<std::string, FaultTarget> targets = {{"leader", FaultTarget::kLeader},
                                                       {"follower", FaultTarget::kFollower},
@@ -43,7 +43,7 @@ void define_options(CLI::App& application, ScaleOptions& options) {
                                                       {"agent", FaultTarget::kAgent}};
   application.add_option("--fault-target", options.fault_target)
       ->transform(CLI::CheckedTransformer(targets));
-  application.add_flag("--fault-before-writes", options.is_fault_before_writes);
+  application.add_flag("--fault-at-seal", options.is_fault_at_seal, "Instead of before the writes");
   application.add_flag_callback(
       "--verbose", [&] { options.log_level = LogLevel::kInfo; }, "Print the nodes' logs");
 }

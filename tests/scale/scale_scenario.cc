@@ -158,14 +158,10 @@ class ScaleScenario {
     if (options_.fault == Fault::kNone) return {};
     ++epoch_;
     RETURN_IF_ERROR(run_step("join", &ScaleScenario::join_rank, unreported));
-    if (!options_.is_fault_before_writes)
-      RETURN_IF_ERROR(run_step("write", &ScaleScenario::write_rank, unreported));
     simulation_.run_for(1s);
-    inject_fault();
-    return run_step("commit",
-                    options_.is_fault_before_writes ? &ScaleScenario::write_and_commit_rank
-                                                    : &ScaleScenario::commit_rank,
-                    report.fault_commit);
+    is_fault_pending_ = true;
+    inject_fault_if_due();
+    return run_step("commit", &ScaleScenario::write_and_commit_rank, report.fault_commit);
   }
 
   StepCost get_total_cost() const {
@@ -201,8 +197,11 @@ class ScaleScenario {
         if (error.is_ok()) error = status;
       });
     }
-    if (!simulation_.run_until([&] { return finished_count == ranks_.size() || !error.is_ok(); },
-                               std::chrono::seconds(options_.timeout_seconds))) {
+    const auto is_done = [&] {
+      inject_fault_if_due();
+      return finished_count == ranks_.size() || !error.is_ok();
+    };
+    if (!simulation_.run_until(is_done, std::chrono::seconds(options_.timeout_seconds))) {
       return make_error(ErrorCode::kTimeout, "{} of {} ranks finished the {} of epoch {} in {} s",
                         finished_count, ranks_.size(), name, epoch_, options_.timeout_seconds);
     }
@@ -263,7 +262,11 @@ class ScaleScenario {
                                                         : coordinator_nodes_.front());
   }
 
-  void inject_fault() {
+  void inject_fault_if_due() {
+    if (!is_fault_pending_) return;
+    const double seal_count = leader_node_->get_metrics().get_series("early_seals_total");
+    if (options_.is_fault_at_seal && seal_count < static_cast<double>(epoch_)) return;
+    is_fault_pending_ = false;
     SimulatedNode& target = select_fault_target();
     target.log(LogLevel::kWarning, "the fault begins");
     if (options_.fault == Fault::kKill) {
@@ -287,6 +290,7 @@ class ScaleScenario {
   std::deque<AgentHost> agent_hosts_;
   std::deque<Rank> ranks_;
   EpochNumber epoch_ = 1;
+  bool is_fault_pending_ = false;
 };
 
 }  // namespace

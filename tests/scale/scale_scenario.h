@@ -33,8 +33,9 @@ struct ScaleOptions {
   // Begins in a second epoch, and does not end.
   Fault fault = Fault::kNone;
   FaultTarget fault_target = FaultTarget::kLeader;
-  bool is_fault_before_writes = false;  // Otherwise it begins when the ranks start to commit.
-  uint32_t timeout_seconds = 60;        // For the launch, and for each later step.
+  // It begins when the last finish reaches the leader, instead of before the writes.
+  bool is_fault_at_seal = false;
+  uint32_t timeout_seconds = 60;  // For the launch, and for each later step.
   std::optional<LogLevel> log_level;
 };
 
@@ -53,7 +54,7 @@ struct ScaleReport {
   StepCost launch;  // Until every process has connected and joined.
   StepCost wait;    // With an open epoch, between the writes and the commit.
   // From the moment at which all ranks commit at once, until each has the decision. The second
-  // epoch's includes the writes if the fault precedes them.
+  // epoch's includes the writes.
   StepCost commit;
   StepCost fault_commit;
   // These count from the start of the launch until a second after the last step.

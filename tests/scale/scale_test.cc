@@ -26,7 +26,7 @@ class FailoverTest : public testing::TestWithParam<std::tuple<Fault, FaultTarget
 
 // The seeds vary the time since the last heartbeats, and the election timeouts.
 TEST_P(FailoverTest, OneFaultAddsAtMostOneSecond) {
-  const auto [fault, target, is_before_writes, uses_agents] = GetParam();
+  const auto [fault, target, is_at_seal, uses_agents] = GetParam();
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(seed);
     const ScaleReport report = run_scale_scenario({.seed = seed,
@@ -36,7 +36,7 @@ TEST_P(FailoverTest, OneFaultAddsAtMostOneSecond) {
                                                    .rank_bytes = 2000,
                                                    .fault = fault,
                                                    .fault_target = target,
-                                                   .is_fault_before_writes = is_before_writes});
+                                                   .is_fault_at_seal = is_at_seal});
     ASSERT_EQ(report.status.to_string(), "ok");
     EXPECT_LT(report.fault_commit.seconds - report.commit.seconds, 1);
     EXPECT_EQ(report.election_count != 0, target == FaultTarget::kLeader);

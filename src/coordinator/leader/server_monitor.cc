@@ -30,13 +30,16 @@ void ServerMonitor::handle_container_deletion(uint64_t container) {
 }
 
 void ServerMonitor::handle_tick() {
-  suspected_servers_.clear();
+  const std::vector<uint32_t> previous_servers = std::exchange(suspected_servers_, {});
   size_t active_count = 0;
   size_t down_count = 0;
   for (uint32_t server = 0; server < servers_.size(); ++server) {
     const Membership& membership = context_.get_membership();
     if (membership.is_retired(server)) continue;
-    if (is_suspected(server)) suspected_servers_.push_back(server);
+    if (is_suspected(server)) {
+      suspected_servers_.push_back(server);
+      if (!std::ranges::binary_search(previous_servers, server)) record_suspicion(server);
+    }
     if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
         membership.get_groups_of(server).empty()) {
       continue;
@@ -54,6 +57,14 @@ void ServerMonitor::handle_tick() {
   transfer_bytes_per_second_ =
       static_cast<double>(std::exchange(window_transferred_bytes_, 0)) / window.count();
   window_start_time_ = context_.get_time();
+}
+
+// A closed session and a failed disk have log lines of their own.
+void ServerMonitor::record_suspicion(uint32_t server) const {
+  if (!servers_[server].session || has_failed_disk(server)) return;
+  context_.increment_metric("overdue_servers_total");
+  context_.runtime.log(LogLevel::kInfo, "server {} is suspected: its report is overdue by {} ms",
+                       server, get_report_delay(server) / std::chrono::milliseconds(1));
 }
 
 void ServerMonitor::start_session(uint32_t id) {

@@ -137,6 +137,7 @@ class ServerMonitor {
 
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(uint32_t server) const;
+  void record_suspicion(uint32_t server) const;
   void record_container(Session& session, const wire::ContainerReport& report,
                         absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const;
   const Replica* find_replica(uint64_t container, uint32_t group, const wire::Member& member) const;
