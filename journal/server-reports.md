@@ -42,3 +42,35 @@ always had. A killed server adds 0.04 s in all variants, since its connection cl
 - A transfer's target waits until its directive is as new as its source's. It now asks for one.
 - Changes of the suspected servers, deferred directives and pages of named snapshots went out with the answers to heartbeats.
   The leader's tick now sends them.
+
+## The slowest failovers
+
+With a killed leader, a tenth of the commits took over 0.7 s. The first guess, split votes, was wrong: evenly spaced election
+timeouts left that share unchanged. The logs showed one server that registered up to 0.6 s after the others. It had polled the next
+leader just before its election, received the announcement first and the refusal second, and then backed off.
+
+| Commit with `--fault kill`, s, 200 seeds | Median | 95th percentile | Maximum |
+|---|---|---|---|
+| at first | 0.39 | 0.87 | 1.05 |
+| evenly spaced election timeouts | 0.34 | 0.84 | 0.91 |
+| the refusal is followed by an immediate retry | 0.37 | 0.47 | 0.50 |
+| **both** | 0.34 | 0.34 | 0.37 |
+
+## Real processes
+
+400 idle servers and 5 coordinators on one machine; TCP segments that `ss` counts on a coordinator's sockets, in 10 s:
+
+| | Leader, packets a second | Leader, share of a core | Follower, packets a second |
+|---|---|---|---|
+| 0.3.0 | 8,322 | 26% | 170 |
+| now | 1,077 | 8% | 89 |
+
+On separate machines, 12 servers and 600 processes committed 334 checkpoints of 0.37 s back to back, with one fault every 8 s.
+No epoch aborted. Pauses lasted 2.5 s, and a killed leader restarted after 3 s.
+
+| Fault, four times each | Most that one checkpoint took above the median, s |
+|---|---|
+| server paused | 0.50, 0.41, 0.67, 0.47 |
+| leader paused | below 0.25, 0.57, 0.70, 0.67 |
+| follower paused | 0.67, 0.62, below 0.25, 0.71 |
+| leader killed | below 0.25, 0.25, 0.32, below 0.25 |
