@@ -23,6 +23,9 @@ readonly test_packages=(
 # Unpacked instead of installed, because their installation starts daemons. The last line of
 # test_packages has their libraries.
 readonly slurm_packages=(munge slurm-client slurm-wlm-basic-plugins slurmctld slurmd)
+# Likewise. Debian 13 has promtool in a package of its own.
+promtool_package=promtool
+[[ $codename != bookworm ]] || promtool_package=prometheus
 # The C and C++ runtimes of RHEL 8's age, from conda-forge.
 readonly sysroot_packages=(
   sysroot_linux-64=2.28 libgcc-devel_linux-64=12 libstdcxx-devel_linux-64=12
@@ -148,6 +151,14 @@ unpack_slurm() (
   mv root "$dependency_directory/slurm"
 )
 
+unpack_promtool() (
+  echo "Unpacking promtool into $dependency_directory"
+  prepare_download "$dependency_directory" deb "$codename"
+  apt-get "${options[@]}" download "$promtool_package"
+  dpkg-deb --extract ./*.deb root
+  mv root/usr/bin/promtool "$dependency_directory/promtool"
+)
+
 # Creates the sysroot of cmake/portable_toolchain.cmake in the directory $1.
 create_sysroot() {
   local manager
@@ -174,6 +185,7 @@ case ${1:-build} in
   test)
     install_missing_packages "${build_packages[@]}" "${test_packages[@]}"
     [[ -d $dependency_directory/slurm ]] || unpack_slurm
+    [[ -x $dependency_directory/promtool ]] || unpack_promtool
     ;;
   portable)
     install_missing_packages "${build_packages[@]}" gfortran

@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: "An epoch of {{ $labels.container }} has been open for more than 5 minutes."
           runbook: docs/guides/operators.md#stalled-epoch
+      - alert: EpochStoreEpochAborted
+        expr: epochstore_container_last_abort_age_seconds < 1800
+        labels:
+          severity: warning
+        annotations:
+          summary: "An epoch of {{ $labels.container }} was aborted within the last 30 minutes."
+          runbook: docs/guides/operators.md#aborted-epoch
       - alert: EpochStoreCheckpointOverdue
         expr: >-
           epochstore_container_committed_epoch_age_seconds > 2700

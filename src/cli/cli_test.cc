@@ -113,9 +113,13 @@ TEST(ExpositionTest, GroupsFamiliesAndMergesLabels) {
   exposition.add_sample("read_seconds_bucket{le=\"+Inf\"}", format_label("node", "a"), 2);
   exposition.add_sample("reads_total", {}, 3);
   exposition.add_sample("read_seconds_count", format_label("node", "a\n"), 2);
-  EXPECT_EQ(exposition.format_text(), R"(# TYPE epochstore_read_seconds histogram
+  EXPECT_EQ(
+      exposition.format_text(),
+      R"(# HELP epochstore_read_seconds Internal metric of a node; it may change between releases.
+# TYPE epochstore_read_seconds histogram
 epochstore_read_seconds_bucket{node="a",le="+Inf"} 2
 epochstore_read_seconds_count{node="\"a\\n\""} 2
+# HELP epochstore_reads_total Internal metric of a node; it may change between releases.
 # TYPE epochstore_reads_total counter
 epochstore_reads_total 3
 )");

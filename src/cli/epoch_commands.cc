@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/epoch_profile.h"
 #include "cli/output.h"
 #include "epochstore/limits.h"
 #include "protocol/container_record.h"
@@ -88,6 +89,7 @@ Status run_show(Session& session, const EpochArguments& arguments) {
   wire::Message request;
   request.mutable_get_epoch()->set_container(container->id());
   request.mutable_get_epoch()->set_epoch(epoch);
+  request.mutable_get_epoch()->set_include_profile(true);
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
   if (response->epoch_info().state() == wire::EpochInfo::UNKNOWN) {
@@ -95,7 +97,12 @@ Status run_show(Session& session, const EpochArguments& arguments) {
                       "epoch {} was never opened, or is too old for its outcome to be recorded",
                       epoch);
   }
-  print_record(describe_epoch(response->epoch_info()), session.use_json());
+  Json record = describe_epoch(response->epoch_info());
+  record.update(describe_profile(response->epoch_info()));
+  if (Json& rank = record["last_joined_rank"]; !session.use_json() && !rank.is_null()) {
+    rank = Json::array({rank});  // Printed as a table.
+  }
+  print_record(record, session.use_json());
   return {};
 }
 
@@ -126,7 +133,8 @@ void add_epoch_commands(CommandTable& table) {
   CLI::App& group = table.add_group("epoch", "Inspect and abort epochs");
   const auto list = table.add_json_command(group, "list", "List open and recent epochs", run_list);
   const auto show = table.add_json_command(
-      group, "show", "Show an epoch, and the ranks that delay or aborted it", run_show);
+      group, "show", "Show an epoch's size, phases, and slowest ranks, hosts and servers",
+      run_show);
   const auto abort = table.add_json_command(group, "abort", "Abort an undecided epoch", run_abort);
   for (const auto& command : {list, show, abort}) {
     command.parser.add_option("container", command.options.container, "Container name")->required();

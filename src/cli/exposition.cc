@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <limits>
 
+#include "cli/epoch_profile.h"
+#include "cli/metric_help.h"
 #include "cli/output.h"
 
 namespace epochstore::cli {
@@ -21,6 +24,7 @@ void add_cluster_samples(const wire::ClusterStatus& status, Exposition& expositi
   for (const auto& server : status.servers()) {
     const auto label = format_label("node", cluster::get_node_name({cluster::Role::kServer, id++}));
     if (!server.is_up() || server.entry().state() == wire::ServerEntry::REMOVED) continue;
+    exposition.add_sample("node_slow", label, server.is_slow() ? 1 : 0);
     exposition.add_sample("node_used_bytes", label, static_cast<double>(server.used_bytes()));
     exposition.add_sample("node_available_bytes", label,
                           static_cast<double>(server.available_bytes()));
@@ -85,6 +89,29 @@ void add_epoch_samples(const wire::EpochList& epochs, const std::string& label,
   exposition.add_sample("container_oldest_open_epoch_age_seconds", label, oldest_age_seconds);
 }
 
+// These come from the log, so they continue across leader changes.
+void add_total_samples(const wire::EpochTotals& totals, const std::string& label,
+                       Exposition& exposition) {
+  const auto add_integer = [&](std::string_view series, uint64_t value) {
+    exposition.add_sample(series, label, static_cast<double>(value));
+  };
+  add_integer("container_committed_epochs_total", totals.committed_count());
+  add_integer("container_aborted_epochs_total", totals.aborted_count());
+  add_integer("container_committed_logical_bytes_total", totals.committed_cost().logical_bytes());
+  add_integer("container_committed_stored_bytes_total", totals.committed_cost().stored_bytes());
+  // The counter shows no increase for an abort that precedes the container's first scrape.
+  exposition.add_sample("container_last_abort_age_seconds", label,
+                        totals.aborted_count() != 0 ? get_age_seconds(totals.last_abort_unix_ms())
+                                                    : std::numeric_limits<double>::infinity());
+  if (!totals.has_last_commit()) return;
+  add_integer("container_last_commit_logical_bytes", totals.last_commit().cost().logical_bytes());
+  add_integer("container_last_commit_stored_bytes", totals.last_commit().cost().stored_bytes());
+  for (const auto& [phase, seconds] : list_phases(totals.last_commit())) {
+    exposition.add_sample("container_last_commit_phase_seconds",
+                          label + ',' + format_label("phase", phase), seconds);
+  }
+}
+
 void add_pin_samples(const wire::PinList& pins, const std::string& label, Exposition& exposition) {
   double pin_count = 0;
   double oldest_age_seconds = 0;
@@ -117,6 +144,7 @@ Status add_container_samples(Session& session, const wire::ContainerInfo& contai
   }
   exposition.add_sample("container_open_epochs", label, container.open_epochs_size());
   add_epoch_samples(*epochs, label, exposition);
+  add_total_samples(epochs->totals(), label, exposition);
   add_pin_samples(*pins, label, exposition);
   return {};
 }
@@ -160,7 +188,8 @@ void Exposition::add_sample(std::string_view series, std::string_view label, dou
 std::string Exposition::format_text() const {
   std::string text;
   for (const auto& [name, family] : families_) {
-    text += fmt::format("# TYPE epochstore_{} {}\n{}", name, family.type, family.samples);
+    text += fmt::format("# HELP epochstore_{0} {1}\n# TYPE epochstore_{0} {2}\n{3}", name,
+                        get_metric_help(name), family.type, family.samples);
   }
   return text;
 }

@@ -102,6 +102,7 @@ std::string format_bytes(double byte_count) {
 }
 
 std::string format_seconds(double seconds) {
+  if (seconds > 0 && seconds < 0.9995) return fmt::format("{:.0f}ms", seconds * 1000);
   if (seconds < 59.95) return fmt::format("{:.1f}s", seconds);
   const auto total = static_cast<uint64_t>(std::llround(std::min(seconds, 1e15)));
   if (total < 3600) return fmt::format("{}m{:02}s", total / 60, total % 60);

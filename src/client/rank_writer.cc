@@ -56,6 +56,13 @@ std::string encode_large_box(const ArraySpec& spec, const Selection& selection,
   return encode_punched_box(slab->start, stop, spec.chunk_shape, spec.element_bytes);
 }
 
+// Runs on the loop.
+Task<> wait_for_buffer(Context& context, RankSession& rank) {
+  const Time start_time = context.runtime.get_time();
+  co_await context.write_buffer.wait_for_space(*rank.epoch);
+  rank.server_wait_time += context.runtime.get_time() - start_time;
+}
+
 }  // namespace
 
 RankWriter::PartialUpdateGuard::~PartialUpdateGuard() {
@@ -104,7 +111,7 @@ Task<Status> RankWriter::wait_for_space() {
   EpochSession& epoch = *session_->epoch;
   ++epoch.server_wait_count;
   const absl::Cleanup end_wait = [&] { --epoch.server_wait_count; };
-  CO_RETURN_IF_ERROR(co_await context_.dispatcher.run(context_.write_buffer.wait_for_space(epoch)));
+  CO_RETURN_IF_ERROR(co_await context_.dispatcher.run(wait_for_buffer(context_, *session_)));
   co_return is_writable() ? Status() : co_await get_closed_error();
 }
 
@@ -159,6 +166,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
       continue;
     }
     record.kind = RecordKind::kWrite;
+    session_->logical_bytes += piece.byte_count;
     buffer_->add_record(
         group, record, piece.byte_count,
         [&](char* payload) { gather_piece(piece, source->data, payload); },
@@ -172,6 +180,7 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
                                 std::string_view value) {
   object.has_records = true;
   writes_.add_key(object.name, key);
+  session_->logical_bytes += key.size() + value.size();
   buffer_->add_record(get_group(object.id, key, group_count_),
                       {.kind = kind, .object = object.id, .key = key, .payload = value},
                       choose_layout(value));

@@ -42,7 +42,8 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
-      queries_(context_, monitor_, sessions_, commits_, contacts_, pins_) {
+      queries_(context_, monitor_, sessions_, commits_, contacts_, pins_, profiler_) {
+  context_.proposer.set_annotator(std::bind_front(&ServerProfiler::annotate_command, &profiler_));
   if (map_version_ == 0) propose_format(cluster);
   handle_tick();
 }
@@ -171,6 +172,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
           if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
           if (id.epoch != 0) leases_.record_progress(id);
           if (reply->has_join_epoch_response()) {
+            profiler_.record_join(id);
             wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
             join.set_catalog_epoch(
                 catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
@@ -258,6 +260,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     context_.connections.close_connection(connection);
     return;
   }
+  profiler_.record_report(*server, report);
   monitor_.record_report(*server, report, [this](uint64_t container, uint32_t group) {
     pruner_.note_progress(container, group);
   });
@@ -295,6 +298,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
   catalogs_.handle_changes(changes);
+  profiler_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
   release_held_requests();
   acknowledge_relayed_batches();

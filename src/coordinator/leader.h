@@ -65,6 +65,7 @@ class Leader {
   uint64_t map_version_;
   LogVerifier verifier_{context_};
   ServerMonitor monitor_;
+  ServerProfiler profiler_{context_, monitor_};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
   CommitDriver commits_;

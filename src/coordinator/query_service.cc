@@ -106,6 +106,11 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
       return std::nullopt;
     }
     *response.mutable_epoch_info() = describe_epoch(container, epoch);
+    if (request.get_epoch().include_profile()) {
+      if (auto profile = profiler_.describe_profile({container.get_id(), epoch})) {
+        *response.mutable_epoch_info()->mutable_profile() = *std::move(profile);
+      }
+    }
   } else if (request.has_list_epochs()) {
     *response.mutable_epoch_list() = list_epochs(container);
   } else if (request.has_list_pins()) {
@@ -226,6 +231,7 @@ wire::EpochList QueryService::list_epochs(const Container& container) const {
   std::set<EpochNumber> epochs(decided.begin(), decided.end());
   for (const auto& [number, epoch] : container.get_open_epochs()) epochs.insert(number);
   wire::EpochList list;
+  *list.mutable_totals() = container.get_epoch_totals();
   for (const EpochNumber epoch : epochs) *list.add_epochs() = describe_epoch(container, epoch);
   return list;
 }

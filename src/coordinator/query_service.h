@@ -6,6 +6,7 @@
 #include "coordinator/commit/commit_driver.h"
 #include "coordinator/leader/contact_table.h"
 #include "coordinator/leader/pin_monitor.h"
+#include "coordinator/leader/server_profiler.h"
 
 namespace epochstore::coordinator {
 
@@ -13,13 +14,15 @@ namespace epochstore::coordinator {
 class QueryService {
  public:
   QueryService(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
-               const CommitDriver& commits, const ContactTable& contacts, PinMonitor& pins)
+               const CommitDriver& commits, const ContactTable& contacts, PinMonitor& pins,
+               const ServerProfiler& profiler)
       : context_(context),
         monitor_(monitor),
         sessions_(sessions),
         commits_(commits),
         contacts_(contacts),
-        pins_(pins) {}
+        pins_(pins),
+        profiler_(profiler) {}
 
   void handle_request(const Requester& requester, wire::Message request);
   void handle_changes(const Changes& changes);
@@ -59,6 +62,7 @@ class QueryService {
   const CommitDriver& commits_;
   const ContactTable& contacts_;
   PinMonitor& pins_;
+  const ServerProfiler& profiler_;
   HeldRequests decision_requests_;
   HeldRequests commit_requests_;
 };

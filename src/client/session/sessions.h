@@ -96,12 +96,17 @@ struct RankSession {
   std::shared_ptr<EpochSession> epoch;
   std::vector<std::shared_ptr<EpochSession>> dependencies;  // Ascending.
   std::atomic<bool> is_outcome_observed = false;
+  uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
 
   // The remaining fields belong to the loop.
   size_t pending_batch_count = 0;
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;
+  // See wire::WriteCost.
+  uint64_t stored_bytes = 0;
+  Duration server_wait_time{};
+  Time flush_time;  // When `final_digest` was set.
 
   // `result` is about to be returned to the application.
   void observe_outcome(const Result<CommitResult>& result) {

@@ -111,6 +111,15 @@ Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks)
   return error;
 }
 
+wire::WriteCost encode_cost(const RankSession& rank) {
+  wire::WriteCost cost;
+  cost.set_logical_bytes(rank.logical_bytes);
+  cost.set_stored_bytes(rank.stored_bytes);
+  cost.set_server_wait_ms((rank.server_wait_time + (rank.acknowledgement_time - rank.flush_time)) /
+                          std::chrono::milliseconds(1));
+  return cost;
+}
+
 wire::Message make_abort_request(ContainerId container, EpochNumber epoch,
                                  const wire::EpochOrigin& origin, uint32_t rank, uint64_t session,
                                  std::string reason) {
@@ -274,11 +283,13 @@ void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const Ra
   buffer_.forward_batches();
   rank.epoch->unsent_writes.add_writes(writes);
   rank.final_digest = digest;
+  rank.flush_time = runtime_.get_time();
   if (rank.pending_batch_count == 0) queue_finish(rank);
 }
 
 void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
   ++batch.charge->rank->pending_batch_count;
+  batch.charge->rank->stored_bytes += batch.bytes.size();
   ++batch.epoch->pending_batch_count;
 }
 
@@ -307,6 +318,7 @@ void EpochTracker::queue_finish(RankSession& rank) {
   finish.set_rank(rank.rank);
   finish.set_session(rank.id);
   *finish.mutable_digest() = encode_digest(*rank.final_digest);
+  *finish.mutable_cost() = encode_cost(rank);
 
   const bool is_last = --session->unfinished_rank_count == 0;
   if (!is_last && session->unsent_finishes.size() > 1) return;

@@ -16,6 +16,7 @@ constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
 }  // namespace
 
 void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply) {
+  if (annotate_) annotate_(command);
   Batch& batch = add_to_batch(command.ByteSizeLong());
   *batch.entry.add_commands() = std::move(command);
   batch.reply_callbacks.push_back(std::move(on_reply));

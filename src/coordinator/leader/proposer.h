@@ -16,6 +16,10 @@ class Proposer {
   Proposer(Runtime& runtime, consensus::ReplicatedLog& log, std::function<uint64_t()> get_uptime_ms)
       : runtime_(runtime), log_(log), get_uptime_ms_(std::move(get_uptime_ms)) {}
 
+  // `annotate` may add fields to each command before it is proposed.
+  void set_annotator(std::function<void(stored::Command&)> annotate) {
+    annotate_ = std::move(annotate);
+  }
   // Commands apply in the order of these calls. `on_reply` may be empty.
   void propose_command(stored::Command command, Callback<Reply> on_reply = {});
   // Runs `on_ready` once an entry proposed after this call has applied, which proves that the state
@@ -48,6 +52,7 @@ class Proposer {
   consensus::ReplicatedLog& log_;
   const uint64_t leadership_ = runtime_.generate_random() | 1;  // See wire::LogRevision.
   std::function<uint64_t()> get_uptime_ms_;
+  std::function<void(stored::Command&)> annotate_;
   uint64_t next_replication_uptime_ms_ = 0;
   std::deque<Batch> batches_;  // The first `in_flight_count_` are submitted.
   size_t in_flight_count_ = 0;

@@ -93,6 +93,7 @@ Container::Container(uint64_t id, std::string name) {
 Container::Container(const stored::Container& saved)
     : info_(saved.info()),
       outcomes_(saved.outcomes()),
+      profiles_(saved.profiles()),
       retention_(saved.retention()),
       write_history_(saved),
       ownership_(saved.ownership()) {
@@ -107,6 +108,7 @@ stored::Container Container::save_state() const {
   *saved.mutable_info() = info_;
   for (const auto& [number, epoch] : open_epochs_) *saved.add_open_epochs() = epoch.save_state();
   *saved.mutable_outcomes() = outcomes_.save_state();
+  *saved.mutable_profiles() = profiles_.save_state();
   *saved.mutable_retention() = retention_.save_state();
   *saved.mutable_write_history() = write_history_.save_state();
   *saved.mutable_ownership() = ownership_.get_state();
@@ -167,6 +169,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                          .try_emplace(request.epoch(), request, context.unix_ms,
                                       context.membership.get_map().version())
                          .first->second;
+  if (is_new_epoch && context.format_version >= 4) epoch.start_timeline();
   info_.set_next_epoch(std::max(info_.next_epoch(), request.epoch() + 1));
   const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
                                                                : get_settings().writer_timeout_ms();
@@ -177,7 +180,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   response.set_map_version(epoch.get_open_map_version());
   response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
   response.set_writer_timeout_ms(
-      epoch.join_ranks(request, timeout_ms, context.principal.credential_id));
+      epoch.join_ranks(request, timeout_ms, context.principal.credential_id, context.unix_ms));
   RETURN_IF_ERROR(add_dependencies(request, context));
   if (std::optional<EpochWrites>& writes = epoch.get_writes()) {
     writes->add_base(request.run(), get_committed_epoch());
@@ -246,7 +249,7 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
   if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
     RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
   }
-  epoch->finish_ranks(request);
+  epoch->finish_ranks(request, context.unix_ms);
   if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
   return {};
 }
@@ -327,6 +330,7 @@ void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
                             ApplyContext& context) {
   info.set_state(state);
   info.set_decision_unix_ms(context.unix_ms);
+  record_profile(info, context);
   open_epochs_.erase(info.epoch());
   context.changes.containers.insert(get_id());
   context.changes.decided_epochs.push_back({get_id(), info.epoch()});

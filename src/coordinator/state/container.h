@@ -9,6 +9,7 @@
 #include "coordinator/state/open_epoch.h"
 #include "coordinator/state/outcomes.h"
 #include "coordinator/state/ownership.h"
+#include "coordinator/state/profile_history.h"
 #include "coordinator/state/retention.h"
 #include "coordinator/state/write_history.h"
 #include "runtime/network/network.h"
@@ -37,6 +38,7 @@ struct ApplyContext {
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;  // See stored::LogEntry.
   Principal principal;
+  const stored::Observation* observation = nullptr;
   const stored::SpaceLimit* space_limit = nullptr;
   const wire::Deferral* deferral = nullptr;
   const Membership& membership;
@@ -90,6 +92,8 @@ class Container {
   Status check_deletion(bool force) const;
   wire::ContainerInfo describe_container() const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+  // An undecided epoch's profile extends to `unix_ms`, and has no servers.
+  std::optional<wire::EpochProfile> describe_profile(EpochNumber epoch, uint64_t unix_ms) const;
   // Returns an abort if this log has lost the epoch that a client joined, and otherwise nothing.
   // The state must be current, since a follower may not have applied the join yet.
   std::optional<wire::EpochInfo> describe_lost_epoch(EpochNumber epoch,
@@ -103,6 +107,7 @@ class Container {
   uint64_t get_commit_unix_ms() const { return info_.commit_unix_ms(); }
   const Ownership& get_ownership() const { return ownership_; }
   const Outcomes& get_outcomes() const { return outcomes_; }
+  const wire::EpochTotals& get_epoch_totals() const { return profiles_.get_totals(); }
   const Retention& get_retention() const { return retention_; }
   // By group; only groups that were ever written.
   const std::map<uint32_t, wire::GroupHistory>& get_histories() const { return histories_; }
@@ -134,6 +139,8 @@ class Container {
   // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
   void abort_with_dependents(wire::EpochInfo info, ApplyContext& context);
   void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
+  // Call while the decided epoch is still in open_epochs_.
+  void record_profile(const wire::EpochInfo& decision, const ApplyContext& context);
   Status check_epoch_is_retained(EpochNumber epoch) const;
   // These two fail with kNoSpace if the request exceeds the leader's space limit.
   Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
@@ -143,6 +150,7 @@ class Container {
   wire::ContainerInfo info_;
   std::map<EpochNumber, OpenEpoch> open_epochs_;
   Outcomes outcomes_;
+  ProfileHistory profiles_;
   Retention retention_;
   WriteHistory write_history_;
   Ownership ownership_;

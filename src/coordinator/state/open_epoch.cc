@@ -11,6 +11,16 @@ namespace {
 
 constexpr int kMaxListedRankCount = 32;
 
+wire::EpochProfile::Rank make_rank_profile(uint32_t rank, const wire::ProcessIdentity& process,
+                                           uint64_t join_ms) {
+  wire::EpochProfile::Rank profile;
+  profile.set_rank(rank);
+  profile.set_host(process.host());
+  profile.set_pid(process.pid());
+  profile.set_join_ms(join_ms);
+  return profile;
+}
+
 }  // namespace
 
 OpenEpoch::OpenEpoch(const wire::JoinEpochRequest& request, uint64_t unix_ms, uint64_t map_version)
@@ -32,11 +42,12 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()) {
   if (saved.has_deferral()) deferral_ = saved.deferral();
   if (saved.has_writes()) writes_.emplace(saved.writes());
+  if (saved.has_timeline()) timeline_.emplace(saved.timeline());
   for (const auto& process : saved.processes()) {
     processes_[process.identity().client_id()].record = process;
   }
   for (const auto& rank : saved.ranks()) {
-    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished()};
+    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms()};
     ++(rank.is_finished() ? finished_count_ : processes_[rank.client_id()].unfinished_count);
   }
 }
@@ -52,6 +63,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());
   if (deferral_) *saved.mutable_deferral() = *deferral_;
   if (writes_) *saved.mutable_writes() = writes_->save_state();
+  if (timeline_) *saved.mutable_timeline() = timeline_->save_state();
   for (const auto& [client_id, process] : processes_) *saved.add_processes() = process.record;
   for (const auto& [number, rank] : ranks_) {
     auto& saved_rank = *saved.add_ranks();
@@ -59,6 +71,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
     saved_rank.set_session(rank.session);
     saved_rank.set_client_id(rank.client_id);
     saved_rank.set_is_finished(rank.is_finished);
+    saved_rank.set_join_ms(rank.join_ms);
   }
   return saved;
 }
@@ -80,10 +93,12 @@ Status OpenEpoch::check_join(const wire::JoinEpochRequest& request) const {
 }
 
 uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                               uint64_t credential) {
+                               uint64_t credential, uint64_t unix_ms) {
+  const uint64_t join_ms = timeline_ ? get_age_ms(unix_ms) : 0;
   const uint64_t client_id = request.process().client_id();
   for (const auto& claim : request.ranks()) {
-    if (!ranks_.try_emplace(claim.rank(), Rank{claim.session(), client_id}).second) continue;
+    if (!ranks_.try_emplace(claim.rank(), Rank{claim.session(), client_id, false, join_ms}).second)
+      continue;
     const auto [entry, is_new] = processes_.try_emplace(client_id);
     auto& record = entry->second.record;
     if (is_new) {
@@ -94,6 +109,9 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
       record.set_writer_timeout_ms(writer_timeout_ms);
     }
     ++entry->second.unfinished_count;
+    if (!timeline_) continue;
+    timeline_->record_join(make_rank_profile(claim.rank(), record.identity(), join_ms),
+                           ranks_.size() == writer_count_);
   }
   const Process* process = find_or_null(processes_, client_id);
   return process ? process->record.writer_timeout_ms() : writer_timeout_ms;
@@ -118,14 +136,30 @@ Status OpenEpoch::check_finish(const wire::FinishEpochRequest& request) const {
   return {};
 }
 
-void OpenEpoch::finish_ranks(const wire::FinishEpochRequest& request) {
+void OpenEpoch::finish_ranks(const wire::FinishEpochRequest& request, uint64_t unix_ms) {
   for (const auto& finish : request.ranks()) {
     Rank& rank = ranks_.at(finish.rank());
     if (std::exchange(rank.is_finished, true)) continue;
     ++finished_count_;
-    --processes_.at(rank.client_id).unfinished_count;
+    Process& process = processes_.at(rank.client_id);
+    --process.unfinished_count;
     digest_ += decode_digest(finish.digest());
+    if (!timeline_) continue;
+    auto profile = make_rank_profile(finish.rank(), process.record.identity(), rank.join_ms);
+    profile.set_finish_ms(get_age_ms(unix_ms));
+    *profile.mutable_cost() = finish.cost();
+    timeline_->record_finish(std::move(profile), finished_count_, writer_count_);
   }
+}
+
+void OpenEpoch::record_queue_end(uint64_t unix_ms) {
+  if (timeline_) timeline_->record_queue_end(get_age_ms(unix_ms));
+}
+
+std::optional<wire::EpochProfile> OpenEpoch::describe_profile(uint64_t unix_ms,
+                                                              bool is_queued) const {
+  if (!timeline_) return std::nullopt;
+  return timeline_->describe_profile(get_age_ms(unix_ms), is_queued);
 }
 
 bool OpenEpoch::is_finished(uint32_t rank) const {

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "coordinator/state/epoch_timeline.h"
 #include "coordinator/state/stored.pb.h"
 #include "coordinator/state/write_history.h"
 #include "epochstore/status.h"
@@ -28,14 +29,20 @@ class OpenEpoch {
   Status check_join(const wire::JoinEpochRequest& request) const;
   // Requires check_join(). Returns the lease of the request's process in milliseconds.
   uint64_t join_ranks(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                      uint64_t credential);
+                      uint64_t credential, uint64_t unix_ms);
   Status check_session(uint32_t rank, uint64_t session) const;
   Status check_finish(const wire::FinishEpochRequest& request) const;
   // Requires check_finish().
-  void finish_ranks(const wire::FinishEpochRequest& request);
+  void finish_ranks(const wire::FinishEpochRequest& request, uint64_t unix_ms);
   void add_dependency(EpochNumber epoch) { dependencies_.insert(epoch); }
 
   void set_deferral(wire::Deferral deferral) { deferral_ = std::move(deferral); }
+
+  // Call before the first join. An epoch without a timeline has no profile.
+  void start_timeline() { timeline_.emplace(); }
+  // See EpochTimeline for these two.
+  void record_queue_end(uint64_t unix_ms);
+  std::optional<wire::EpochProfile> describe_profile(uint64_t unix_ms, bool is_queued) const;
 
   // The result lists no ranks.
   wire::EpochInfo describe_epoch() const;
@@ -70,7 +77,10 @@ class OpenEpoch {
     uint64_t session = 0;
     uint64_t client_id = 0;
     bool is_finished = false;
+    uint64_t join_ms = 0;
   };
+
+  uint64_t get_age_ms(uint64_t unix_ms) const { return unix_ms - std::min(open_unix_ms_, unix_ms); }
 
   EpochNumber epoch_;
   std::string run_id_;
@@ -84,6 +94,7 @@ class OpenEpoch {
   std::optional<EpochWrites> writes_;
   std::map<uint64_t, Process> processes_;
   std::map<uint32_t, Rank> ranks_;
+  std::optional<EpochTimeline> timeline_;
 };
 
 }  // namespace epochstore::coordinator

@@ -153,6 +153,7 @@ Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_
                        .uptime_ms = uptime_ms_,
                        .membership = membership_,
                        .changes = changes};
+  if (command.has_observation()) context.observation = &command.observation();
   if (command.has_request()) return apply_request(command.request(), context);
   return make_reply(apply_leader_command(command, context));
 }
