@@ -17,7 +17,8 @@ set(nanobind_DIR ${nanobind_directory} CACHE PATH "" FORCE)
 find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
-                    native/basic_index.cc native/blocking_call.cc native/dataset_rules.cc
+                    native/basic_index.cc native/blocking_call.cc native/commit_future.cc
+                    native/dataset_rules.cc
                     native/module.cc ../c/allocation.cc ../../src/archive/dataset_rules.cc
                     ../../src/archive/elements.cc)
 target_include_directories(python_core PRIVATE ${PROJECT_SOURCE_DIR}/src)

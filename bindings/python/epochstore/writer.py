@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -14,6 +14,8 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _core
 from ._array import ArrayDescription
 from ._casting import cast_scalar, cast_values, is_missing_value_marker
+from ._commit_future import CommitFuture
+from ._commit_future import CommitResult as CommitResult
 from ._conversion import (
     ShapeLike,
     check_pair,
@@ -31,40 +33,6 @@ from .errors import Error, InvalidArgumentError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
-
-
-class CommitResult(NamedTuple):
-    epoch: int
-    min_copy_count: int
-    """The fewest durable copies of any group at the decision."""
-
-
-class _CommitFuture(Future[CommitResult]):
-    """The outcome counts as observed only once result() or exception() has delivered it."""
-
-    def __init__(self, handle: _core.CommitFuture) -> None:
-        super().__init__()
-        self._handle = handle
-        self.set_running_or_notify_cancel()
-        # Done-callbacks run on this thread, where they may block, not on the library's.
-        threading.Thread(target=self._wait, name="epochstore-commit", daemon=False).start()
-
-    def result(self, timeout: float | None = None) -> CommitResult:
-        self.exception(timeout)
-        return super().result()
-
-    def exception(self, timeout: float | None = None) -> BaseException | None:
-        error = super().exception(timeout)
-        self._handle.mark_observed()
-        return error
-
-    def _wait(self) -> None:
-        try:
-            result = self._handle.wait()
-        except Error as error:
-            self.set_exception(error)
-        else:
-            self.set_result(CommitResult(result.epoch, result.min_copy_count))
 
 
 class AttributeWriter:
@@ -307,7 +275,7 @@ class Epoch:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         with self._lock:
             self._finish_updates()
-            return _CommitFuture(self._handle.commit_async())
+            return CommitFuture(self._handle.commit_async())
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""

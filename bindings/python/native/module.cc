@@ -15,6 +15,7 @@
 
 #include "basic_index.h"
 #include "blocking_call.h"
+#include "commit_future.h"
 #include "dataset_rules.h"
 #include "epochstore/client.h"
 #include "epochstore/limits.h"
@@ -169,24 +170,6 @@ void bind_writers(nb::module_& module) {
 }
 
 void bind_epoch(nb::module_& module) {
-  nb::class_<CommitResult>(module, "CommitResult")
-      .def_ro("epoch", &CommitResult::epoch)
-      .def_ro("min_copy_count", &CommitResult::min_copy_count);
-
-  using CommitFuture = Future<Result<CommitResult>>;
-  // Future::get() marks the outcome as observed, which ends the dependency of later epochs on it.
-  nb::class_<CommitFuture>(module, "CommitFuture")
-      .def("wait",
-           [](const CommitFuture& self) {
-             const CommitFuture copy;
-             self.call_when_ready(
-                 [copy](const Result<CommitResult>& outcome) { copy.set_value(outcome); });
-             return call_blocking([&] { return copy.get(); });
-           })
-      .def("mark_observed", [](const CommitFuture& self) {
-        if (self.wait_for(std::chrono::nanoseconds::zero())) static_cast<void>(self.get());
-      });
-
   nb::class_<Epoch>(module, "Epoch")
       .def(
           "require_array",
@@ -596,6 +579,7 @@ NB_MODULE(_core, module) {
   bind_index(module);
   bind_dataset_rules(module);
   bind_writers(module);
+  bind_commit_future(module);
   bind_epoch(module);
   bind_readers(module);
   bind_snapshot(module);

@@ -1,0 +1,74 @@
+"""The threads behind commit_async()."""
+
+import concurrent.futures
+import sys
+import threading
+
+import pytest
+from harness import run_command, wait_until
+
+import epochstore
+
+TIMEOUT_SECONDS = 120
+
+
+def open_ranks(container, writer_count):
+    return [
+        container.open_epoch(1, run_id="run", rank=rank, writer_count=writer_count)
+        for rank in range(writer_count)
+    ]
+
+
+def count_commit_threads():
+    return sum(thread.name == "epochstore-commit" for thread in threading.enumerate())
+
+
+@pytest.mark.parametrize("should_abort", [False, True])
+def test_pending_commits_share_one_thread(container, should_abort):
+    *ranks, last_rank = open_ranks(container, 200)
+    wait_until(lambda: count_commit_threads() == 0)
+    futures = [rank.commit_async() for rank in ranks]
+    assert count_commit_threads() == 1
+    (last_rank.abort if should_abort else last_rank.commit)()
+    errors = {type(future.exception(TIMEOUT_SECONDS)) for future in futures}
+    assert errors == {epochstore.EpochAbortedError if should_abort else type(None)}
+    wait_until(lambda: count_commit_threads() == 0)
+
+
+def test_undecided_epoch_delays_no_later_future(client, container):
+    first_rank, second_rank = open_ranks(container, 2)
+    pending = first_rank.commit_async()
+    other_epoch = client.create_container(container.name + "-other").open_epoch(7)
+    assert other_epoch.commit_async().result(TIMEOUT_SECONDS).epoch == 7
+    assert not pending.done()
+    second_rank.commit()
+    assert pending.result(TIMEOUT_SECONDS).epoch == 1
+
+
+def test_done_callback_may_wait_for_another_commit(container):
+    first_rank, second_rank = open_ranks(container, 2)
+    result = concurrent.futures.Future()
+
+    def commit_next_epoch(_):
+        result.set_result(container.open_epoch(2, run_id="run").commit_async().result(60))
+
+    first_rank.commit_async().add_done_callback(commit_next_epoch)
+    second_rank.commit()
+    assert result.result(TIMEOUT_SECONDS).epoch == 2
+
+
+def test_forked_child_completes_its_own_futures_and_exit_runs_callbacks(container):
+    source = """if True:
+        import os, sys, epochstore
+        container = epochstore.connect().open_container(sys.argv[1])
+        options = {"run_id": "run", "writer_count": 2}
+        future = container.open_epoch(1, rank=0, **options).commit_async()
+        if os.fork() == 0:
+            container = epochstore.connect().open_container(sys.argv[1])
+            epoch = container.open_epoch(1, rank=1, **options)
+            print("child", epoch.commit_async().result(60).epoch, flush=True)
+            os._exit(0)
+        future.add_done_callback(lambda future: print("parent", future.result().epoch))
+    """
+    output = run_command(sys.executable, "-W", "ignore", "-c", source, container.name)
+    assert sorted(output.splitlines()) == ["child 1", "parent 1"]
