@@ -10,8 +10,6 @@
 namespace epochstore::agent {
 namespace {
 
-// A host with fewer processes sends fewer packets anyway, so it delays them proportionally less.
-constexpr int kFullHostProcessCount = 200;
 // Keeps merged heartbeats below the size up to which a gateway sends them ahead of its queue.
 constexpr size_t kMaxMergedBytes = size_t{16} << 10;
 
@@ -19,16 +17,17 @@ constexpr size_t kMaxMergedBytes = size_t{16} << 10;
 
 void CoordinatorRelay::add_call(CallId id, Call call) {
   runtime_.get_metrics().increment("relayed_calls_total");
-  const Duration max_delay = call.max_delay;
+  const Duration max_delay = delays_.admit_call(call.request, call.writer_timeout, process_count_);
   calls_.emplace(id, PendingCall{std::move(call)});
-  queue_call(id, max_delay * std::min(process_count_.load(), kFullHostProcessCount) /
-                     kFullHostProcessCount);
+  queue_call(id, max_delay);
 }
 
 void CoordinatorRelay::cancel_call(CallId id) {
   const auto pending = calls_.extract(id);
-  if (!pending || !pending.mapped().request) return;
+  if (!pending) return;
+  delays_.end_call(pending.mapped().call.request);
   const RequestPointer& request = pending.mapped().request;
+  if (!request) return;
   request->callers.erase(id);
   if (!request->callers.empty() || !request->leader_call) return;
   stop_sharing(request);
@@ -116,6 +115,7 @@ void CoordinatorRelay::handle_response(const RequestPointer& request, Response r
       queue_call(id, {});
       continue;
     }
+    delays_.end_call(pending.call.request);
     calls_.extract(id).mapped().call.on_response(response);
     // The leader has one process of a host check each pin.
     if (response.is_ok() && response->message.has_container_info()) {

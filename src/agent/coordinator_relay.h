@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/delay_policy.h"
 #include "protocol/rpc/leader_channel.h"
 
 namespace epochstore::agent {
@@ -22,8 +23,7 @@ class CoordinatorRelay {
   struct Call {
     wire::Message request;
     std::optional<Duration> unreachable_timeout;
-    // On a full host, the request waits until this long after the previous burst.
-    Duration max_delay{};
+    Duration writer_timeout = Duration::max();  // The shortest that the caller has seen.
     Callback<Response> on_response;
   };
 
@@ -69,6 +69,7 @@ class CoordinatorRelay {
   Runtime& runtime_;
   std::atomic<CallId> next_call_id_ = 1;
   std::atomic<int> process_count_ = 0;
+  DelayPolicy delays_;
   std::map<CallId, PendingCall> calls_;
   std::vector<CallId> queued_calls_;
   // By key. Between bursts, only the requests that wait for a decision.

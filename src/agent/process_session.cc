@@ -140,7 +140,7 @@ void ProcessSession::set_bypassed_servers(const std::vector<uint32_t>& servers) 
 
 void ProcessSession::relay_call(wire::AgentMessage::Call& call) {
   CoordinatorRelay::Call relayed{.request = std::move(*call.mutable_coordinator_request()),
-                                 .max_delay = Duration(call.max_delay_ns()),
+                                 .writer_timeout = Duration(call.writer_timeout_ns()),
                                  .on_response = [this, id = call.id()](Response response) {
                                    relayed_calls_.erase(id);
                                    send_call_result(id, std::move(response));

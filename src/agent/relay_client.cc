@@ -1,7 +1,5 @@
 #include "agent/relay_client.h"
 
-#include "client/agent/agent_session.h"
-
 namespace epochstore::agent {
 
 RelayClient::CallId RelayClient::add_call(CoordinatorRelay::Call call) {
@@ -23,8 +21,8 @@ RelayClient::CallId RelayClient::add_call(CoordinatorRelay::Call call) {
 RelayClient::CallId RelayClient::call(wire::Message request,
                                       std::optional<Duration> unreachable_timeout,
                                       Callback<Response> on_response) {
-  const Duration max_delay = client::get_max_relay_delay(request);
-  return add_call({std::move(request), unreachable_timeout, max_delay, std::move(on_response)});
+  return add_call(
+      {std::move(request), unreachable_timeout, Duration::max(), std::move(on_response)});
 }
 
 void RelayClient::cancel_call(CallId id) {

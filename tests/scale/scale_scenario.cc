@@ -65,6 +65,7 @@ class ScaleScenario {
 
  private:
   struct Rank {
+    SimulatedNode* node = nullptr;
     std::unique_ptr<client::ClientCore> core;
     std::unique_ptr<client::ContainerClient> container;
     std::unique_ptr<client::RankWriter> writer;
@@ -148,7 +149,7 @@ class ScaleScenario {
       core_options.process.set_pid(ranks_.size() + 1);
       core_options.process.set_boot_id(std::string(36, 'b'));  // The length of a real one.
       if (options_.uses_agents) core_options.agent_connector = make_connector(*node);
-      ranks_.push_back({std::make_unique<client::ClientCore>(*node, cluster_, core_options)});
+      ranks_.push_back({node, std::make_unique<client::ClientCore>(*node, cluster_, core_options)});
     }
     StepCost unreported;
     RETURN_IF_ERROR(run_step("launch", &ScaleScenario::launch_rank, report.launch));
@@ -245,6 +246,9 @@ class ScaleScenario {
   }
 
   Task<Status> commit_rank(uint32_t rank) {
+    if (const std::chrono::milliseconds spread(options_.commit_spread_ms); spread != 0ms) {
+      co_await ranks_[rank].node->sleep_for(simulation_.get_random().generate_duration({}, spread));
+    }
     co_return (co_await ranks_[rank].writer->commit()).status();
   }
 

@@ -21,9 +21,10 @@ struct ScaleOptions {
   uint32_t server_count = 400;
   uint32_t servers_per_host = 1;
   uint32_t coordinator_count = 5;
-  uint32_t group_count = 0;  // 0: ten per server.
-  uint32_t rank_bytes = 0;   // What each rank writes. With 0, ranks declare no array either.
-  uint32_t field_count = 1;  // The arrays that a rank declares. It writes to the first.
+  uint32_t group_count = 0;       // 0: ten per server.
+  uint32_t rank_bytes = 0;        // What each rank writes. With 0, ranks declare no array either.
+  uint32_t field_count = 1;       // The arrays that a rank declares. It writes to the first.
+  uint32_t commit_spread_ms = 0;  // Each rank starts to commit at a random time within it.
   double server_mbit = 200;
   double coordinator_mbit = 1000;
   double client_host_mbit = 1000;

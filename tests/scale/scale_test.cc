@@ -66,6 +66,17 @@ TEST(ScaleTest, AgentsMakeTheControlTrafficGrowWithHosts) {
   EXPECT_EQ(report.agent_failure_count + report.election_count, 0);
 }
 
+TEST(ScaleTest, RanksThatFinishOneByOneShareLogEntries) {
+  const ScaleReport report = run_scale_scenario({.process_count = 1000,
+                                                 .uses_agents = true,
+                                                 .server_count = 12,
+                                                 .rank_bytes = 100,
+                                                 .commit_spread_ms = 10'000});
+  ASSERT_EQ(report.status.to_string(), "ok");
+  EXPECT_LT(report.commit.seconds, 10.1);
+  EXPECT_LT(report.commit.log_entry_count, 5 * (10 * 3));  // Three per host and second.
+}
+
 TEST(ScaleTest, AFailedAgentAbortsNoEpoch) {
   for (const auto& [fault, max_seconds] : {std::pair(Fault::kKill, 1.0), {Fault::kPause, 7.0}}) {
     const ScaleReport report = run_scale_scenario({.process_count = 400,

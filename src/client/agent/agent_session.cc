@@ -7,19 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxRequestDelay = 10ms;
-constexpr Duration kMaxHeartbeatDelay = 500ms;
-// A heartbeat is due after a fifth of writer_timeout. With these fractions for the agent's delay
-// and for its silence, a direct heartbeat follows a failure with over a third of the lease left.
-constexpr int kHeartbeatDelaysPerLease = 10;
+// A heartbeat is due after a fifth of writer_timeout, and the agent holds it for a tenth. So a
+// direct heartbeat follows a failure with over a third of the lease left.
 constexpr int kSilencesPerLease = 4;
 
 }  // namespace
-
-Duration get_max_relay_delay(const wire::Message& request, Duration writer_timeout) {
-  if (!request.has_heartbeat() || request.heartbeat().is_refresh()) return kMaxRequestDelay;
-  return std::min(kMaxHeartbeatDelay, writer_timeout / kHeartbeatDelaysPerLease);
-}
 
 AgentSession::CallId AgentSession::call(wire::Message request,
                                         std::optional<Duration> unreachable_timeout,
@@ -72,7 +64,7 @@ void AgentSession::send_to_agent(CallId id, Call& call) {
   *relayed.mutable_coordinator_request() = add_route(call.request, /*is_relayed=*/true);
   if (call.unreachable_timeout)
     relayed.set_unreachable_timeout_ns(call.unreachable_timeout->count());
-  relayed.set_max_delay_ns(get_max_relay_delay(call.request, min_writer_timeout_).count());
+  relayed.set_writer_timeout_ns(min_writer_timeout_.count());
   call.transport_id =
       agent_.call(std::move(relayed), [this, id](AgentConnection::CallResult result) {
         if (result) return complete_call(id, *std::move(result));

@@ -8,10 +8,6 @@
 
 namespace epochstore::client {
 
-// How long an agent may hold `request` to send it with those of other processes.
-Duration get_max_relay_delay(const wire::Message& request,
-                             Duration writer_timeout = Duration::max());
-
 // The coordinator transport through the host's agent. If the agent fails, the outstanding calls are
 // repeated in order over this process's own connection, which also carries later ones until another
 // agent has answered. The log then refuses what the failed agent still holds; see wire::Route.
