@@ -1,3 +1,2 @@
-epochstore_add_module(cli DEPENDS epochstore_archive epochstore_cluster)
-epochstore_add_executable(epochstore epochstore_cli epochstore_client epochstore_coordinator
-                          epochstore_server)
+epochstore_add_module(cli DEPENDS epochstore_archive epochstore_cluster epochstore_coordinator)
+epochstore_add_executable(epochstore epochstore_cli epochstore_client epochstore_server)
