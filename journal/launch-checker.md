@@ -36,6 +36,10 @@ After the loss of a whole epoch, a name that no later epoch had declared stayed 
 the container's contents. Declaring one either aborted every checkpoint, because the catalog's listing called it absent,
 or made the new object's unwritten parts read as lost, so that the next restart failed.
 
+Three more faults came from reading the fixes, and the workload does not reach them; each has a test of its own. The fix
+for lost names let the later of two overlapping epochs erase an object that both created. A second loss, in the restart's
+copy, hid the intact epoch below the first. `put-files` committed a tree that had only an empty `lost+found`.
+
 ## Wrong guesses
 
 - **Restoring old disks on all three servers loses only the later epochs.** It also lost earlier ones in groups that those
