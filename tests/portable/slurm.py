@@ -9,6 +9,7 @@ from harness import run_command, wait_until
 from hosts import USER, Namespaces
 
 COMPUTE_NODES = ["node1", "node2"]
+FINAL_STATES = {"CANCELLED", "COMPLETED", "FAILED", "NODE_FAIL", "TIMEOUT"}
 CONFIG = """
 ClusterName=test
 SlurmctldHost=login
@@ -70,12 +71,12 @@ class Job:
         return self.login.run_script(f"cat slurm-{self.id}.out || true", USER)
 
     def is_active(self) -> bool:
-        return self.get_field("JobState") in {"PENDING", "CONFIGURING", "RUNNING", "COMPLETING"}
+        return self.get_field("JobState") not in FINAL_STATES
 
     def wait_for_output(self, pattern: str) -> re.Match[str]:
         wait_until(lambda: not self.is_active() or re.search(pattern, self.read_output()))
         match = re.search(pattern, self.read_output())
-        assert match, self.read_output()
+        assert match, (self.get_field("JobState"), self.read_output())
         return match
 
     def wait_for_success(self) -> str:
