@@ -6,7 +6,9 @@
 #include <deque>
 
 #include "client/client_core.h"
+#include "common/coding.h"
 #include "coordinator/coordinator.h"
+#include "protocol/schema/message.pb.h"
 #include "server/server.h"
 #include "simulated_runtime/simulation.h"
 
@@ -24,6 +26,11 @@ struct LinkShape {
   uint64_t writer_host_mbit = 100'000;
   uint64_t first_host_mbit = writer_host_mbit;
   uint64_t queue_bytes = kDeepQueueBytes;
+  double loss_probability = 0;  // Of every machine's packets.
+  double first_host_loss_probability = loss_probability;
+  double reorder_probability = 0;  // Of the writers' packets.
+  Duration round_trip_time{};
+  uint64_t disk_mbit = 0;  // 0: unlimited.
   uint32_t slow_server_count = 0;  // Their links have a quarter of the rate.
   uint64_t epoch_bytes = 75'000'000;
   uint64_t chunk_bytes = 16'000;
@@ -32,7 +39,9 @@ struct LinkShape {
 
 struct CheckpointResult {
   double seconds = 0;
-  // The time that the busiest link needs for three copies of the payload, over `seconds`.
+  double commit_seconds = 0;  // From the last acknowledgement.
+  // The time that the busiest server link or disk needs for its bytes, or the slowest writer host
+  // for one copy of its bytes, over `seconds`.
   double link_share = 0;
   uint32_t min_copy_count = 0;
 };
@@ -52,6 +61,8 @@ class LinkFixture : public testing::Test {
     for (uint32_t index = 0; index < shape.server_count; ++index) {
       const uint64_t divisor = index < shape.slow_server_count ? 4 : 1;
       add_node(server_nodes_, "server", make_link(shape.server_mbit / divisor, shape.queue_bytes));
+      server_nodes_.back()->get_disk().get_options().write_bytes_per_second =
+          static_cast<uint64_t>(convert_to_rate(shape.disk_mbit));
       const std::string& name = server_nodes_.back()->get_name();
       cluster_.initial_servers.push_back({name, name});
     }
@@ -64,6 +75,25 @@ class LinkFixture : public testing::Test {
           *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()})));
     }
     start_clients();
+    simulation_.get_network().set_frame_observer(
+        [this](const simulation::Host&, const simulation::Host&, std::string_view header) {
+          wire::Message message;
+          if (message.ParseFromString(std::string(header)) && message.has_write_response()) {
+            acknowledgement_seconds_ = get_seconds();
+          }
+        });
+  }
+
+  // Starts `process_count` processes on one further host, each of which writes `byte_count` to a
+  // container of its own.
+  void start_other_job(uint64_t mbit, uint32_t process_count, uint64_t byte_count) {
+    const auto link = make_link(mbit);
+    for (uint32_t index = 0; index < process_count; ++index) {
+      add_node(other_job_nodes_, "other-job", link);
+      ClientCore& core = cores_.emplace_back(*other_job_nodes_.back(), cluster_, CoreOptions());
+      const std::string name = fmt::format("other-{}", index);
+      tasks_.spawn(write_other_job(*simulation_.run_task(core.create_container(name)), byte_count));
+    }
   }
 
   CheckpointResult run_checkpoint() {
@@ -71,11 +101,13 @@ class LinkFixture : public testing::Test {
     ++epoch_;
     CheckpointResult result{.seconds = run_on_all_ranks(&LinkFixture::commit_rank)};
     result.min_copy_count = min_copy_count_;
-    double link_seconds = 3.0 * static_cast<double>(get_array_bytes()) /
-                          convert_to_rate(shape_.writer_host_count * shape_.writer_host_mbit);
+    result.commit_seconds = get_seconds() - acknowledgement_seconds_;
+    double link_seconds = static_cast<double>(get_array_bytes()) /
+                          convert_to_rate(shape_.writer_host_count * shape_.first_host_mbit);
+    const double server_rate =
+        convert_to_rate(shape_.disk_mbit != 0 ? shape_.disk_mbit : shape_.server_mbit);
     for (size_t index = 0; const double bytes : list_server_metric("client_write_bytes_total")) {
-      link_seconds = std::max(
-          link_seconds, (bytes - initial_bytes[index++]) / convert_to_rate(shape_.server_mbit));
+      link_seconds = std::max(link_seconds, (bytes - initial_bytes[index++]) / server_rate);
     }
     result.link_share = link_seconds / result.seconds;
     return result;
@@ -105,10 +137,24 @@ class LinkFixture : public testing::Test {
   Nodes client_nodes_;  // The writers, and then the reader.
 
  private:
-  static std::shared_ptr<simulation::SimulatedLink> make_link(
-      uint64_t mbit, uint64_t queue_bytes = kDeepQueueBytes) {
-    return std::make_shared<simulation::SimulatedLink>(
-        simulation::LinkOptions{static_cast<uint64_t>(convert_to_rate(mbit)), queue_bytes});
+  simulation::LinkOptions make_link_options(uint64_t mbit, uint64_t queue_bytes) const {
+    return {.bytes_per_second = static_cast<uint64_t>(convert_to_rate(mbit)),
+            .queue_bytes = queue_bytes,
+            .loss_probability = shape_.loss_probability,
+            .delay = shape_.round_trip_time / 2};
+  }
+
+  std::shared_ptr<simulation::SimulatedLink> make_link(
+      uint64_t mbit, uint64_t queue_bytes = kDeepQueueBytes) const {
+    return std::make_shared<simulation::SimulatedLink>(make_link_options(mbit, queue_bytes));
+  }
+
+  std::shared_ptr<simulation::SimulatedLink> make_writer_link(uint64_t mbit,
+                                                              double loss_probability) const {
+    simulation::LinkOptions options = make_link_options(mbit, kDeepQueueBytes);
+    options.loss_probability = loss_probability;
+    options.reorder_probability = shape_.reorder_probability;
+    return std::make_shared<simulation::SimulatedLink>(options);
   }
 
   void add_node(Nodes& nodes, std::string_view role,
@@ -119,8 +165,8 @@ class LinkFixture : public testing::Test {
 
   void start_clients() {
     std::vector<std::shared_ptr<simulation::SimulatedLink>> links(shape_.writer_host_count);
-    for (auto& link : links) link = make_link(shape_.writer_host_mbit);
-    links.front() = make_link(shape_.first_host_mbit);
+    for (auto& link : links) link = make_writer_link(shape_.writer_host_mbit, shape_.loss_probability);
+    links.front() = make_writer_link(shape_.first_host_mbit, shape_.first_host_loss_probability);
     for (uint32_t index = 0; index <= shape_.writer_count; ++index) {
       add_node(client_nodes_, "client",
                index == shape_.writer_count ? make_link(1000) : links[index % links.size()]);
@@ -173,11 +219,22 @@ class LinkFixture : public testing::Test {
     co_return commit.status();
   }
 
+  Task<> write_other_job(ContainerClient container, uint64_t byte_count) {
+    const EpochOptions options{"run", 0, 1};
+    const auto writer = *co_await container.open_epoch(1, options);
+    const ArraySpec spec{DataType::kUint8, {byte_count}, {shape_.chunk_bytes}};
+    const auto array = *co_await writer->require_array("array", spec);
+    const Selection selection = Hyperslab{{0}, {byte_count}};
+    const MemoryView source{get_payload(1).data(), byte_count};
+    EXPECT_EQ((co_await writer->write(*array, selection, source)).to_string(), "ok");
+    EXPECT_EQ((co_await writer->commit()).status().to_string(), "ok");
+  }
+
   // What every rank writes in `epoch`; incompressible.
   const std::string& get_payload(EpochNumber epoch) {
     std::string& payload = payloads_[epoch];
     while (payload.size() < rank_bytes_) {
-      payload.push_back(static_cast<char>(client_nodes_.back()->generate_random()));
+      append_fixed(payload, client_nodes_.back()->generate_random());
     }
     return payload;
   }
@@ -215,6 +272,7 @@ class LinkFixture : public testing::Test {
   }
 
   LinkShape shape_;
+  Nodes other_job_nodes_;
   uint64_t rank_bytes_ = 0;
   std::vector<std::unique_ptr<coordinator::Coordinator>> coordinators_;
   std::vector<std::unique_ptr<server::Server>> servers_;
@@ -223,6 +281,7 @@ class LinkFixture : public testing::Test {
   std::map<EpochNumber, std::string> payloads_;
   EpochNumber epoch_ = 0;
   uint32_t min_copy_count_ = 0;
+  double acknowledgement_seconds_ = 0;
   std::vector<double> read_seconds_;
   TaskScope tasks_;
 };

@@ -22,7 +22,7 @@ void overwrite_bytes(std::string& contents, uint64_t offset, std::string_view by
 }  // namespace
 
 template <typename T, typename Operation>
-Completion<T> SimulatedDisk::start_operation(Operation operation) {
+Completion<T> SimulatedDisk::start_operation(Operation operation, Duration queue_delay) {
   Completion<T> completion;
   if (!process_->is_alive) return completion;
   const uint64_t sequence = next_sequence_++;
@@ -37,8 +37,16 @@ Completion<T> SimulatedDisk::start_operation(Operation operation) {
   };
   const Duration latency =
       queue_.get_random().generate_duration(options_.min_latency, options_.max_latency);
-  complete_operation(sequence, latency);
+  complete_operation(sequence, queue_delay + latency);
   return completion;
+}
+
+Duration SimulatedDisk::reserve_bandwidth(size_t byte_count) {
+  if (options_.write_bytes_per_second == 0) return {};
+  const Duration now = queue_.get_elapsed();
+  busy_until_ = std::max(busy_until_, now) +
+                Duration(std::chrono::seconds(1)) * byte_count / options_.write_bytes_per_second;
+  return busy_until_ - now;
 }
 
 void SimulatedDisk::complete_operation(uint64_t sequence, Duration delay) {
@@ -63,7 +71,8 @@ Completion<Status> SimulatedDisk::write_file(const std::string& name, uint64_t o
   for (const Buffer& buffer : data) {
     EPOCHSTORE_CHECK(buffer.size() % kDiskBlockBytes == 0 && buffer.get_block_offset() == 0);
   }
-  return start_operation<Status>([this, name, offset, buffers = std::move(data)] {
+  const Duration queue_delay = reserve_bandwidth(get_total_size(data));
+  auto write = [this, name, offset, buffers = std::move(data)] {
     const Buffer data = concatenate_buffers(buffers);
     if (data.empty()) return find_file(name).status();
     FileChange change{.offset = offset, .bytes = std::string(data.view())};
@@ -75,7 +84,8 @@ Completion<Status> SimulatedDisk::write_file(const std::string& name, uint64_t o
     change.bytes.resize(random.generate_below(data.size() / kSectorBytes) * kSectorBytes);
     if (!change.bytes.empty()) RETURN_IF_ERROR(change_file(name, std::move(change)));
     return make_injected_error("write", name);
-  });
+  };
+  return start_operation<Status>(std::move(write), queue_delay);
 }
 
 Completion<Result<Buffer>> SimulatedDisk::read_file(const std::string& name, uint64_t offset,

@@ -24,6 +24,8 @@ struct DiskOptions {
   // Each operation takes effect after its own random latency, which reorders concurrent ones.
   Duration min_latency = std::chrono::microseconds(10);
   Duration max_latency = std::chrono::microseconds(500);
+  // Writes first wait for their turn at this rate. 0: unlimited.
+  uint64_t write_bytes_per_second = 0;
   // Probabilities of kIoError. A failed write or sync leaves its blocks torn.
   double write_failure_probability = 0;
   double sync_failure_probability = 0;
@@ -99,7 +101,9 @@ class SimulatedDisk final : public Disk {
   };
 
   template <typename T, typename Operation>
-  Completion<T> start_operation(Operation operation);
+  Completion<T> start_operation(Operation operation, Duration queue_delay = {});
+  // Returns the time until the device has transferred the bytes.
+  Duration reserve_bandwidth(size_t byte_count);
   void complete_operation(uint64_t sequence, Duration delay);
   Result<std::shared_ptr<File>> find_file(const std::string& name) const;
   Status change_file(const std::string& name, FileChange change);
@@ -119,6 +123,7 @@ class SimulatedDisk final : public Disk {
   std::deque<DirectoryChange> unsynced_directory_changes_;
   std::map<uint64_t, Callback<bool /*should_complete*/>> operations_in_flight_;
   uint64_t next_sequence_ = 0;
+  Duration busy_until_{};
   uint64_t written_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   uint64_t read_count_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 
 #include "simulated_runtime/event_queue.h"
@@ -9,6 +11,10 @@ namespace epochstore::simulation {
 struct LinkOptions {
   uint64_t bytes_per_second = 0;
   uint64_t queue_bytes = 0;  // A packet that finds this much waiting is dropped.
+  // These three apply to the packets that the machine sends.
+  double loss_probability = 0;
+  double reorder_probability = 0;  // Such a packet arrives 10 ms late.
+  Duration delay{};
 };
 
 // One direction of a link: a first-in, first-out queue that drains at a fixed rate.
@@ -22,6 +28,7 @@ class LinkQueue {
   // Returns the time at which the packet has left the queue.
   Duration add_packet(Duration now, uint64_t byte_count);
   uint64_t get_total_bytes() const { return total_bytes_; }
+  const LinkOptions& get_options() const { return options_; }
 
  private:
   Duration get_transfer_duration(uint64_t byte_count) const;
@@ -39,8 +46,10 @@ struct SimulatedLink {
   LinkQueue inbound;
 };
 
-// The timing of one direction of a TCP connection: slow start, a halved window after a loss, and a
-// retransmission timeout with exponential backoff if no packet is in flight to reveal the loss.
+// The timing of one direction of a TCP connection, as in Linux with Reno: slow start, a halved
+// window after a loss, and three ways to detect a loss. A later packet's acknowledgement reveals
+// it; otherwise a tail loss probe does, if several packets are missing; otherwise a retransmission
+// timeout with exponential backoff. Acknowledgements are never lost, and take no link capacity.
 class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
  public:
   // A null link is unlimited. `on_arrival` runs whenever get_arrived_bytes() has grown.
@@ -56,15 +65,27 @@ class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
   uint64_t write_bytes(uint64_t byte_count, Duration delay);
   uint64_t get_arrived_bytes() const { return arrived_bytes_; }
   uint32_t get_loss_count() const { return loss_count_; }
+  uint64_t get_retransmitted_bytes() const { return retransmitted_bytes_; }
 
  private:
   static constexpr uint64_t kSegmentBytes = 8900;
   static constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
 
+  struct Segment {
+    uint64_t offset = 0;
+    uint64_t byte_count = 0;
+    uint64_t packet_index = 0;  // Of its latest transmission.
+    Duration send_time{};
+  };
+
   void schedule_step(Duration delay, Callback<> step);
   void send_segments();
-  void handle_loss();
-  void handle_arrival(uint64_t byte_count);
+  void transmit_segment(Segment segment);
+  void handle_arrival(const Segment& segment);
+  void handle_acknowledgement(const Segment& segment);
+  // Queues the dropped segments that were sent before `packet_index` for retransmission.
+  void detect_losses(uint64_t packet_index);
+  void start_loss_timer();
 
   EventQueue& queue_;
   const std::shared_ptr<SimulatedLink> source_;
@@ -76,12 +97,22 @@ class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
   uint64_t sendable_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t arrived_bytes_ = 0;
+  std::map<uint64_t, uint64_t> early_segments_;  // Sizes by offset, above `arrived_bytes_`.
 
+  std::deque<Segment> dropped_segments_;  // The sender has not detected their loss.
+  std::deque<Segment> lost_segments_;     // They await retransmission.
+  uint64_t flight_bytes_ = 0;             // Includes `dropped_segments_`.
+  uint64_t travelling_packet_count_ = 0;  // Neither dropped nor acknowledged.
+  uint64_t packet_count_ = 0;
   uint64_t window_bytes_ = 10 * kSegmentBytes;
   uint64_t slow_start_limit_bytes_ = UINT64_MAX;
-  uint64_t recovery_offset_ = 0;  // Losses before it arrives reduce the window only once.
+  uint64_t recovery_packet_index_ = 0;  // Losses of earlier packets reduce the window only once.
+  Duration round_trip_time_{};
   Duration retransmission_timeout_ = kMinRetransmissionTimeout;
-  bool is_awaiting_timeout_ = false;
+  bool can_probe_ = true;
+  bool is_timer_running_ = false;
+  uint64_t acknowledgement_count_ = 0;  // A change cancels the timer.
+  uint64_t retransmitted_bytes_ = 0;
   uint32_t loss_count_ = 0;
 };
 
