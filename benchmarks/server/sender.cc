@@ -1,18 +1,17 @@
 #include "benchmarks/server/sender.h"
 
 #include <algorithm>
-#include <array>
 #include <deque>
 
 #include "common/error.h"
 #include "protocol/data/batch.h"
-#include "protocol/rpc/channel.h"
+#include "protocol/rpc/credit_window.h"
 #include "runtime/run_task.h"
 
 namespace epochstore::server_benchmark {
 namespace {
 
-constexpr size_t kFramesPerCredit = kWriteCreditBytes / kWriteFrameBytes;
+constexpr size_t kConcurrentFrameCount = 2;
 
 Channel connect_to_server(Runtime& runtime, const Config& config) {
   return {
@@ -30,12 +29,15 @@ class ConnectionWriter {
  public:
   ConnectionWriter(Runtime& runtime, const Config& config, size_t record_bytes, uint32_t rank)
       : channel_(connect_to_server(runtime, config)),
+        link_(runtime, CreditWindow::kOutboundOptions),
+        window_(runtime,
+                {.call = std::bind_front(start_call, std::ref(channel_)), .outbound_link = link_}),
         group_count_(config.group_count),
         record_bytes_(record_bytes),
         batch_bytes_(BatchBuilder::get_max_bytes(1, kMaxVarintBytes + record_bytes)),
         frame_batch_count_(std::max<size_t>(kWriteFrameBytes / batch_bytes_, 1)),
         storage_(Buffer::allocate(
-            round_up(kFramesPerCredit * frame_batch_count_ * batch_bytes_, sizeof(uint64_t)))),
+            round_up(kConcurrentFrameCount * frame_batch_count_ * batch_bytes_, sizeof(uint64_t)))),
         rank_(rank) {
     for (size_t offset = 0; offset < storage_.size(); offset += sizeof(uint64_t)) {
       write_fixed(storage_.data() + offset, runtime.generate_random());
@@ -43,21 +45,10 @@ class ConnectionWriter {
   }
 
   Task<Result<uint64_t>> write_records(uint64_t byte_count) {
-    wire::Message write_request;
-    write_request.mutable_write();
     while (get_record_bytes() < byte_count) {
-      std::array<BufferList, kFramesPerCredit> frames;
-      size_t frame_bytes = 0;
-      for (size_t index = 0; index < frames.size(); ++index) {
-        frames[index] = encode_frame(index);
-        frame_bytes += get_total_size(frames[index]);
-      }
-      wire::Message credit_request;
-      credit_request.mutable_write_credit()->set_byte_count(frame_bytes);
-      CO_RETURN_IF_ERROR(co_await start_call(channel_, credit_request));
-      std::deque<Completion<Response>> writes;
-      for (BufferList& frame : frames) {
-        writes.push_back(start_call(channel_, write_request, std::move(frame)));
+      std::deque<Completion<Response>> writes(kConcurrentFrameCount);
+      for (size_t index = 0; index < writes.size(); ++index) {
+        window_.send_write({}, encode_frame(index), writes[index].make_callback());
       }
       for (Completion<Response>& write : writes) CO_RETURN_IF_ERROR(check_write(co_await write));
     }
@@ -94,6 +85,8 @@ class ConnectionWriter {
   }
 
   Channel channel_;
+  LinkScheduler link_;
+  CreditWindow window_;
   const uint32_t group_count_;
   const size_t record_bytes_;
   const size_t batch_bytes_;

@@ -58,6 +58,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--server-mbit", type=float, default=200, help="link rate, each way")
     add("--coordinator-mbit", type=float, default=1000, help="link rate; 0: unlimited")
     add("--client-mbit", type=float, default=0, help="link rate; 0: unlimited")
+    add("--first-client-mbit", type=float, help="link rate of one host; None: --client-mbit")
+    add("--loss-percent", type=float, default=0, help="of every host's packets; needs nft")
+    add("--first-client-loss-percent", type=float, help="of one host; None: --loss-percent")
     add("--queue", choices=QUEUE_BYTES, default="deep", help=f"bytes per link: {QUEUE_BYTES}")
     add("--slow-factors", type=float, nargs="*", default=[], help="of the first servers' rates")
     add("--nominal-seconds", type=float, default=10, help="per epoch at --server-mbit")
@@ -100,7 +103,7 @@ class Testbed:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         self.log_directory.mkdir(parents=True, exist_ok=True)
 
-    def add_host(self, mbit: float) -> Host:
+    def add_host(self, mbit: float, loss_percent: float | None = None) -> Host:
         name = f"host{self.host_count}"
         subnet = f"10.{self.host_count // 256}.{self.host_count % 256}"
         self.host_count += 1
@@ -120,6 +123,16 @@ class Testbed:
             limit += f" limit {QUEUE_BYTES[self.arguments.queue]}"
             run_commands(
                 f"tc qdisc add dev {name} {limit}", f"tc -n {name} qdisc add dev eth0 {limit}"
+            )
+        if loss_percent is None:
+            loss_percent = self.arguments.loss_percent
+        if loss_percent:
+            # The router drops them, since the sender's TCP would notice a local drop at once.
+            run_commands(
+                f"nft add table ip {name}",
+                f"nft add chain ip {name} loss {{ type filter hook forward priority 0 ; }}",
+                f"nft add rule ip {name} loss iifname {name}"
+                f" numgen random mod 1000000 < {round(loss_percent * 10_000)} drop",
             )
         return Host(name, f"{subnet}.2")
 
@@ -199,7 +212,9 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
     factors = arguments.slow_factors + [1] * (arguments.servers - len(arguments.slow_factors))
     coordinators = [testbed.add_host(arguments.coordinator_mbit) for _ in range(COORDINATOR_COUNT)]
     servers = [testbed.add_host(factor * arguments.server_mbit) for factor in factors]
-    clients = [testbed.add_host(arguments.client_mbit) for _ in range(arguments.client_hosts)]
+    first_mbit = arguments.first_client_mbit or arguments.client_mbit
+    clients = [testbed.add_host(first_mbit, arguments.first_client_loss_percent)]
+    clients += [testbed.add_host(arguments.client_mbit) for _ in range(1, arguments.client_hosts)]
 
     server_bytes_per_second = arguments.server_mbit * BYTES_PER_MEGABIT / COPY_COUNT
     epoch_bytes = int(arguments.nominal_seconds * len(servers) * server_bytes_per_second)

@@ -10,9 +10,8 @@ namespace epochstore {
 // Write bytes that one connection may have unacknowledged without credit.
 inline constexpr size_t kUncreditedWriteBytes = size_t{32} << 10;
 
-// A client's largest write frame and credit request, unless one batch exceeds them.
+// A client's largest write frame, unless one batch exceeds it.
 inline constexpr size_t kWriteFrameBytes = size_t{1} << 20;
-inline constexpr size_t kWriteCreditBytes = 2 * kWriteFrameBytes;
 
 // Cluster-wide timing and budgets: the [settings] table of cluster.toml. No safety property
 // depends on them.
@@ -41,10 +40,10 @@ struct Settings {
   uint64_t server_capacity_bytes = 0;  // 0: the whole file system.
   uint64_t segment_bytes = uint64_t{256} << 20;
 
-  // Clients send one copy of each batch, and its receiver relays the other two. That cuts the bytes
-  // on client links to a third. It is off because servers then also send two bytes per user byte,
-  // and writes take another hop. Turn it on if client links limit the write rate. See
-  // journal/relayed-writes.md.
+  // A client whose own link is the limit sends one copy of a batch, and its receiver relays the
+  // other two. This makes clients always do so, which cuts the bytes on their links to a third. It
+  // is off because it costs the servers half as much CPU again. Turn it on if other traffic needs
+  // the clients' links. See journal/relayed-writes.md.
   bool should_relay_writes = false;
 
   // For the simulator only. Unless 0, it draws each value of Timeouts from its permitted range.

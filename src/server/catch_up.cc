@@ -124,7 +124,7 @@ void CatchUp::start_transfers() {
     }
     // A transfer keeps segments alive on both servers, so large ones that would only divide the
     // share which the writers leave run one after another.
-    if (!is_urgent_job && context_.credit_transit_bytes != 0 &&
+    if (!is_urgent_job && context_.inbound_link.has_client_transfers() &&
         estimate_running_bytes() >= context_.limits.part_bytes) {
       return;
     }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "protocol/rpc/delivery_window.h"
+#include "protocol/rpc/link_scheduler.h"
 #include "protocol/schema/replication_service.pb.h"
 #include "protocol/settings.h"
 #include "protocol/timeouts.h"
@@ -25,7 +25,7 @@ struct Limits {
         peer_timeout(Timeouts(settings).peer_call) {}
 
   size_t store_bytes;       // Indexes and caches.
-  size_t write_bytes;       // Unused credit plus bytes not yet on disk; bounds the flush at seal.
+  size_t write_bytes;       // Granted bytes in transit plus bytes not yet on disk.
   size_t read_bytes;        // Responses being assembled.
   size_t part_bytes;        // One response of a repair or a transfer.
   size_t page_range_count;  // One request of a repair.
@@ -55,8 +55,12 @@ struct ServerContext {
   // Notified when the store's buffered bytes fell, and every heartbeat_interval.
   Notifier store_drained;
   std::map<ReplicaId, MissingData> missing_data;
-  DeliveryWindow inbound_window;    // Shared by write credit and fetches from peers.
-  size_t credit_transit_bytes = 0;  // The part of it that write credit takes.
+  // For write credit and fetches from peers.
+  LinkScheduler inbound_link{
+      runtime, {.queue_delay = LinkScheduler::kNodeQueueDelay, .max_bytes = limits.write_bytes}};
+  // For replies to reads.
+  LinkScheduler outbound_link{
+      runtime, {.queue_delay = LinkScheduler::kNodeQueueDelay, .max_bytes = limits.read_bytes}};
   uint64_t progress_counter = 0;
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.

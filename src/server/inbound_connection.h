@@ -27,7 +27,7 @@ struct InboundConnection : std::enable_shared_from_this<InboundConnection> {
   Semaphore read_admission;  // Held by the one large read that waits for the server's memory.
   // Of the requests that are not yet answered.
   size_t backlog_bytes = 0;
-  uint64_t reply_tag = 0;  // See ReplyScheduler.
+  LinkScheduler::Flow reply_flow{.has_large_transfers = true};
 };
 
 struct Reply {

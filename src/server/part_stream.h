@@ -2,17 +2,12 @@
 
 #include <deque>
 #include <functional>
-#include <list>
 
 #include "server/peer_client.h"
 
 namespace epochstore::server {
 
-class PartStream;
-
-// Paces what this server fetches from its peers by the delivery window of its link, which the
-// clients' write credit uses too. Fetches take all of the window that the clients leave, and a
-// guaranteed share otherwise. See journal/disk-queue.md.
+// What the streams of one server share.
 class FetchScheduler {
  public:
   FetchScheduler(ServerContext& context, PeerClient& peers) : context_(context), peers_(peers) {}
@@ -21,28 +16,14 @@ class FetchScheduler {
 
  private:
   friend class PartStream;
-  struct Fetch {
-    bool is_urgent = false;
-    size_t byte_count = 0;
-    Time due_time;  // From then on its source holds it up, and it takes no part of the window.
-  };
-
-  void schedule_fetches(Duration delay = {});
-  void start_fetches();
-  size_t count_transit_bytes(bool is_urgent) const;
-  size_t get_window_bytes(bool is_urgent) const;
-  Task<> run_fetch(Fetch fetch, Completion<Response> call, Callback<Response> on_response);
 
   ServerContext& context_;
   PeerClient& peers_;
-  std::list<PartStream*> streams_;  // The least recently served one first.
-  std::list<Fetch> fetches_;
-  std::unique_ptr<Timer> start_timer_;
-  Time start_time_;  // Of `start_timer_`.
-  TaskScope tasks_;
+  size_t stream_count_ = 0;
 };
 
-// Pipelined requests for the consecutive parts of one repair or transfer.
+// Pipelined requests for the consecutive parts of one repair or transfer. They share the server's
+// inbound link with the clients' writes.
 class PartStream {
  public:
   struct Options {
@@ -52,22 +33,29 @@ class PartStream {
     std::function<wire::Message(uint64_t part_index, size_t max_bytes)> make_request;
   };
 
-  PartStream(FetchScheduler& scheduler, Options options);
-  PartStream(const PartStream&) = delete;
-  PartStream& operator=(const PartStream&) = delete;
-  ~PartStream();
+  PartStream(FetchScheduler& scheduler, Options options)
+      : scheduler_(scheduler), context_(scheduler.context_), options_(std::move(options)) {
+    ++scheduler_.stream_count_;
+  }
+  ~PartStream() { --scheduler_.stream_count_; }
 
   Task<Response> read_part();
 
  private:
-  friend class FetchScheduler;
+  // Requests the parts in order, although a later one may have a higher class.
+  Task<> request_parts();
+  Task<> receive_part(LinkScheduler::Permit permit, Completion<Response> call,
+                      Callback<Response> on_response);
 
   FetchScheduler& scheduler_;
+  ServerContext& context_;
   const Options options_;
+  LinkScheduler::Flow flow_;
   std::deque<Completion<Response>> responses_;      // Of the next parts.
   std::deque<Callback<Response>> unsent_requests_;  // They complete the end of `responses_`.
   uint64_t next_part_index_ = 0;
   size_t received_bytes_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace epochstore::server

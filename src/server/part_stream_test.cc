@@ -30,8 +30,9 @@ class PartStreamTest : public ServerFixture {
     while (true) {
       wire::Message request;
       request.mutable_write_credit()->set_byte_count(batch.bytes.size());
-      EXPECT_TRUE((co_await start_call(*channel, request)).is_ok());
-      EXPECT_TRUE((co_await start_call(*channel, make_write(), {batch.bytes})).is_ok());
+      const Response grant = co_await start_call(*channel, request);
+      request.mutable_write()->set_grant_id(grant->message.write_credit_response().grant_id());
+      EXPECT_TRUE((co_await start_call(*channel, request, {batch.bytes})).is_ok());
     }
   }
 

@@ -25,7 +25,7 @@ void RequestRouter::stop_listening() {
 }
 
 void RequestRouter::handle_tick() {
-  writes_.expire_credit();
+  writes_.handle_tick();
   replication_.expire_transfers();
 }
 
@@ -91,8 +91,7 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
 
   switch (message.body_case()) {
     case wire::Message::kWrite:
-      co_return co_await writes_.handle_write(connection, message.write(),
-                                              std::move(request.payload));
+      co_return co_await writes_.handle_write(connection, request);
     case wire::Message::kWriteCredit:
       co_return co_await writes_.handle_credit(connection, message.write_credit());
     case wire::Message::kRead:

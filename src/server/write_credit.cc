@@ -1,203 +1,205 @@
 #include "server/write_credit.h"
 
+#include <algorithm>
+
 namespace epochstore::server {
 namespace {
 
-// Competing senders share the window in this many grants, so that a late one idles no link.
-constexpr size_t kGrantsPerWindow = 6;
-// Smaller frames cost more CPU per byte.
-constexpr size_t kMinGrantBytes = size_t{16} << 10;
-// A connection that was idle or late may catch up on this many bytes.
-constexpr uint64_t kMaxDeficitBytes = size_t{4} << 20;
-// Above the size of pings and credit requests.
-constexpr uint64_t kMinProgressBytes = 1024;
+// The unflushed bytes are what the disk writes in this time, and at least two disk requests.
+constexpr Duration kMaxFlushDuration = std::chrono::milliseconds(125);
+constexpr size_t kMinUnflushedBytes = size_t{2} << 20;
 
 }  // namespace
 
-Completion<std::optional<size_t>> WriteCredit::acquire_credit(const InboundConnection& connection,
-                                                              size_t min_bytes, size_t max_bytes) {
-  Completion<std::optional<size_t>> completion;
-  const uint64_t tag =
-      std::max(tags_[connection.id], max_tag_ - std::min(max_tag_, kMaxDeficitBytes));
-  Waiter waiter{&connection, min_bytes, max_bytes, tag, completion.make_callback()};
-  if (const auto byte_count = queue_.empty() ? choose_grant_bytes(waiter) : std::nullopt) {
-    add_grant(waiter, *byte_count);
-    waiter.on_result(byte_count);
-  } else {
-    context_.increment_metric("write_credit_waits_total");
-    waiters_[{connection.id, next_ticket_}] = std::move(waiter);
-    queue_[{tag, next_ticket_++}] = connection.id;
-    if (window_ != nullptr && !overdue_timer_) start_overdue_timer();
-  }
-  update_backlog();
-  return completion;
+void WriteCredit::Sender::drop_pieces() {
+  reservation.reset();
+  pieces.clear();
+  piece_bytes = 0;
 }
 
-bool WriteCredit::consume_credit(uint64_t connection_id, size_t byte_count) {
-  if (window_ != nullptr) {
-    const Time now = context_.runtime.get_time();
-    const auto grant = find_oldest_grant(connection_id);
-    const Time start_time = grant == grants_.end() ? now : grant->second.grant_time;
-    window_->record_delivery(now, byte_count, now - start_time);
-    if (grant != grants_.end() && grant->second.connection->channel->poll_packet_loss()) {
-      context_.increment_metric("write_credit_lossy_grants_total");
-      window_->record_loss(now, start_time);
-    }
-  }
-  return subtract_credit(connection_id, byte_count) == 0;
+bool WriteCredit::Sender::has_reservation(bool is_slow) const {
+  const auto is_match = [is_slow](const std::optional<Reservation>& held) {
+    return held && held->is_slow == is_slow;
+  };
+  return is_match(reservation) || std::ranges::any_of(grants, is_match, &Grant::reservation);
 }
 
-void WriteCredit::return_credit(uint64_t connection_id, size_t byte_count) {
-  subtract_credit(connection_id, byte_count);
+WriteCredit::WriteCredit(ServerContext& context)
+    : context_(context),
+      piece_memory_(context.runtime, 4 * context.limits.write_bytes),
+      slow_piece_memory_(context.runtime, 2 * context.limits.write_bytes),
+      max_unflushed_bytes_(context.limits.write_bytes),
+      tick_time_(context.runtime.get_time()) {
+  update_client_limit();
+}
+
+Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
+    uint64_t connection_id, const wire::WriteCreditRequest& request) {
+  const std::shared_ptr<Sender> sender = get_sender(connection_id);
+  std::optional admission(co_await sender->admission.acquire_permit());
+  std::optional<Reservation> reservation;
+  if (const size_t write_bytes = request.write_bytes(); write_bytes != 0 && !sender->is_closed) {
+    const bool is_slow_sender = is_slow(*sender);
+    Semaphore& memory = is_slow_sender ? slow_piece_memory_ : piece_memory_;
+    reservation.emplace(co_await memory.acquire_permit(write_bytes), write_bytes, is_slow_sender);
+  }
+  auto turn = context_.inbound_link.acquire_permit(sender->flow, TrafficClass::kClient,
+                                                   request.byte_count());
+  admission.reset();
+  if (!turn.await_ready()) context_.increment_metric("write_credit_waits_total");
+  ++sender->link_waiter_count;
+  LinkScheduler::Permit permit = co_await turn;
+  --sender->link_waiter_count;
+  if (sender->is_closed) co_return make_closed_error();
+
+  // Only a sender that abandoned its grants has more.
+  if (sender->grants.size() > 2 * LinkScheduler::kTransfersPerWindow) sender->grants.pop_front();
+  sender->grants.push_back({next_grant_id_, std::move(permit), std::move(reservation)});
+  sender->activity_time = context_.runtime.get_time();
+  wire::WriteCreditResponse response;
+  response.set_grant_id(next_grant_id_++);
+  response.set_next_byte_count(context_.inbound_link.get_transfer_bytes());
+  co_return response;
+}
+
+void WriteCredit::return_grant(uint64_t connection_id, uint64_t grant_id) {
+  Sender& sender = *get_sender(connection_id);
+  while (!sender.grants.empty() && sender.grants.front().id <= grant_id) sender.grants.pop_front();
+  sender.drop_pieces();
+}
+
+bool WriteCredit::record_frame(uint64_t connection_id, const Envelope& frame) {
+  Sender& sender = *get_sender(connection_id);
+  std::deque<Grant>& grants = sender.grants;
+  const uint64_t grant_id = frame.message.write().grant_id();
+  while (!grants.empty() && grants.front().id < grant_id) grants.pop_front();
+  if (grants.empty() || grants.front().id != grant_id) return false;
+
+  Grant& grant = grants.front();
+  sender.activity_time = context_.runtime.get_time();
+  const Duration latency =
+      grant.permit.record_delivery(frame.payload.size(), frame.message.retransmitted_bytes());
+  if (latency < LinkScheduler::kClientQueueDelay) {
+    sender.late_time.reset();
+  } else if (!sender.late_time) {
+    sender.late_time = sender.activity_time;
+  }
+  if (grant.reservation) {
+    sender.drop_pieces();
+    sender.reservation.emplace(*std::move(grant.reservation));
+  }
+  grants.pop_front();
+  return true;
+}
+
+Result<std::optional<Buffer>> WriteCredit::add_piece(uint64_t connection_id,
+                                                     const wire::WriteRequest& request,
+                                                     Buffer piece) {
+  Sender& sender = *get_sender(connection_id);
+  if (!sender.reservation || sender.reservation->byte_count != request.write_bytes() ||
+      sender.piece_bytes != request.piece_offset()) {
+    return make_error(ErrorCode::kTimeout,
+                      "the server holds no pieces before piece_offset {} of a write of {} bytes",
+                      request.piece_offset(), request.write_bytes());
+  }
+  if (piece.empty() || piece.size() > request.write_bytes() - sender.piece_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a piece of {} bytes at piece_offset {} is empty or exceeds write_bytes {}",
+                      piece.size(), request.piece_offset(), request.write_bytes());
+  }
+  context_.increment_metric("write_pieces_total");
+  sender.piece_bytes += piece.size();
+  sender.pieces.push_back(std::move(piece));
+  if (sender.piece_bytes < request.write_bytes()) return std::optional<Buffer>();
+
+  // From the pool, like a received frame, so that the disk can write from it.
+  const Buffer payload = context_.runtime.get_buffer_pool().allocate(sender.piece_bytes);
+  char* output = payload.data();
+  for (const Buffer& part : sender.pieces) output = std::copy_n(part.data(), part.size(), output);
+  sender.drop_pieces();
+  return std::optional(payload);
+}
+
+Task<> WriteCredit::wait_for_disk(uint64_t connection_id) {
+  if (context_.store.get_buffered_bytes() < max_unflushed_bytes_) co_return;
+  co_await context_.inbound_link.acquire_permit(get_sender(connection_id)->flow,
+                                                TrafficClass::kClient, 0);
+}
+
+size_t WriteCredit::get_max_uncredited_bytes() const {
+  return std::min(kUncreditedWriteBytes,
+                  context_.inbound_link.get_window_bytes() / std::max<size_t>(senders_.size(), 1));
+}
+
+void WriteCredit::update_client_limit() {
+  context_.inbound_link.set_client_limit(
+      max_unflushed_bytes_ - std::min(max_unflushed_bytes_, context_.store.get_buffered_bytes()));
+}
+
+void WriteCredit::handle_tick() {
+  reclaim_reservations();
+  update_unflushed_limit();
 }
 
 void WriteCredit::remove_connection(uint64_t connection_id) {
-  subtract_credit(connection_id, granted_bytes_);
-  tags_.erase(connection_id);
-  std::vector<Callback<std::optional<size_t>>> callbacks;
-  for (auto waiter = waiters_.lower_bound({connection_id, 0});
-       waiter != waiters_.end() && waiter->first.first == connection_id;
-       waiter = waiters_.erase(waiter)) {
-    queue_.erase({waiter->second.tag, waiter->first.second});
-    callbacks.push_back(std::move(waiter->second.on_result));
-  }
-  for (auto& on_result : callbacks) on_result(std::nullopt);
-  admit_waiters();
+  const auto entry = senders_.extract(connection_id);
+  if (!entry) return;
+  entry.mapped()->is_closed = true;
+  entry.mapped()->grants.clear();
+  entry.mapped()->drop_pieces();
 }
 
-void WriteCredit::admit_waiters() {
-  while (!queue_.empty()) {
-    const auto [order, connection_id] = *queue_.begin();
-    const auto entry = waiters_.find({connection_id, order.second});
-    const auto byte_count = choose_grant_bytes(entry->second);
-    if (!byte_count) break;
-    Waiter waiter = std::move(waiters_.extract(entry).mapped());
-    queue_.erase(queue_.begin());
-    add_grant(waiter, *byte_count);
-    waiter.on_result(byte_count);
-  }
-  update_backlog();
+std::shared_ptr<WriteCredit::Sender> WriteCredit::get_sender(uint64_t connection_id) {
+  std::shared_ptr<Sender>& sender = senders_[connection_id];
+  if (!sender) sender = std::make_shared<Sender>(context_.runtime);
+  return sender;
 }
 
-void WriteCredit::expire_grants() {
-  const Time now = context_.runtime.get_time();
-  // Credit whose memory keeps the buffer empty while others wait is reclaimed sooner.
-  const bool is_starving = !queue_.empty() && get_buffered_bytes_() == 0 &&
-                           granted_bytes_ > context_.limits.write_bytes / 2;
-  const Duration timeout =
-      is_starving ? context_.settings.heartbeat_interval : context_.settings.suspect_timeout;
-  for (auto next = grants_.begin(); next != grants_.end();) {
-    const auto entry = next++;
-    Grant& grant = entry->second;
-    const uint64_t received_bytes = grant.connection->channel->get_received_bytes();
-    if (received_bytes >= grant.received_bytes + kMinProgressBytes) {
-      grant.received_bytes = received_bytes;
-      grant.progress_time = now;
-    } else if (now - grant.progress_time >= timeout) {
-      context_.increment_metric("write_credit_expirations_total");
-      reduce_grant(entry, grant.byte_count);
+// For how long the server has waited for the sender, and not the sender for the server.
+Duration WriteCredit::get_idle_duration(const Sender& sender) const {
+  const bool is_awaited =
+      !sender.grants.empty() || (sender.reservation && sender.link_waiter_count == 0);
+  return is_awaited ? context_.runtime.get_time() - sender.activity_time : Duration::zero();
+}
+
+bool WriteCredit::is_slow(const Sender& sender) const {
+  const Duration late_duration =
+      sender.activity_time - sender.late_time.value_or(sender.activity_time);
+  return late_duration + get_idle_duration(sender) >= context_.settings.suspect_timeout;
+}
+
+// While others wait, a sender that has turned out slow loses its memory, and repeats the write
+// within the slow senders' budget. It loses that only if it stops.
+void WriteCredit::reclaim_reservations() {
+  const bool has_waiter = piece_memory_.get_blocked_duration() != Duration::zero();
+  const bool has_slow_waiter = slow_piece_memory_.get_blocked_duration() != Duration::zero();
+  if (!has_waiter && !has_slow_waiter) return;
+  for (const auto& [id, sender] : senders_) {
+    if ((has_waiter && is_slow(*sender) && sender->has_reservation(/*is_slow=*/false)) ||
+        (has_slow_waiter && get_idle_duration(*sender) >= context_.settings.lag_timeout &&
+         sender->has_reservation(/*is_slow=*/true))) {
+      context_.increment_metric("write_reclaimed_reservations_total");
+      sender->drop_pieces();
+      for (Grant& grant : sender->grants) grant.reservation.reset();
     }
   }
-  admit_waiters();
 }
 
-Duration WriteCredit::get_backlog_time() const {
+void WriteCredit::update_unflushed_limit() {
   const Time now = context_.runtime.get_time();
-  return backlog_time_ + (now - backlog_start_time_.value_or(now));
-}
-
-// A few senders never wait for credit, since each asks again only after its last frame. Their
-// backlog shows as bytes in transit, which a link with spare capacity would deliver at once.
-// Overdue grants count, so that a slow sender causes the same backlog on all servers.
-void WriteCredit::update_backlog() {
-  const bool has_backlog =
-      !queue_.empty() || (window_ != nullptr &&
-                          granted_bytes_ >= std::min(window_->get_bytes(), kWriteCreditBytes) / 4);
-  if (has_backlog == backlog_start_time_.has_value()) return;
-  backlog_time_ = get_backlog_time();
-  backlog_start_time_.reset();
-  if (has_backlog) backlog_start_time_ = context_.runtime.get_time();
-}
-
-std::optional<size_t> WriteCredit::choose_grant_bytes(const Waiter& waiter) const {
-  size_t byte_count = waiter.max_bytes;
-  if (window_ != nullptr) {
-    const size_t window_bytes = window_->get_bytes();
-    if (transit_bytes_ >= window_bytes) return std::nullopt;
-    const size_t share_count =
-        std::clamp<size_t>(grants_.size() + queue_.size(), 1, kGrantsPerWindow);
-    const size_t deficit_bytes = max_tag_ - std::min(max_tag_, waiter.tag);
-    byte_count = std::clamp(std::max({window_bytes / share_count,
-                                      std::min(deficit_bytes, window_bytes / 3), kMinGrantBytes}),
-                            waiter.min_bytes, waiter.max_bytes);
+  const Duration elapsed = std::max(now - std::exchange(tick_time_, now), Duration(1));
+  const uint64_t total_bytes = context_.store.get_drained_bytes();
+  const auto new_bytes =
+      static_cast<double>(total_bytes - std::exchange(drained_bytes_, total_bytes));
+  const auto flushable_bytes = static_cast<size_t>(new_bytes * (1.0 * kMaxFlushDuration / elapsed));
+  // Only a busy disk shows its rate.
+  if (context_.store.get_buffered_bytes() > max_unflushed_bytes_ / 2) {
+    max_unflushed_bytes_ -= max_unflushed_bytes_ / 4;
   }
-  // The second case admits a request above the budget, one at a time.
-  const bool has_memory =
-      get_buffered_bytes_() + granted_bytes_ + byte_count <= context_.limits.write_bytes ||
-      (granted_bytes_ == 0 && !is_congested());
-  return has_memory ? std::optional(byte_count) : std::nullopt;
-}
-
-void WriteCredit::add_grant(const Waiter& waiter, size_t byte_count) {
-  if (byte_count == 0) return;
-  const InboundConnection& connection = *waiter.connection;
-  tags_[connection.id] = std::max(tags_[connection.id], waiter.tag) + byte_count;
-  max_tag_ = std::max(max_tag_, waiter.tag);
-  const Time now = context_.runtime.get_time();
-  Grant& grant = grants_[{connection.id, next_ticket_++}];
-  grant = {.connection = &connection,
-           .byte_count = byte_count,
-           .grant_time = now,
-           .progress_time = now,
-           .received_bytes = connection.channel->get_received_bytes()};
-  granted_bytes_ += byte_count;
-  if (window_ == nullptr) return;
-  grant.window_bytes = window_->get_charged_bytes(byte_count);
-  transit_bytes_ += grant.window_bytes;
-  grant.due_time = now + window_->get_overdue_latency(byte_count);
-}
-
-WriteCredit::Grants::iterator WriteCredit::find_oldest_grant(uint64_t connection_id) {
-  const auto grant = grants_.lower_bound({connection_id, 0});
-  return grant != grants_.end() && grant->first.first == connection_id ? grant : grants_.end();
-}
-
-size_t WriteCredit::subtract_credit(uint64_t connection_id, size_t byte_count) {
-  while (byte_count != 0) {
-    const auto grant = find_oldest_grant(connection_id);
-    if (grant == grants_.end()) break;
-    const size_t covered_bytes = std::min(byte_count, grant->second.byte_count);
-    byte_count -= covered_bytes;
-    reduce_grant(grant, covered_bytes);
-  }
-  return byte_count;
-}
-
-void WriteCredit::reduce_grant(Grants::iterator entry, size_t byte_count) {
-  Grant& grant = entry->second;
-  granted_bytes_ -= byte_count;
-  grant.byte_count -= byte_count;
-  const size_t window_bytes = std::min(grant.window_bytes, grant.byte_count);
-  transit_bytes_ -= std::exchange(grant.window_bytes, window_bytes) - window_bytes;
-  if (grant.byte_count == 0) grants_.erase(entry);
-}
-
-void WriteCredit::start_overdue_timer() {
-  overdue_timer_ = context_.runtime.start_timer(DeliveryWindow::kTargetDelay, [this] {
-    overdue_timer_.reset();
-    release_overdue_grants();
-    admit_waiters();
-    if (!queue_.empty()) start_overdue_timer();
-  });
-}
-
-void WriteCredit::release_overdue_grants() {
-  const Time now = context_.runtime.get_time();
-  for (auto& [key, grant] : grants_) {
-    if (grant.window_bytes == 0 || now < grant.due_time) continue;
-    context_.increment_metric("write_credit_overdue_grants_total");
-    transit_bytes_ -= std::exchange(grant.window_bytes, 0);
-  }
+  max_unflushed_bytes_ =
+      std::min(std::max({max_unflushed_bytes_, flushable_bytes, kMinUnflushedBytes}),
+               context_.limits.write_bytes);
+  update_client_limit();
 }
 
 }  // namespace epochstore::server

@@ -1,93 +1,85 @@
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 
-#include "protocol/rpc/delivery_window.h"
 #include "server/inbound_connection.h"
 
 namespace epochstore::server {
 
-// Grants write credit. Unused credit stays within the delivery window of the server's link, and
-// together with the buffered bytes within Limits::write_bytes.
+// Grants write credit by the server's inbound link and its disk, and assembles the writes that
+// arrive in pieces.
 //
-// The connection that has been granted the fewest bytes goes first. With equal turns instead, a
-// host with a longer round trip falls behind, and then finishes the checkpoint alone.
+// A grant holds no memory. Only a write in pieces reserves its size, and slow senders do so from a
+// budget of their own, so that they delay no others.
 class WriteCredit {
  public:
-  // Without a `window`, only memory limits the credit.
-  WriteCredit(ServerContext& context, std::function<size_t()> get_buffered_bytes,
-              DeliveryWindow* window = nullptr)
-      : context_(context), get_buffered_bytes_(std::move(get_buffered_bytes)), window_(window) {}
+  explicit WriteCredit(ServerContext& context);
 
-  // Grants `min_bytes` to `max_bytes`. The result is empty if the connection closed first. A
-  // request for 0 bytes only waits its turn.
-  Completion<std::optional<size_t>> acquire_credit(const InboundConnection& connection,
-                                                   size_t min_bytes, size_t max_bytes);
-  // Records the arrival of a write. Returns whether the connection's credit covered it.
-  bool consume_credit(uint64_t connection_id, size_t byte_count);
-  void return_credit(uint64_t connection_id, size_t byte_count);
-  // Whether a write without credit must wait its turn before it is acknowledged.
-  bool is_congested() const { return get_buffered_bytes_() > context_.limits.write_bytes / 2; }
+  Task<Result<wire::WriteCreditResponse>> grant_credit(uint64_t connection_id,
+                                                       const wire::WriteCreditRequest& request);
+  void return_grant(uint64_t connection_id, uint64_t grant_id);
+  // Ends the grant of a frame. Returns whether it had one.
+  bool record_frame(uint64_t connection_id, const Envelope& frame);
+  // Returns the whole payload once `piece` completes it.
+  Result<std::optional<Buffer>> add_piece(uint64_t connection_id, const wire::WriteRequest& request,
+                                          Buffer piece);
+  // While the disk is behind, delays the acknowledgement of a write that had no grant.
+  Task<> wait_for_disk(uint64_t connection_id);
+  size_t get_max_uncredited_bytes() const;
+
+  // Called after the store's buffered bytes have changed.
+  void update_client_limit();
+  // Called every heartbeat_interval.
+  void handle_tick();
   void remove_connection(uint64_t connection_id);
 
-  void admit_waiters();
-  // Called every heartbeat_interval.
-  void expire_grants();
-
-  // The total time during which senders have offered more than the server accepted.
-  Duration get_backlog_time() const;
-
  private:
-  struct Grant {
-    const InboundConnection* connection = nullptr;
+  struct Reservation {
+    Semaphore::Permit permit;
     size_t byte_count = 0;
-    size_t window_bytes = 0;  // Its share of `transit_bytes_`; 0 once it is overdue.
-    Time grant_time;
-    Time due_time;
-    Time progress_time;
-    uint64_t received_bytes = 0;  // By the connection, at `progress_time`.
+    bool is_slow = false;
   };
-  struct Waiter {
-    const InboundConnection* connection = nullptr;
-    size_t min_bytes = 0;
-    size_t max_bytes = 0;
-    uint64_t tag = 0;
-    Callback<std::optional<size_t>> on_result;
+  struct Grant {
+    uint64_t id = 0;
+    LinkScheduler::Permit permit;
+    std::optional<Reservation> reservation;  // For the first piece of a write.
   };
-  using Key = std::pair<uint64_t, uint64_t>;  // Connection id and ticket.
-  using Grants = std::map<Key, Grant>;
+  struct Sender {
+    explicit Sender(Runtime& runtime) : admission(runtime, 1) {}
 
-  // Returns the size of the grant, or nothing if the request has to wait.
-  std::optional<size_t> choose_grant_bytes(const Waiter& waiter) const;
-  void add_grant(const Waiter& waiter, size_t byte_count);
-  // Returns grants_.end() if the connection has no credit.
-  Grants::iterator find_oldest_grant(uint64_t connection_id);
-  // Returns the bytes that the connection's credit did not cover.
-  size_t subtract_credit(uint64_t connection_id, size_t byte_count);
-  void reduce_grant(Grants::iterator entry, size_t byte_count);
-  void update_backlog();
-  void start_overdue_timer();
-  void release_overdue_grants();
+    void drop_pieces();
+    bool has_reservation(bool is_slow) const;
+
+    LinkScheduler::Flow flow;
+    Semaphore admission;  // Keeps the requests in order while one waits for memory.
+    size_t link_waiter_count = 0;
+    std::deque<Grant> grants;
+    std::optional<Reservation> reservation;  // Of `pieces`.
+    BufferList pieces;
+    size_t piece_bytes = 0;
+    Time activity_time;             // Of the last grant or frame.
+    std::optional<Time> late_time;  // Since then, every frame has taken kClientQueueDelay.
+    bool is_closed = false;
+  };
+
+  std::shared_ptr<Sender> get_sender(uint64_t connection_id);
+  Duration get_idle_duration(const Sender& sender) const;
+  bool is_slow(const Sender& sender) const;
+  void reclaim_reservations();
+  void update_unflushed_limit();
 
   ServerContext& context_;
-  std::function<size_t()> get_buffered_bytes_;
-  DeliveryWindow* const window_;
-  Grants grants_;
-  std::map<Key, Waiter> waiters_;
-  std::map<std::pair<uint64_t, uint64_t>, uint64_t>
-      queue_;  // From tag and ticket to connection id.
-  // By connection id: its granted bytes, raised so that it is never far behind `max_tag_`.
-  std::map<uint64_t, uint64_t> tags_;
-  uint64_t max_tag_ = 0;  // Of the admitted requests.
-  uint64_t next_ticket_ = 0;
-  size_t granted_bytes_ = 0;
-  // The granted bytes that count against the window. Credit without a window adds none.
-  size_t& transit_bytes_ = context_.credit_transit_bytes;
-  std::unique_ptr<Timer> overdue_timer_;
-  Duration backlog_time_{};  // Before `backlog_start_time_`.
-  std::optional<Time> backlog_start_time_;
+  Semaphore piece_memory_;
+  Semaphore slow_piece_memory_;
+  std::map<uint64_t, std::shared_ptr<Sender>> senders_;  // By connection id.
+  uint64_t next_grant_id_ = 1;
+  // Bounds the buffered bytes plus the grants in transit, and thereby the flush at seal.
+  size_t max_unflushed_bytes_;
+  uint64_t drained_bytes_ = 0;  // The store's total at `tick_time_`.
+  Time tick_time_;
 };
 
 }  // namespace epochstore::server

@@ -37,6 +37,13 @@ Status WriteRelay::validate_relays(const wire::WriteRequest& request, size_t bat
 
 Task<> WriteRelay::relay_batches(const wire::WriteRequest& request,
                                  const std::vector<Batch>& batches, wire::WriteResponse& response) {
+  if (relaying_bytes_ >= 2 * context_.limits.write_bytes) {
+    context_.increment_metric("declined_relays_total");
+    co_return;
+  }
+  size_t byte_count = 0;
+  for (const Batch& batch : batches) byte_count += batch.bytes.size();
+  relaying_bytes_ += byte_count;
   const std::vector<bool> is_refused = find_refused_batches(response, batches.size());
   std::vector<Task<wire::Relay>> sends;
   for (const wire::Relay& requested : request.relays()) {
@@ -54,13 +61,17 @@ Task<> WriteRelay::relay_batches(const wire::WriteRequest& request,
   for (wire::Relay& relay : co_await wait_for_all(std::move(sends))) {
     if (!relay.batch_indexes().empty()) *response.add_acknowledged_relays() = std::move(relay);
   }
+  relaying_bytes_ -= byte_count;
 }
 
 Task<wire::Relay> WriteRelay::send_relay(wire::Relay relay, const std::vector<Batch>& batches) {
   BufferList payload;
   for (const uint32_t index : relay.batch_indexes()) payload.push_back(batches[index].bytes);
   const size_t batch_count = payload.size();
-  const Response response = co_await send_write(ServerId(relay.server()), std::move(payload));
+  context_.increment_metric("relayed_bytes_total", get_total_size(payload));
+  Completion<Response> call;
+  get_window(ServerId(relay.server())).send_write({}, std::move(payload), call.make_callback());
+  const Response response = co_await call;
 
   wire::Relay acknowledged;
   acknowledged.set_server(relay.server());
@@ -75,23 +86,12 @@ Task<wire::Relay> WriteRelay::send_relay(wire::Relay relay, const std::vector<Ba
   co_return acknowledged;
 }
 
-Task<Response> WriteRelay::send_write(ServerId server, BufferList payload) {
-  const size_t byte_count = get_total_size(payload);
-  size_t& uncredited_bytes = uncredited_bytes_[server];
-  const bool needs_credit = uncredited_bytes + byte_count > kUncreditedWriteBytes;
-  wire::Message request;
-  if (needs_credit) {
-    request.mutable_write_credit()->set_byte_count(byte_count);
-    CO_RETURN_IF_ERROR(co_await peers_.call_peer(server, request, kPolicy));
-  } else {
-    uncredited_bytes += byte_count;
-  }
-  context_.increment_metric("relayed_bytes_total", byte_count);
-  request.mutable_write();
-  Response response =
-      co_await peers_.call_peer(server, std::move(request), kPolicy, std::move(payload));
-  if (!needs_credit) uncredited_bytes -= byte_count;
-  co_return response;
+CreditWindow& WriteRelay::get_window(ServerId server) {
+  const auto call = [this, server](wire::Message request, BufferList payload) {
+    return peers_.call_peer(server, std::move(request), kPolicy, std::move(payload));
+  };
+  const CreditWindow::Options options{.call = call, .outbound_link = outbound_link_};
+  return windows_.try_emplace(server, context_.runtime, options).first->second;
 }
 
 }  // namespace epochstore::server

@@ -3,13 +3,14 @@
 #include <map>
 #include <vector>
 
+#include "protocol/rpc/credit_window.h"
 #include "server/peer_client.h"
 
 namespace epochstore::server {
 
-// Passes a client's batches on to the other members of their groups
-// (Settings::should_relay_writes). It never retries: the client sends whatever was not
-// acknowledged.
+// Passes a client's batches on to the other members of their groups. It never retries, and relays
+// nothing while its memory is in use: the client sends whatever was not acknowledged. Waiting for
+// memory instead could deadlock two servers that relay to each other.
 class WriteRelay {
  public:
   WriteRelay(ServerContext& context, PeerClient& peers) : context_(context), peers_(peers) {}
@@ -23,11 +24,14 @@ class WriteRelay {
  private:
   // Returns the part of `relay` that its server acknowledged.
   Task<wire::Relay> send_relay(wire::Relay relay, const std::vector<Batch>& batches);
-  Task<Response> send_write(ServerId server, BufferList payload);
+  CreditWindow& get_window(ServerId server);
 
   ServerContext& context_;
   PeerClient& peers_;
-  std::map<ServerId, size_t> uncredited_bytes_;  // Unacknowledged.
+  size_t relaying_bytes_ = 0;
+  // Apart from the replies, whose window the queues at the peers would shrink.
+  LinkScheduler outbound_link_{context_.runtime, CreditWindow::kOutboundOptions};
+  std::map<ServerId, CreditWindow> windows_;
 };
 
 }  // namespace epochstore::server

@@ -4,94 +4,45 @@
 
 namespace epochstore::server {
 
-Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection,
-                                               const wire::WriteRequest& request, Buffer payload) {
-  const bool had_credit = store_credit_.consume_credit(connection.id, payload.size());
-  relay_credit_.consume_credit(connection.id, payload.size());
+Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, Envelope& frame) {
+  const wire::WriteRequest& request = frame.message.write();
+  const bool had_credit = credit_.record_frame(connection.id, frame);
+  Result<std::optional<Buffer>> payload = std::optional(std::move(frame.payload));
+  if (request.write_bytes() != 0) payload = credit_.add_piece(connection.id, request, **payload);
+  CO_RETURN_IF_ERROR(payload);
+
   Reply reply;
   wire::WriteResponse& response = *reply.message.mutable_write_response();
-  const auto batches = append_batches(connection.principal, request, payload, response);
-  store_credit_.admit_waiters();  // Refused and duplicate batches occupy no buffer.
-  if (batches.is_ok() && !request.relays().empty()) {
-    relaying_bytes_ += payload.size();
-    co_await relay_.relay_batches(request, *batches, response);
-    relaying_bytes_ -= payload.size();
+  if (*payload) {
+    const auto batches = append_batches(connection.principal, request, **payload, response);
+    credit_.update_client_limit();
+    CO_RETURN_IF_ERROR(batches);
+    if (!request.relays().empty()) co_await relay_.relay_batches(request, *batches, response);
   }
-  relay_credit_.admit_waiters();
-  CO_RETURN_IF_ERROR(batches);
-
+  if (connection.is_closed()) co_return make_closed_error();
   // A delayed acknowledgement is the only backpressure on writes without credit.
-  if (connection.is_closed() || (!had_credit && store_credit_.is_congested() &&
-                                 !co_await store_credit_.acquire_credit(connection, 0, 0))) {
-    co_return make_closed_error();
-  }
+  if (!had_credit) co_await credit_.wait_for_disk(connection.id);
   response.set_map_version(context_.cluster.get_map().version());
-  writer_connections_.insert(connection.id);
-  response.set_max_uncredited_bytes(static_cast<uint32_t>(std::min(
-      kUncreditedWriteBytes, context_.inbound_window.get_bytes() / writer_connections_.size())));
+  response.set_max_uncredited_bytes(static_cast<uint32_t>(credit_.get_max_uncredited_bytes()));
   co_return reply;
 }
 
 Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
                                                 const wire::WriteCreditRequest& request) {
-  if (request.byte_count() > kMaxFramePayloadBytes) {
-    co_return make_error(ErrorCode::kLimitExceeded, "credit byte_count is {}; the limit is {}",
-                         request.byte_count(), kMaxFramePayloadBytes);
+  if (std::max(request.byte_count(), request.write_bytes()) > kMaxFramePayloadBytes) {
+    co_return make_error(ErrorCode::kLimitExceeded,
+                         "credit byte_count is {} and write_bytes is {}; the limit is {}",
+                         request.byte_count(), request.write_bytes(), kMaxFramePayloadBytes);
   }
-  if (request.min_byte_count() > request.byte_count()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "credit min_byte_count {} exceeds byte_count {}", request.min_byte_count(),
-                         request.byte_count());
-  }
-  writer_connections_.insert(connection.id);
-  for (WriteCredit* const credit : {&store_credit_, &relay_credit_}) {
-    credit->return_credit(connection.id, request.returned_byte_count());
-    credit->admit_waiters();
-  }
-  std::optional<size_t> byte_count = 0;
-  if (request.byte_count() != 0) byte_count = co_await acquire_credit(connection, request);
-  if (!byte_count) co_return make_closed_error();
+  if (request.returned_grant_id() != 0)
+    credit_.return_grant(connection.id, request.returned_grant_id());
   Reply reply;
-  reply.message.mutable_write_credit_response()->set_byte_count(*byte_count);
+  wire::WriteCreditResponse& response = *reply.message.mutable_write_credit_response();
+  if (request.byte_count() == 0) co_return reply;
+  auto grant = co_await credit_.grant_credit(connection.id, request);
+  CO_RETURN_IF_ERROR(grant);
+  response = *std::move(grant);
   co_return reply;
-}
-
-// Writers that were cut off while they waited would each hold the budget until their grant expires,
-// so a silent one queues again once it is heard.
-Task<std::optional<size_t>> WriteService::acquire_credit(const InboundConnection& connection,
-                                                         const wire::WriteCreditRequest& request) {
-  const size_t max_bytes = request.byte_count();
-  const size_t min_bytes = request.min_byte_count() != 0 ? request.min_byte_count() : max_bytes;
-  const auto is_responsive_or_closed = [&] {
-    return connection.is_closed() ||
-           connection.channel->get_caller_silence() < context_.settings.suspect_timeout;
-  };
-  while (!connection.is_closed()) {
-    if (request.may_relay() &&
-        !co_await relay_credit_.acquire_credit(connection, max_bytes, max_bytes)) {
-      break;
-    }
-    const auto byte_count = co_await store_credit_.acquire_credit(connection, min_bytes, max_bytes);
-    if (!byte_count) break;
-    if (request.may_relay()) relay_credit_.return_credit(connection.id, max_bytes - *byte_count);
-    if (is_responsive_or_closed()) co_return byte_count;
-    context_.increment_metric("write_credit_deferrals_total");
-    store_credit_.return_credit(connection.id, *byte_count);
-    relay_credit_.return_credit(connection.id, *byte_count);
-    while (!is_responsive_or_closed()) co_await context_.state_changed.wait();
-  }
-  co_return std::nullopt;
-}
-
-void WriteService::expire_credit() {
-  store_credit_.expire_grants();
-  relay_credit_.expire_grants();
-}
-
-void WriteService::remove_connection(uint64_t connection_id) {
-  store_credit_.remove_connection(connection_id);
-  relay_credit_.remove_connection(connection_id);
-  writer_connections_.erase(connection_id);
 }
 
 wire::InboundLoad WriteService::describe_load(uint64_t peer_bytes) const {
@@ -100,7 +51,7 @@ wire::InboundLoad WriteService::describe_load(uint64_t peer_bytes) const {
   load.set_time_us(context_.runtime.get_time().time_since_epoch() / kMicrosecond);
   load.set_byte_count(context_.client_write_bytes + peer_bytes);
   load.set_batch_count(batch_count_);
-  load.set_backlog_time_us(store_credit_.get_backlog_time() / kMicrosecond);
+  load.set_backlog_time_us(context_.inbound_link.get_backlog_time() / kMicrosecond);
   return load;
 }
 

@@ -8,10 +8,30 @@ using namespace std::chrono_literals;
 
 class WriteServiceTest : public ServerFixture {
  protected:
-  static wire::Message make_credit_request(uint64_t byte_count) {
+  static wire::Message make_credit_request(uint64_t byte_count, uint64_t write_bytes = 0) {
     wire::Message message;
     message.mutable_write_credit()->set_byte_count(byte_count);
+    message.mutable_write_credit()->set_write_bytes(write_bytes);
     return message;
+  }
+
+  // A grant takes at most half of it.
+  void take_whole_window(Channel& channel) {
+    const wire::Message request = make_credit_request(10 * get_budget_bytes());
+    for (int index = 0; index < 2; ++index) {
+      ASSERT_TRUE(simulation.run_task(start_call(channel, request)).is_ok());
+    }
+  }
+
+  // Sends `byte_count` bytes from `offset` of a write of `bytes`, under a grant.
+  Response send_piece(Channel& channel, const Buffer& bytes, size_t offset, size_t byte_count) {
+    const Response grant = simulation.run_task(
+        start_call(channel, make_credit_request(byte_count, offset == 0 ? bytes.size() : 0)));
+    wire::Message message = make_write();
+    message.mutable_write()->set_grant_id(grant->message.write_credit_response().grant_id());
+    message.mutable_write()->set_write_bytes(bytes.size());
+    message.mutable_write()->set_piece_offset(offset);
+    return simulation.run_task(start_call(channel, message, {bytes.slice(offset, byte_count)}));
   }
 
   size_t get_budget_bytes() const { return Limits(settings).write_bytes; }
@@ -79,57 +99,94 @@ TEST_F(WriteServiceTest, GracefulShutdownKeepsAcknowledgedBatches) {
   EXPECT_TRUE(wait_for_certificate(0, 1));
 }
 
-TEST_F(WriteServiceTest, CreditIsFifoAndEndsWithItsConnection) {
+TEST_F(WriteServiceTest, CreditEndsWithItsConnection) {
   auto holder = connect_client(0);
-  const size_t budget_bytes = get_budget_bytes();
-  ASSERT_TRUE(
-      simulation.run_task(start_call(*holder, make_credit_request(budget_bytes - 1))).is_ok());
-  const auto waiter = connect_client(0);
-  auto large_credit = start_call(*waiter, make_credit_request(budget_bytes / 2));
-  auto small_credit = start_call(*waiter, make_credit_request(1));
-  simulation.run_for(10ms);
-  EXPECT_FALSE(large_credit.await_ready());
-  EXPECT_FALSE(small_credit.await_ready());
-  holder.reset();
-  simulation.run_for(10ms);
-  EXPECT_TRUE(large_credit.await_ready());
-  EXPECT_TRUE(small_credit.await_ready());
-  EXPECT_EQ(get_metric(0, "write_credit_expirations_total"), 0);
-}
-
-TEST_F(WriteServiceTest, ReturnedCreditAdmitsAWaiterAtOnce) {
-  const auto holder = connect_client(0);
   const wire::Message request = make_credit_request(get_budget_bytes());
-  ASSERT_TRUE(simulation.run_task(start_call(*holder, request)).is_ok());
+  take_whole_window(*holder);
   const auto waiter = connect_client(0);
   auto credit = start_call(*waiter, request);
   simulation.run_for(10ms);
   EXPECT_FALSE(credit.await_ready());
+  holder.reset();
+  simulation.run_for(10ms);
+  EXPECT_TRUE(credit.await_ready());
+  EXPECT_EQ(get_metric(0, "link_overdue_transfers_total"), 0);
+}
+
+TEST_F(WriteServiceTest, ReturnedCreditAdmitsAWaiterAtOnce) {
+  const auto holder = connect_client(0);
+  take_whole_window(*holder);
+  const auto waiter = connect_client(0);
+  auto credit = start_call(*waiter, make_credit_request(1));
+  simulation.run_for(10ms);
+  EXPECT_FALSE(credit.await_ready());
   wire::Message returned_credit;
-  returned_credit.mutable_write_credit()->set_returned_byte_count(get_budget_bytes());
+  returned_credit.mutable_write_credit()->set_returned_grant_id(1);
   EXPECT_TRUE(simulation.run_task(start_call(*holder, returned_credit)).is_ok());
   simulation.run_for(10ms);
   EXPECT_TRUE(credit.await_ready());
-  EXPECT_EQ(get_metric(0, "write_credit_expirations_total"), 0);
+  EXPECT_EQ(get_metric(0, "link_overdue_transfers_total"), 0);
 }
 
-TEST_F(WriteServiceTest, CreditOfAPausedClientIsReclaimed) {
+TEST_F(WriteServiceTest, CreditOfAPausedClientDelaysOthersOnlyBriefly) {
   const auto holder = connect_client(0);
   const wire::Message request = make_credit_request(10 * get_budget_bytes());
-  ASSERT_TRUE(simulation.run_task(start_call(*holder, request)).is_ok());
+  take_whole_window(*holder);
+  const Duration start_time = simulation.get_elapsed();
   EXPECT_TRUE(call_server(0, request).is_ok());
-  EXPECT_EQ(get_metric(0, "write_credit_expirations_total"), 1);
+  EXPECT_LT(simulation.get_elapsed() - start_time, 100ms);
+  EXPECT_EQ(get_metric(0, "link_overdue_transfers_total"), 2);
+}
+
+TEST_F(WriteServiceTest, RefusesCreditAboveTheFrameLimit) {
   EXPECT_EQ(call_server(0, make_credit_request(~uint64_t{0})).status().code(),
+            ErrorCode::kLimitExceeded);
+  EXPECT_EQ(call_server(0, make_credit_request(1, ~uint64_t{0})).status().code(),
             ErrorCode::kLimitExceeded);
 }
 
-TEST_F(WriteServiceTest, PartialGrantCoversTheMinimum) {
-  wire::Message request = make_credit_request(kWriteCreditBytes);
-  request.mutable_write_credit()->set_min_byte_count(kWriteCreditBytes / 2);
-  EXPECT_EQ(call_server(0, request)->message.write_credit_response().byte_count(),
-            kWriteCreditBytes / 2);
-  request.mutable_write_credit()->set_min_byte_count(kWriteCreditBytes + 1);
-  EXPECT_EQ(call_server(0, request).status().code(), ErrorCode::kInvalidArgument);
+TEST_F(WriteServiceTest, AssemblesConsecutivePiecesOnly) {
+  const std::string value(30'000, 'x');
+  const Batch batch = make_put(1, "key", value);
+  const size_t size = batch.bytes.size();
+  const auto channel = connect_client(0);
+  EXPECT_EQ(send_piece(*channel, batch.bytes, 100, 100).status().code(), ErrorCode::kTimeout);
+  EXPECT_TRUE(send_piece(*channel, batch.bytes, 0, 100).is_ok());
+  EXPECT_EQ(send_piece(*channel, batch.bytes, 101, 100).status().code(), ErrorCode::kTimeout);
+  wire::Message oversized = make_write();
+  oversized.mutable_write()->set_write_bytes(size);
+  oversized.mutable_write()->set_piece_offset(100);
+  EXPECT_EQ(simulation.run_task(start_call(*channel, oversized, {batch.bytes})).status().code(),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_metric(0, "client_write_bytes_total"), 0);
+  EXPECT_TRUE(send_piece(*channel, batch.bytes, 100, size - 100).is_ok());
+  write_to_servers({1, 2}, batch);
+  seal_epoch(1);
+  EXPECT_TRUE(wait_for_certificate(0, 1));
+}
+
+TEST_F(WriteServiceTest, SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain) {
+  // It takes all of the memory for pieces.
+  const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
+  const auto measure_fast_write = [&] {
+    const Duration start_time = simulation.get_elapsed();
+    const auto channel = connect_client(0);
+    EXPECT_TRUE(send_piece(*channel, bytes, 0, 100).is_ok());
+    EXPECT_TRUE(send_piece(*channel, bytes, 100, bytes.size() - 100).is_ok());
+    return simulation.get_elapsed() - start_time;
+  };
+  const auto slow_channel = connect_client(0);
+  ASSERT_TRUE(send_piece(*slow_channel, bytes, 0, 100).is_ok());
+  const Duration first_duration = measure_fast_write();
+  EXPECT_GT(first_duration, 500ms);
+  EXPECT_LT(first_duration, 1s);
+  EXPECT_EQ(send_piece(*slow_channel, bytes, 100, 100).status().code(), ErrorCode::kTimeout);
+
+  ASSERT_TRUE(simulation.run_task(start_call(*slow_channel, make_credit_request(1))).is_ok());
+  simulation.run_for(1s);
+  ASSERT_TRUE(send_piece(*slow_channel, bytes, 0, 100).is_ok());
+  EXPECT_LT(measure_fast_write(), 100ms);
+  EXPECT_TRUE(send_piece(*slow_channel, bytes, 100, bytes.size() - 100).is_ok());
 }
 
 TEST_F(WriteServiceTest, WritersShareTheBytesThatNeedNoCredit) {

@@ -52,6 +52,7 @@ class SegmentStore final : public Store {
     return status;
   }
   size_t get_buffered_bytes() const override { return context_.space.get_buffered_bytes(); }
+  uint64_t get_drained_bytes() const override { return context_.space.get_drained_bytes(); }
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
     co_await context_.reserve.wait_for_release();
     co_return co_await pending_.flush_epoch(container, epoch, std::move(seal));

@@ -181,6 +181,8 @@ class Store {
   virtual Status append_batch(const Batch& batch) = 0;
   // Bytes accepted and not yet written. They drain without further calls.
   virtual size_t get_buffered_bytes() const = 0;
+  // The total by which get_buffered_bytes() has fallen.
+  virtual uint64_t get_drained_bytes() const = 0;
   // Makes the pending batches appended so far durable. After a failed write or sync the affected
   // batches are forgotten, so that they can be appended again, and the error is returned.
   // If the flush ends a segment, it stores the few bytes of `seal` there, at no cost in I/O.

@@ -246,7 +246,7 @@ TEST_F(PartitionTest, ServerCutOffFromWritersThatAwaitCredit) {
   run_at_message(*server_nodes_[0], wire::Message::kWriteCredit, 100,
                  [this] { block_links(*server_nodes_[0], std::span(writer_nodes_).first(96)); });
   EXPECT_LT(measure_max_added_seconds(), 1);
-  EXPECT_GT(sum_metric("write_credit_deferrals_total"), 0);
+  EXPECT_GT(sum_metric("link_overdue_transfers_total"), 0);
 }
 
 TEST_F(PartitionTest, SilentRelay) {

@@ -22,6 +22,7 @@ Condition make_condition(std::string name, absl::FunctionRef<void(Condition&, Li
   Condition condition{{.name = std::move(name),
                        .writer_count = 3,
                        .server_mbit = 200,
+                       .writer_copy_count = 1,
                        .queue_bytes = 2'000'000,
                        .epoch_bytes = 200'000'000,
                        .chunk_bytes = 64 * kKiB}};
@@ -54,7 +55,9 @@ std::vector<Condition> list_conditions() {
     add_sized("LossyHost",
               [](Condition&, LinkShape& shape) { shape.first_host_loss_probability = 0.01; });
     add_sized("SlowHost", [](Condition&, LinkShape& shape) { shape.first_host_mbit = 120; });
-    add_sized("AllHostsSlow", [](Condition&, LinkShape& shape) {
+    add_sized("AllHostsSlow", [](Condition& condition, LinkShape& shape) {
+      // The servers' links are nearly full too, and each relays only a few large records at a time.
+      if (shape.chunk_bytes > kMiB) condition.min_link_share = 0.65;
       shape.writer_host_mbit = shape.first_host_mbit = 120;
     });
     add_sized("SlowDisks", [](Condition&, LinkShape& shape) {
@@ -73,7 +76,8 @@ std::vector<Condition> list_conditions() {
       shape.loss_probability = shape.first_host_loss_probability = 0.003;
       condition.max_read_seconds = 0.3;
     });
-    add_sized("GigabitRoundTrip10ms", [](Condition&, LinkShape& shape) {
+    add_sized("GigabitRoundTrip10ms", [](Condition& condition, LinkShape& shape) {
+      condition.min_link_share = 0.8;  // The epoch lasts 1.6 s, with 0.1 s of round trips.
       shape.server_count = 3;
       shape.server_mbit = 1000;
       shape.round_trip_time = 10ms;
@@ -98,6 +102,7 @@ std::vector<Condition> list_conditions() {
     shape.server_mbit = 1000;
     shape.chunk_bytes = 4 * kMiB;
     condition.other_job_mbit = 50;
+    condition.min_link_share = 0.75;  // The epoch lasts 1.6 s, and starts with a small window.
   });
   return conditions;
 }

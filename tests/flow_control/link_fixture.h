@@ -25,12 +25,13 @@ struct LinkShape {
   uint64_t server_mbit = 100;
   uint64_t writer_host_mbit = 100'000;
   uint64_t first_host_mbit = writer_host_mbit;
+  uint32_t writer_copy_count = 3;  // What CheckpointResult::link_share expects a writer to send.
   uint64_t queue_bytes = kDeepQueueBytes;
   double loss_probability = 0;  // Of every machine's packets.
   double first_host_loss_probability = loss_probability;
   double reorder_probability = 0;  // Of the writers' packets.
   Duration round_trip_time{};
-  uint64_t disk_mbit = 0;  // 0: unlimited.
+  uint64_t disk_mbit = 0;          // 0: unlimited.
   uint32_t slow_server_count = 0;  // Their links have a quarter of the rate.
   uint64_t epoch_bytes = 75'000'000;
   uint64_t chunk_bytes = 16'000;
@@ -41,7 +42,7 @@ struct CheckpointResult {
   double seconds = 0;
   double commit_seconds = 0;  // From the last acknowledgement.
   // The time that the busiest server link or disk needs for its bytes, or the slowest writer host
-  // for one copy of its bytes, over `seconds`.
+  // for its copies, over `seconds`.
   double link_share = 0;
   uint32_t min_copy_count = 0;
 };
@@ -102,7 +103,7 @@ class LinkFixture : public testing::Test {
     CheckpointResult result{.seconds = run_on_all_ranks(&LinkFixture::commit_rank)};
     result.min_copy_count = min_copy_count_;
     result.commit_seconds = get_seconds() - acknowledgement_seconds_;
-    double link_seconds = static_cast<double>(get_array_bytes()) /
+    double link_seconds = static_cast<double>(shape_.writer_copy_count * get_array_bytes()) /
                           convert_to_rate(shape_.writer_host_count * shape_.first_host_mbit);
     const double server_rate =
         convert_to_rate(shape_.disk_mbit != 0 ? shape_.disk_mbit : shape_.server_mbit);
@@ -165,7 +166,8 @@ class LinkFixture : public testing::Test {
 
   void start_clients() {
     std::vector<std::shared_ptr<simulation::SimulatedLink>> links(shape_.writer_host_count);
-    for (auto& link : links) link = make_writer_link(shape_.writer_host_mbit, shape_.loss_probability);
+    for (auto& link : links)
+      link = make_writer_link(shape_.writer_host_mbit, shape_.loss_probability);
     links.front() = make_writer_link(shape_.first_host_mbit, shape_.first_host_loss_probability);
     for (uint32_t index = 0; index <= shape_.writer_count; ++index) {
       add_node(client_nodes_, "client",

@@ -81,7 +81,6 @@ void TcpFlow::handle_arrival(const Segment& segment) {
   schedule_step(latency_ + get_link_options(target_).delay,
                 [this, segment] { handle_acknowledgement(segment); });
   if (segment.offset != arrived_bytes_) {
-    ++loss_count_;
     early_segments_.emplace(segment.offset, segment.byte_count);
     return;
   }

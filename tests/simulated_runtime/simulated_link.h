@@ -64,7 +64,6 @@ class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
   // Starts to send the bytes after `delay`. Returns the stream offset of their end.
   uint64_t write_bytes(uint64_t byte_count, Duration delay);
   uint64_t get_arrived_bytes() const { return arrived_bytes_; }
-  uint32_t get_loss_count() const { return loss_count_; }
   uint64_t get_retransmitted_bytes() const { return retransmitted_bytes_; }
 
  private:
@@ -113,7 +112,6 @@ class TcpFlow : public std::enable_shared_from_this<TcpFlow> {
   bool is_timer_running_ = false;
   uint64_t acknowledgement_count_ = 0;  // A change cancels the timer.
   uint64_t retransmitted_bytes_ = 0;
-  uint32_t loss_count_ = 0;
 };
 
 }  // namespace epochstore::simulation

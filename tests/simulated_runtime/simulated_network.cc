@@ -84,8 +84,9 @@ class SimulatedNetwork::ConnectionHandle final : public Connection {
     network_.send_frame(endpoint_, std::move(header), payload);
   }
   size_t get_queued_bytes() const override { return endpoint_->queued_bytes; }
-  uint32_t get_loss_count() const override {
-    return endpoint_->inbound_flow ? endpoint_->inbound_flow->get_loss_count() : 0;
+  uint64_t get_retransmitted_bytes() const override {
+    const EndpointPointer peer = endpoint_->peer.lock();
+    return peer && peer->inbound_flow ? peer->inbound_flow->get_retransmitted_bytes() : 0;
   }
   uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
   void set_bulk(bool is_bulk) override {

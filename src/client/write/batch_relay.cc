@@ -4,17 +4,14 @@
 
 namespace epochstore::client {
 
-void choose_relay(PendingBatch& pending, uint64_t turn, TargetPredicate is_impaired) {
-  absl::InlinedVector<BatchTarget*, 3> candidates;
+void choose_relay(PendingBatch& pending, const BatchTarget& relay, Time now,
+                  TargetPredicate is_impaired) {
+  if (pending.relay_time != Time::min() || is_impaired(relay)) return;
   for (BatchTarget& target : pending.targets) {
-    if (!is_impaired(target)) candidates.push_back(&target);
-  }
-  if (candidates.size() < 2) return;
-  const BatchTarget* const relay = candidates[turn % candidates.size()];
-  pending.relay = relay->server;
-  pending.relay_time = pending.submit_time;
-  for (BatchTarget* const target : candidates) {
-    if (target != relay) target->delivery = Delivery::kRelayed;
+    if (target.delivery != Delivery::kQueued || is_impaired(target)) continue;
+    target.delivery = Delivery::kRelayed;
+    pending.relay = relay.server;
+    pending.relay_time = now;
   }
 }
 

@@ -13,9 +13,11 @@ namespace epochstore::client {
 
 using TargetPredicate = absl::FunctionRef<bool(const BatchTarget&)>;
 
-// Chooses the relay of a new batch by `turn`. An impaired member gets its copy directly, so that no
-// relay waits for it.
-void choose_relay(PendingBatch& pending, uint64_t turn, TargetPredicate is_impaired);
+// Makes `relay`, to which the batch is being sent, pass it on to the members that it is still
+// queued for. An impaired member gets its copy directly, so that no relay waits for it, and so does
+// one that an earlier relay did not reach.
+void choose_relay(PendingBatch& pending, const BatchTarget& relay, Time now,
+                  TargetPredicate is_impaired);
 
 // Makes a member that has acknowledged the batch the relay to the unacknowledged members for which
 // `is_partitioned` holds. If it returns true, the caller queues the batch for `pending.relay`

@@ -11,11 +11,6 @@
 namespace epochstore::client {
 namespace {
 
-constexpr size_t kServerWindowBytes = 4 * kWriteFrameBytes;
-constexpr size_t kRequestGrowthFactor = 4;
-// Well above the queue that servers keep on their links, and well below suspect_timeout.
-constexpr Duration kMaxFrameLatency = std::chrono::milliseconds(200);
-constexpr size_t kMinDeliverableBytes = size_t{16} << 10;
 // A lagging server is not waited for during this many times lag_timeout.
 constexpr int kLagPenaltyFactor = 4;
 constexpr uint64_t kHealthyScanTicks = 10;
@@ -49,6 +44,7 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
       options_(options),
       monitor_(monitor),
       on_done_(std::move(on_done)),
+      outbound_link_(runtime, CreditWindow::kOutboundOptions),
       links_(runtime, settings, monitor),
       frame_count_(runtime.get_metrics().get_series("client_write_frames_total")),
       sent_byte_count_(runtime.get_metrics().get_series("client_sent_bytes_total")) {}
@@ -99,11 +95,6 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
     pending->targets.back().is_departing = member.departure_version() != 0;
   }
   if (previous_targets.empty()) defer_target(*pending);
-  if (previous_targets.empty() && settings_.should_relay_writes) {
-    choose_relay(*pending, relay_choice_count_++, [this](const BatchTarget& target) {
-      return target.delivery == Delivery::kDeferred || is_impaired(target);
-    });
-  }
   for (const BatchTarget& target : pending->targets) {
     if (target.delivery == Delivery::kQueued && find_previous(target) == previous_targets.end()) {
       queues_[target.server.value].batches.push_back(pending);
@@ -159,16 +150,14 @@ void BatchSender::relay_for_quorum(const PendingPointer& pending, Time now) {
   if (!choose_quorum_relay(*pending, now, is_unfit_relay, is_partitioned)) return;
   runtime_.get_metrics().increment("client_quorum_relays_total");
   monitor_.request_refresh();
-  ServerQueue& queue = queues_[pending->relay->value];
-  queue.batches.push_back(pending);
-  queue.has_quorum_relay = true;
+  queues_[pending->relay->value].batches.push_back(pending);
 }
 
 bool BatchSender::has_relay_failed(PendingBatch& pending, Time now) {
   const auto relay = std::ranges::find(pending.targets, pending.relay, &BatchTarget::server);
   if (relay == pending.targets.end() || is_impaired(*relay)) return true;
   const Time progress_time =
-      std::max(pending.relay_time, queues_[relay->server.value].progress_time);
+      std::max(pending.relay_time, queues_[relay->server.value].get_progress_time());
   return now - progress_time >= settings_.lag_timeout;
 }
 
@@ -186,79 +175,49 @@ void BatchSender::send_all_queued() {
 }
 
 void BatchSender::send_queued(ServerId server) {
-  ServerQueue& queue = queues_[server.value];
-  if (queue.batches.empty() || links_.get_link(server).is_down()) return;
-  while (!queue.is_awaiting_credit && queue.sent_bytes < kServerWindowBytes) {
-    const size_t byte_count =
-        measure_queue(server, std::min(queue.max_request_bytes, queue.deliverable_bytes));
-    if (byte_count == 0) return;
-    if (queue.uncredited_bytes + byte_count <= queue.max_uncredited_bytes) {
-      send_frame(server, byte_count, /*is_credited=*/false);
-    } else {
-      request_credit(server, byte_count);
-    }
+  if (queues_[server.value].batches.empty() || links_.get_link(server).is_down()) return;
+  const CreditWindow& window = get_window(server);
+  // Behind a frame that waits, batches accumulate until they fill another.
+  while (window.has_capacity() &&
+         has_queued_bytes(server, window.has_unsent_frames() ? window.get_frame_bytes() : 1)) {
+    send_write(server, window.get_frame_bytes());
   }
 }
 
-size_t BatchSender::measure_queue(ServerId server, size_t max_bytes) {
+CreditWindow& BatchSender::get_window(ServerId server) {
+  std::unique_ptr<CreditWindow>& window = queues_[server.value].window;
+  if (window) return *window;
+  const auto call = [this, server](wire::Message request, BufferList payload) {
+    const auto expected =
+        request.has_write() ? wire::Message::kWriteResponse : wire::Message::kWriteCreditResponse;
+    Completion<Response> response;
+    links_.get_link(server).call(std::move(request), std::move(payload), expected,
+                                 response.make_callback());
+    return response;
+  };
+  window = std::make_unique<CreditWindow>(
+      runtime_,
+      CreditWindow::Options{call, [this, server] { send_queued(server); }, outbound_link_});
+  return *window;
+}
+
+bool BatchSender::has_queued_bytes(ServerId server, size_t byte_count) {
   std::deque<PendingPointer>& batches = queues_[server.value].batches;
   while (!batches.empty() && batches.front()->find_target(server, Delivery::kQueued) == nullptr) {
     batches.pop_front();
   }
-  size_t byte_count = 0;
-  for (const PendingPointer& pending : batches) {
-    const size_t size = pending->batch.bytes.size();  // 0 once the batch is done.
-    if (byte_count != 0 && byte_count + size > max_bytes) break;
-    byte_count += size;
-  }
-  return byte_count;
+  size_t queued_bytes = 0;
+  return std::ranges::any_of(batches, [&](const PendingPointer& pending) {
+    queued_bytes += pending->batch.bytes.size();  // 0 once the batch is done.
+    return queued_bytes >= byte_count;
+  });
 }
 
-void BatchSender::request_credit(ServerId server, size_t byte_count) {
+void BatchSender::send_write(ServerId server, size_t max_bytes) {
   ServerQueue& queue = queues_[server.value];
-  queue.is_awaiting_credit = true;
-  wire::Message request;
-  wire::WriteCreditRequest& body = *request.mutable_write_credit();
-  body.set_byte_count(byte_count);
-  body.set_min_byte_count(queue.batches.front()->batch.bytes.size());
-  body.set_returned_byte_count(std::exchange(queue.unused_credit_bytes, 0));
-  body.set_may_relay(settings_.should_relay_writes || queue.has_quorum_relay);
-  links_.get_link(server).call(
-      std::move(request), {}, wire::Message::kWriteCreditResponse,
-      [this, server](const Response& response) {
-        queues_[server.value].is_awaiting_credit = false;
-        if (response.is_ok()) {
-          use_credit(server, response->message.write_credit_response().byte_count());
-        } else {
-          fail_queued(server, response.status());
-        }
-      });
-}
-
-void BatchSender::use_credit(ServerId server, size_t byte_count) {
-  ServerQueue& queue = queues_[server.value];
-  queue.max_request_bytes =
-      std::clamp(kRequestGrowthFactor * byte_count, kWriteCreditBytes / 8, kWriteCreditBytes);
-  while (byte_count != 0) {
-    const size_t frame_bytes = measure_queue(server, std::min(kWriteFrameBytes, byte_count));
-    if (frame_bytes == 0 || frame_bytes > byte_count) break;
-    byte_count -= send_frame(server, frame_bytes, /*is_credited=*/true);
-  }
-  queue.unused_credit_bytes = byte_count;
-  send_queued(server);
-  if (queue.unused_credit_bytes == 0) return;
-  // The batches were skipped or aborted while their request waited. Until it expired, the credit
-  // would block the other writers of a server that is already behind.
-  runtime_.get_metrics().increment("client_credit_returns_total");
-  wire::Message request;
-  request.mutable_write_credit()->set_returned_byte_count(
-      std::exchange(queue.unused_credit_bytes, 0));
-  links_.get_link(server).call(std::move(request), {}, wire::Message::kWriteCreditResponse,
-                               [](const Response&) {});
-}
-
-size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credited) {
-  ServerQueue& queue = queues_[server.value];
+  // No server keeps a longer queue on its own link, so this host's link is the limit.
+  const bool should_relay = settings_.should_relay_writes ||
+                            outbound_link_.get_queue_delay() > LinkScheduler::kNodeQueueDelay;
   std::vector<PendingPointer> batches;
   std::vector<PendingPointer> large_batches;
   BufferList payload;
@@ -270,6 +229,10 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
     if (target == nullptr) continue;
     if (byte_count != 0 && byte_count + pending->batch.bytes.size() > max_bytes) break;
     target->delivery = Delivery::kSent;
+    if (should_relay) {
+      choose_relay(*pending, *target, runtime_.get_time(),
+                   [this](const BatchTarget& member) { return is_impaired(member); });
+    }
     byte_count += pending->batch.bytes.size();
     if (pending->batch.bytes.size() > kSmallBatchBytes) {
       large_batches.push_back(std::move(pending));
@@ -278,40 +241,23 @@ size_t BatchSender::send_frame(ServerId server, size_t max_bytes, bool is_credit
     payload.push_back(pending->batch.bytes);
     batches.push_back(std::move(pending));
   }
-  if (queue.batches.empty()) queue.has_quorum_relay = false;
-  if (byte_count == 0) return 0;
   // A server writes a long run of large batches to disk without copying it.
   for (PendingPointer& pending : large_batches) {
     payload.push_back(pending->batch.bytes);
     batches.push_back(std::move(pending));
   }
 
-  const size_t uncredited_bytes = is_credited ? 0 : byte_count;
-  if (queue.sent_bytes == 0) queue.progress_time = runtime_.get_time();
-  queue.sent_bytes += byte_count;
-  queue.uncredited_bytes += uncredited_bytes;
   ++frame_count_;
   sent_byte_count_ += static_cast<double>(byte_count);
-  wire::Message request;
-  add_relays(server, batches, *request.mutable_write());
-  links_.get_link(server).call(
-      std::move(request), std::move(payload), wire::Message::kWriteResponse,
-      [this, server, byte_count, uncredited_bytes, send_time = runtime_.get_time(),
-       batches = std::move(batches)](const Response& response) {
-        queues_[server.value].sent_bytes -= byte_count;
-        queues_[server.value].uncredited_bytes -= uncredited_bytes;
-        record_frame_latency(server, byte_count, runtime_.get_time() - send_time);
-        handle_write_response(server, batches, response);
-      });
-  return byte_count;
-}
-
-// The grants of all servers together can exceed what this host's own link carries. Its queue would
-// then make every server look silent, so late acknowledgements shrink the next requests.
-void BatchSender::record_frame_latency(ServerId server, size_t byte_count, Duration latency) {
-  size_t& limit = queues_[server.value].deliverable_bytes;
-  const size_t timely_bytes = byte_count * kMaxFrameLatency / std::max(latency, Duration(1));
-  limit = std::max(timely_bytes, latency > kMaxFrameLatency ? kMinDeliverableBytes : limit);
+  wire::WriteRequest request;
+  add_relays(server, batches, request);
+  const auto contents = std::make_shared<std::vector<PendingPointer>>(std::move(batches));
+  queue.window->send_write(
+      std::move(request), std::move(payload),
+      [this, server, contents](const Response& response) {
+        handle_write_response(server, *contents, response);
+      },
+      [contents] { return std::ranges::all_of(*contents, &PendingBatch::is_done); });
 }
 
 void BatchSender::handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
@@ -325,7 +271,6 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
   }
   const wire::WriteResponse& write = response->message.write_response();
   monitor_.observe_map_version(write.map_version());
-  queues_[server.value].progress_time = runtime_.get_time();
   record_relay_acknowledgements(batches, write);
   bool has_fallback = false;
   std::vector<const wire::Error*> refusals(batches.size());
@@ -369,13 +314,6 @@ void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
     pending->last_error = std::make_unique<Status>(error);
   }
   evaluate_batch(*pending);
-}
-
-void BatchSender::fail_queued(ServerId server, const Status& error) {
-  for (const PendingPointer& pending : std::exchange(queues_[server.value].batches, {})) {
-    if (pending->find_target(server, Delivery::kQueued) == nullptr) continue;
-    record_failure(server, pending, error);
-  }
 }
 
 bool BatchSender::is_unreachable(const BatchTarget& target) {
@@ -525,7 +463,8 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
       // A wait for credit is no lag: other writers may be ahead in the server's queue.
       ServerQueue& queue = queues_[target.server.value];
       if (target.delivery == Delivery::kAcknowledged || is_lagging(target) ||
-          queue.sent_bytes == 0 || now - queue.progress_time < settings_.lag_timeout) {
+          !queue.has_unacknowledged_frames() ||
+          now - queue.get_progress_time() < settings_.lag_timeout) {
         continue;
       }
       runtime_.get_metrics().increment("client_lagging_servers_total");

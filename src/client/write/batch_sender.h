@@ -7,6 +7,7 @@
 #include "client/session/cluster_monitor.h"
 #include "client/session/server_link.h"
 #include "client/write/pending_batch.h"
+#include "protocol/rpc/credit_window.h"
 
 namespace epochstore::client {
 
@@ -22,22 +23,18 @@ class BatchSender {
 
  private:
   struct ServerQueue {
-    std::deque<PendingPointer> batches;   // Entries that are not kQueued are skipped.
-    std::vector<PendingPointer> retries;  // Join `batches` at the next tick.
-    size_t sent_bytes = 0;                // Unacknowledged.
-    size_t uncredited_bytes = 0;
-    size_t max_uncredited_bytes = 0;  // As the server last permitted.
-    // Follows the size of the grants, so that measuring the queue costs no more than sending it.
-    size_t max_request_bytes = kWriteCreditBytes;
-    size_t deliverable_bytes = kWriteCreditBytes;  // See record_frame_latency().
-    size_t unused_credit_bytes = 0;                // Returned with the next request.
-    bool is_awaiting_credit = false;
-    bool has_quorum_relay = false;  // Some of `batches` may be relayed despite the settings.
-    bool is_blocking = false;       // Silent, and the writer has had nothing else to wait for.
+    std::deque<PendingPointer> batches;    // Entries that are not kQueued are skipped.
+    std::vector<PendingPointer> retries;   // Join `batches` at the next tick.
+    std::unique_ptr<CreditWindow> window;  // Null before the first write.
+    bool is_blocking = false;  // Silent, and the writer has had nothing else to wait for.
     Time lagging_until;
-    Time progress_time;  // Of the last acknowledgement, or of the first frame after it.
 
-    bool has_work() const { return !batches.empty() || sent_bytes != 0 || is_awaiting_credit; }
+    bool has_unacknowledged_frames() const { return window && window->has_unacknowledged_frames(); }
+    bool has_work() const {
+      return !batches.empty() || has_unacknowledged_frames() ||
+             (window && window->has_unsent_frames());
+    }
+    Time get_progress_time() const { return window ? window->get_progress_time() : Time::min(); }
   };
 
   void assign_targets(const PendingPointer& pending);
@@ -45,17 +42,13 @@ class BatchSender {
   bool can_reach_quorum_without_deferred(const PendingBatch& pending);
   void send_all_queued();
   void send_queued(ServerId server);
-  // Returns the size of the longest prefix of the queue within `max_bytes`; at least one batch.
-  size_t measure_queue(ServerId server, size_t max_bytes);
-  void request_credit(ServerId server, size_t byte_count);
-  void use_credit(ServerId server, size_t byte_count);
-  // Returns the size of the frame: at least one batch, or 0 if none is queued.
-  size_t send_frame(ServerId server, size_t max_bytes, bool is_credited);
-  void record_frame_latency(ServerId server, size_t byte_count, Duration latency);
+  CreditWindow& get_window(ServerId server);
+  bool has_queued_bytes(ServerId server, size_t byte_count);
+  // Passes a prefix of the queue to the window: at most `max_bytes`, or one batch.
+  void send_write(ServerId server, size_t max_bytes);
   void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
                              const Response& response);
   void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
-  void fail_queued(ServerId server, const Status& error);
 
   void relay_for_quorum(const PendingPointer& pending, Time now);
   bool has_relay_failed(PendingBatch& pending, Time now);
@@ -87,10 +80,10 @@ class BatchSender {
   const CoreOptions& options_;
   ClusterMonitor& monitor_;
   BatchHandler on_done_;
-  PendingList pending_;              // In order of submission.
-  std::vector<ServerQueue> queues_;  // Indexed by server id.
+  PendingList pending_;  // In order of submission.
+  LinkScheduler outbound_link_;
   ServerPool links_;
-  uint64_t relay_choice_count_ = 0;
+  std::vector<ServerQueue> queues_;                      // Indexed by server id.
   std::shared_ptr<const DeferralTable> deferral_table_;  // The last one, which epochs share.
   uint64_t tick_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;

@@ -10,6 +10,8 @@ namespace epochstore {
 namespace {
 
 constexpr uint64_t kPingRequestId = std::numeric_limits<uint64_t>::max();
+// From this size, a payload is worth the system call that reports retransmissions.
+constexpr size_t kMinReportingBytes = size_t{8} << 10;
 
 }  // namespace
 
@@ -42,7 +44,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
   std::unique_ptr<Timer> close_timer;
   bool is_ping_outstanding = false;
   uint64_t received_bytes = 0;
-  uint32_t loss_count = 0;
+  uint64_t retransmitted_bytes = 0;  // As last reported to the peer.
   Duration silence{};
   Duration ping_delay{};  // What remains of the delay that the peer asked for.
 
@@ -58,6 +60,14 @@ struct Channel::State : std::enable_shared_from_this<State> {
 
   void send_message(const wire::Message& message, BufferList payload) const {
     if (connection) connection->send_frame(message.SerializeAsString(), std::move(payload));
+  }
+
+  // The peer sizes its delivery window by them.
+  void report_retransmissions(wire::Message& message, const BufferList& payload) {
+    if (!connection || get_total_size(payload) < kMinReportingBytes) return;
+    const uint64_t total_bytes =
+        std::max(retransmitted_bytes, connection->get_retransmitted_bytes());
+    message.set_retransmitted_bytes(total_bytes - std::exchange(retransmitted_bytes, total_bytes));
   }
 
   void receive_frame(std::string_view header, Buffer payload) {
@@ -174,6 +184,7 @@ void Channel::call(wire::Message request, BufferList payload, Callback<Response>
     state.close(state.close_reason);
     return;
   }
+  state.report_retransmissions(request, payload);
   state.send_message(request, std::move(payload));
   if (!state.ping_timer) {
     state.received_bytes = state.connection->get_received_bytes();
@@ -191,6 +202,7 @@ void Channel::respond(uint64_t request_id, wire::Message response, BufferList pa
   if (request_id == 0) return;
   response.set_request_id(request_id);
   response.set_is_response(true);
+  state_->report_retransmissions(response, payload);
   state_->send_message(response, std::move(payload));
 }
 
@@ -233,12 +245,6 @@ size_t Channel::get_queued_bytes() const {
 
 uint64_t Channel::get_received_bytes() const {
   return state_->connection ? state_->connection->get_received_bytes() : 0;
-}
-
-bool Channel::poll_packet_loss() {
-  if (!state_->connection) return false;
-  const uint32_t loss_count = state_->connection->get_loss_count();
-  return std::exchange(state_->loss_count, loss_count) != loss_count;
 }
 
 const Principal& Channel::get_principal() const { return state_->principal; }

@@ -64,8 +64,6 @@ class Channel {
   size_t get_queued_bytes() const;
   // Includes the bytes of an incomplete frame. Zero once closed.
   uint64_t get_received_bytes() const;
-  // Whether an inbound packet was lost since the last call.
-  bool poll_packet_loss();
   const Principal& get_principal() const;
 
  private:

@@ -1,73 +1,73 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
+#include <optional>
 
 #include "runtime/runtime.h"
 
 namespace epochstore {
 
 // Many senders that transmit at once overflow the queue of a shared link, and TCP cannot prevent it
-// because each connection carries too little. This class sizes the sum of their transfers: what the
-// link has recently delivered in two round trips plus a target delay. The link then stays busy, and
-// small messages wait for about that delay, at any link rate. Packet loss lowers the target until
-// the link's queue can hold it. See journal/flow-control.md.
+// because each connection carries too little. This class sizes the sum of their transfers, so that
+// the link has a short queue at any rate.
+//
+// The link's queue delays every transfer, while a slow or lossy peer delays only its own. The
+// window therefore follows the lowest latency of each round. See journal/flow-control.md.
 class DeliveryWindow {
  public:
-  static constexpr Duration kTargetDelay = std::chrono::milliseconds(25);
-  static constexpr Duration kMinTargetDelay = std::chrono::milliseconds(2);
   static constexpr size_t kMinBytes = size_t{64} << 10;
 
-  // `latency` runs from the moment at which the transfer was permitted; zero if it needed no
-  // permit.
-  void record_delivery(Time now, size_t byte_count, Duration latency);
-  // A transfer that was permitted at `start_time` lost a packet.
-  void record_loss(Time now, Time start_time);
+  struct Options {
+    Duration queue_delay{};  // The queue that a full link keeps, roughly.
+    size_t initial_bytes = kMinBytes;
+    size_t max_bytes = 0;
+  };
+  struct Delivery {
+    Time start_time;  // When the transfer was permitted.
+    Duration latency{};
+    size_t byte_count = 0;
+    size_t retransmitted_bytes = 0;
+  };
+
+  // Windows with different `seed`s probe at different times.
+  DeliveryWindow(Options options, uint64_t seed);
+
+  void record_delivery(Time now, const Delivery& delivery);
+  // Bytes that took the link without a permit.
+  void record_unscheduled_bytes(size_t byte_count) { round_bytes_ += byte_count; }
 
   size_t get_bytes() const { return byte_count_; }
-  // What a transfer occupies of the window. Larger ones than that run two at a time, so that their
-  // pauses overlap.
-  size_t get_charged_bytes(size_t byte_count) const {
-    return std::min(byte_count, (byte_count_ + 1) / 2);
-  }
-  // A transfer that takes longer is held up by its peer or by a retransmission timeout, and not by
-  // this link, so it no longer occupies the window. `byte_count` is positive.
-  Duration get_overdue_latency(size_t byte_count) const {
-    return kOverdueLatencyFactor * get_expected_latency() * byte_count /
-           get_charged_bytes(byte_count);
-  }
-  // The latency of a transfer behind a full window, if no packet is lost.
-  Duration get_expected_latency() const { return kRoundTripCount * base_latency_ + kTargetDelay; }
+  // Less than get_bytes() during a probe.
+  size_t get_usable_bytes() const;
+  // A transfer that takes longer is held up by its peer or by a retransmission timeout.
+  Duration get_overdue_latency() const;
+  // By how much every transfer of the last few rounds was later than the fastest one ever, up to
+  // Options::queue_delay.
+  Duration get_queue_delay() const { return queue_delay_; }
 
  private:
-  // A transfer over a long path spends further round trips in slow start or on retransmissions.
-  static constexpr int kRoundTripCount = 2;
-  // An interval lasts this many expected latencies, which averages out bursts.
-  static constexpr int kLatenciesPerInterval = 2;
-  // The window follows a lower rate after this many intervals. Idle time does not count.
-  static constexpr size_t kIntervalCount = 16;
-  static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(120);
-  // The target delay grows by this fraction in each interval, so it doubles in about 2 s.
-  static constexpr int kTargetGrowthDivisor = 64;
-  static constexpr int kOverdueLatencyFactor = 3;
-  static constexpr double kMaxJitterGain = 4;
-  static constexpr double kJitterGainStep = 1.5;
+  Duration get_target_latency() const;
+  void record_retransmissions(Time now, const Delivery& delivery);
+  void finish_round(Time now);
+  void resize(double byte_count);
 
-  Duration get_interval() const { return kLatenciesPerInterval * get_expected_latency(); }
-  size_t compute_bytes(Duration latency) const;
-  void start_interval(Time now);
-  void update_bytes();
+  const Options options_;
+  const int rounds_per_probe_;
+  size_t byte_count_ = 0;
+  double loss_limit_bytes_;  // The window at which the link's queue does not overflow.
+  double excess_retransmitted_bytes_ = 0;
+  Time loss_end_time_ = Time::min();  // Earlier transfers report losses that were already counted.
+  double bytes_per_second_ = 0;       // Smoothed over a few rounds.
+  double peak_bytes_per_second_ = 0;
+  Duration base_latency_ = Duration::max();  // The part that this window does not cause.
+  std::optional<Duration> min_latency_;
+  Duration queue_delay_{};
+  bool is_starting_ = true;  // Every round has had the largest growth, so rounds end early.
+  int rounds_until_probe_ = rounds_per_probe_ / 4;  // 0 during a probe.
 
-  size_t byte_count_ = kMinBytes;
-  std::array<double, kIntervalCount> bytes_per_second_{};
-  size_t interval_index_ = 0;
-  Time interval_end_time_ = Time::min();
-  Duration interval_min_latency_ = Duration::max();
-  Duration interval_max_latency_{};
-  double jitter_gain_ = 1;   // Multiplies the target delay.
-  Duration base_latency_{};  // Without a queue.
-  Duration target_delay_ = kTargetDelay;
-  Time loss_time_ = Time::min();  // When a loss last lowered the target.
+  std::optional<Time> round_start_time_;
+  size_t round_bytes_ = 0;
+  Duration round_latency_ = Duration::max();  // Of the transfers that started in the round.
 };
 
 }  // namespace epochstore

@@ -49,8 +49,8 @@ class Connection {
   virtual size_t get_queued_bytes() const = 0;
   // Counts bytes of incomplete frames too, so a large frame in transit shows that the peer lives.
   virtual uint64_t get_received_bytes() const = 0;
-  // Grows when inbound packets are lost. It costs a system call.
-  virtual uint32_t get_loss_count() const { return 0; }
+  // The total of the outbound bytes that were sent again. It costs a system call.
+  virtual uint64_t get_retransmitted_bytes() const { return 0; }
   // Bulk input may wait behind that of other connections.
   virtual void set_bulk(bool /*is_bulk*/) {}
   // Meaningful on accepted connections.

@@ -59,12 +59,13 @@ class TcpSocket::Handle final : public Connection {
   }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
-  // A receiver sees a loss as packets that arrive out of order. Linux counts them since 5.4.
-  uint32_t get_loss_count() const override {
+  uint64_t get_retransmitted_bytes() const override {
     tcp_info info{};
     socklen_t size = sizeof info;
     getsockopt(socket_->descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return info.tcpi_rcv_ooopack;
+    // Linux counts these bytes only since 4.19, so the mean segment size stands for theirs.
+    return info.tcpi_total_retrans *
+           (info.tcpi_bytes_acked / std::max(info.tcpi_data_segs_out, 1U));
   }
   void set_bulk(bool is_bulk) override { socket_->has_bulk_input_ = is_bulk; }
   const Principal& get_principal() const override { return socket_->principal_; }

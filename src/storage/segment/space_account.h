@@ -22,6 +22,7 @@ class SpaceAccount {
   void remove_buffered_bytes(size_t byte_count) {
     EPOCHSTORE_CHECK(byte_count <= buffered_bytes_);
     buffered_bytes_ -= byte_count;
+    drained_bytes_ += byte_count;
   }
   // Other programs can fill the file system too.
   Task<> measure_file_system() {
@@ -32,6 +33,7 @@ class SpaceAccount {
 
   uint64_t get_used_bytes() const { return used_bytes_; }
   size_t get_buffered_bytes() const { return buffered_bytes_; }
+  uint64_t get_drained_bytes() const { return drained_bytes_; }
   // The file system's free space plus the used bytes, when it was last measured.
   uint64_t get_file_system_bytes() const { return file_system_bytes_; }
   uint64_t get_capacity_bytes() const {
@@ -63,6 +65,7 @@ class SpaceAccount {
   uint64_t used_bytes_ = 0;
   uint64_t file_system_bytes_ = 0;
   size_t buffered_bytes_ = 0;
+  uint64_t drained_bytes_ = 0;
 };
 
 }  // namespace epochstore::storage

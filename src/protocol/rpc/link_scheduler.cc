@@ -1,0 +1,178 @@
+#include "protocol/rpc/link_scheduler.h"
+
+#include <algorithm>
+
+namespace epochstore {
+namespace {
+
+constexpr std::array<uint64_t, 3> kWeights = {6, 6, 1};  // By TrafficClass.
+// A flow's weight grows with the bytes by which it is behind, up to these limits. With equal turns,
+// a host with a longer round trip or a lossy link falls behind, and finishes the checkpoint alone.
+// With strict priority, slow senders keep all others waiting.
+constexpr uint64_t kMaxDeficitBytes = uint64_t{4} << 20;
+constexpr uint64_t kMaxDeficitWeight = 4;
+// Limits how long a paused reader keeps its part of the window, to about 0.6 s.
+constexpr size_t kMaxTimeFactor = 12;
+
+}  // namespace
+
+Duration LinkScheduler::Permit::record_delivery(size_t byte_count, size_t retransmitted_bytes) {
+  LinkScheduler& scheduler = *std::exchange(scheduler_, nullptr);
+  transfer_->byte_count = std::max(transfer_->byte_count, byte_count);
+  const Duration latency = scheduler.get_scaled_latency(*transfer_);
+  scheduler.window_.record_delivery(
+      scheduler.runtime_.get_time(),
+      {transfer_->start_time, latency, byte_count, retransmitted_bytes});
+  scheduler.end_transfer(transfer_);
+  return latency;
+}
+
+Completion<LinkScheduler::Permit> LinkScheduler::acquire_permit(Flow& flow,
+                                                                TrafficClass traffic_class,
+                                                                size_t byte_count) {
+  const auto class_index = static_cast<size_t>(traffic_class);
+  ClassState& state = classes_[class_index];
+  const uint64_t deficit_bytes = std::min(leading_bytes_ - flow.requested_bytes, kMaxDeficitBytes);
+  flow.requested_bytes = leading_bytes_ - deficit_bytes + byte_count;
+  leading_bytes_ = std::max(leading_bytes_, flow.requested_bytes);
+  // A transfer that was sized for a larger window counts as one turn too.
+  const uint64_t turn_bytes = std::min(byte_count, get_transfer_bytes());
+  const uint64_t tag = std::max(flow.next_tags[class_index], state.admitted_tag);
+  flow.next_tags[class_index] =
+      tag +
+      turn_bytes * kMaxDeficitBytes / (kMaxDeficitBytes + (kMaxDeficitWeight - 1) * deficit_bytes);
+  if (state.waiters.empty()) state.class_tag = std::max(state.class_tag, admitted_class_tag_);
+  Completion<Permit> completion;
+  if (waiter_count_ == 0 && can_start(state)) {
+    completion.make_callback()(
+        start_transfer(class_index, tag, byte_count, flow.has_large_transfers));
+  } else {
+    state.waiters.emplace(tag,
+                          Waiter{byte_count, flow.has_large_transfers, completion.make_callback()});
+    ++waiter_count_;
+    queued_bytes_ += byte_count;
+    if (!overdue_timer_ || can_start(state)) schedule_admission();
+  }
+  update_backlog();
+  return completion;
+}
+
+bool LinkScheduler::try_bypass(size_t byte_count) {
+  if (const Time now = runtime_.get_time(); now >= bypass_end_time_) {
+    bypass_end_time_ = now + window_.get_overdue_latency();
+    bypassed_bytes_ = 0;
+  }
+  if (waiter_count_ != 0 || bypassed_bytes_ + byte_count > window_.get_bytes() / 2) return false;
+  bypassed_bytes_ += byte_count;
+  window_.record_unscheduled_bytes(byte_count);
+  return true;
+}
+
+void LinkScheduler::set_client_limit(size_t byte_count) {
+  ClassState& state = classes_[static_cast<size_t>(TrafficClass::kClient)];
+  state.max_transit_bytes = byte_count;
+  if (can_start(state)) schedule_admission();
+}
+
+Duration LinkScheduler::get_backlog_time() const {
+  const Time now = runtime_.get_time();
+  return backlog_time_ + (now - backlog_start_time_.value_or(now));
+}
+
+size_t LinkScheduler::count_transit_bytes() const {
+  size_t byte_count = 0;
+  for (const ClassState& state : classes_) byte_count += state.transit_bytes;
+  return byte_count;
+}
+
+bool LinkScheduler::can_start(const ClassState& state) const {
+  return state.transit_bytes < state.max_transit_bytes &&
+         count_transit_bytes() < window_.get_usable_bytes();
+}
+
+LinkScheduler::Permit LinkScheduler::start_transfer(size_t class_index, uint64_t tag,
+                                                    size_t byte_count, bool is_large) {
+  ClassState& state = classes_[class_index];
+  state.admitted_tag = std::max(state.admitted_tag, tag);
+  admitted_class_tag_ = std::max(admitted_class_tag_, state.class_tag);
+  state.class_tag += byte_count / kWeights[class_index];
+  // Transfers above half the window run two at a time, so that their pauses overlap.
+  const size_t charged_bytes = std::min(byte_count, (window_.get_bytes() + 1) / 2);
+  state.transit_bytes += charged_bytes;
+  const size_t time_factor =
+      is_large ? std::min(byte_count / std::max<size_t>(charged_bytes, 1), kMaxTimeFactor) : 1;
+  const Time now = runtime_.get_time();
+  const Time due_time = now + static_cast<int>(time_factor) * window_.get_overdue_latency();
+  return {*this, transfers_.insert(transfers_.end(),
+                                   {class_index, byte_count, charged_bytes, now, due_time})};
+}
+
+void LinkScheduler::end_transfer(std::list<Transfer>::iterator transfer) {
+  if (transfer->is_overdue) {
+    overdue_transfers_.erase(transfer);
+    return;
+  }
+  classes_[transfer->class_index].transit_bytes -= transfer->charged_bytes;
+  transfers_.erase(transfer);
+  update_backlog();
+  schedule_admission();
+}
+
+Duration LinkScheduler::get_scaled_latency(const Transfer& transfer) const {
+  const Duration latency = runtime_.get_time() - transfer.start_time;
+  const size_t max_bytes = std::max(transfer.charged_bytes, window_.get_bytes() / 2);
+  if (transfer.byte_count <= max_bytes) return latency;
+  return std::chrono::duration_cast<Duration>(
+      latency * (static_cast<double>(max_bytes) / static_cast<double>(transfer.byte_count)));
+}
+
+void LinkScheduler::release_overdue_transfers() {
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const auto transfer = next++;
+    if (runtime_.get_time() < transfer->due_time) continue;
+    runtime_.get_metrics().increment("link_overdue_transfers_total");
+    transfer->is_overdue = true;
+    classes_[transfer->class_index].transit_bytes -= transfer->charged_bytes;
+    overdue_transfers_.splice(overdue_transfers_.end(), transfers_, transfer);
+  }
+}
+
+void LinkScheduler::schedule_admission() {
+  if (waiter_count_ == 0 || admission_timer_) return;
+  admission_timer_ = runtime_.start_timer({}, [this] { admit_waiters(); });
+}
+
+void LinkScheduler::admit_waiters() {
+  admission_timer_.reset();
+  const auto get_order = [this](const ClassState& state) {
+    return !state.waiters.empty() && can_start(state) ? state.class_tag : UINT64_MAX;
+  };
+  for (auto state = std::ranges::min_element(classes_, {}, get_order);
+       get_order(*state) != UINT64_MAX; state = std::ranges::min_element(classes_, {}, get_order)) {
+    auto entry = state->waiters.extract(state->waiters.begin());
+    Waiter& waiter = entry.mapped();
+    --waiter_count_;
+    queued_bytes_ -= waiter.byte_count;
+    waiter.on_permit(start_transfer(static_cast<size_t>(state - classes_.begin()), entry.key(),
+                                    waiter.byte_count, waiter.is_large));
+  }
+  update_backlog();
+  if (waiter_count_ == 0 || overdue_timer_ || transfers_.empty()) return;
+  overdue_timer_ = runtime_.start_timer(window_.get_overdue_latency() / 4, [this] {
+    overdue_timer_.reset();
+    release_overdue_transfers();
+    admit_waiters();
+  });
+}
+
+// A single flow never waits. Its backlog shows as bytes in transit, which a link with spare
+// capacity would deliver at once.
+void LinkScheduler::update_backlog() {
+  const bool has_backlog = waiter_count_ != 0 || count_transit_bytes() >= window_.get_bytes() / 2;
+  if (has_backlog == backlog_start_time_.has_value()) return;
+  backlog_time_ = get_backlog_time();
+  backlog_start_time_.reset();
+  if (has_backlog) backlog_start_time_ = runtime_.get_time();
+}
+
+}  // namespace epochstore
