@@ -11,14 +11,9 @@ namespace {
 
 constexpr int kMaxListedRankCount = 32;
 
-wire::EpochProfile::Rank make_rank_profile(uint32_t rank, const wire::ProcessIdentity& process,
-                                           uint64_t join_ms) {
-  wire::EpochProfile::Rank profile;
-  profile.set_rank(rank);
-  profile.set_host(process.host());
-  profile.set_pid(process.pid());
-  profile.set_join_ms(join_ms);
-  return profile;
+EpochTimeline::Rank identify_rank(uint32_t rank, const OpenEpoch::Process& process,
+                                  uint64_t join_ms) {
+  return {rank, process.host_index, process.record.identity().pid(), join_ms};
 }
 
 }  // namespace
@@ -44,7 +39,8 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
   if (saved.has_writes()) writes_.emplace(saved.writes());
   if (saved.has_timeline()) timeline_.emplace(saved.timeline());
   for (const auto& process : saved.processes()) {
-    processes_[process.identity().client_id()].record = process;
+    Process& entry = processes_[process.identity().client_id()] = {process};
+    if (timeline_) entry.host_index = timeline_->add_host(process.identity().host());
   }
   for (const auto& rank : saved.ranks()) {
     ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms()};
@@ -104,13 +100,14 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
     if (is_new) {
       *record.mutable_identity() = request.process();
       record.set_credential(credential);
+      if (timeline_) entry->second.host_index = timeline_->add_host(request.process().host());
     }
     if (is_new || writer_timeout_ms < record.writer_timeout_ms()) {
       record.set_writer_timeout_ms(writer_timeout_ms);
     }
     ++entry->second.unfinished_count;
     if (!timeline_) continue;
-    timeline_->record_join(make_rank_profile(claim.rank(), record.identity(), join_ms),
+    timeline_->record_join(identify_rank(claim.rank(), entry->second, join_ms),
                            ranks_.size() == writer_count_);
   }
   const Process* process = find_or_null(processes_, client_id);
@@ -145,10 +142,8 @@ void OpenEpoch::finish_ranks(const wire::FinishEpochRequest& request, uint64_t u
     --process.unfinished_count;
     digest_ += decode_digest(finish.digest());
     if (!timeline_) continue;
-    auto profile = make_rank_profile(finish.rank(), process.record.identity(), rank.join_ms);
-    profile.set_finish_ms(get_age_ms(unix_ms));
-    *profile.mutable_cost() = finish.cost();
-    timeline_->record_finish(std::move(profile), finished_count_, writer_count_);
+    timeline_->record_finish(identify_rank(finish.rank(), process, rank.join_ms),
+                             get_age_ms(unix_ms), finish.cost(), finished_count_, writer_count_);
   }
 }
 

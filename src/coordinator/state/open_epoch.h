@@ -20,6 +20,7 @@ class OpenEpoch {
   struct Process {
     stored::OpenEpoch::Process record;
     uint32_t unfinished_count = 0;
+    uint32_t host_index = 0;  // In the timeline.
   };
 
   OpenEpoch(const wire::JoinEpochRequest& request, uint64_t unix_ms, uint64_t map_version);
