@@ -97,7 +97,7 @@ class Benchmark {
       report[counter] =
           static_cast<uint64_t>(after[counter + "_total"] - before[counter + "_total"]);
     }
-    report["segment_count"] = static_cast<uint64_t>(after["storage_segments"]);
+    report["segment_count"] = static_cast<uint64_t>(after["storage_segment_count"]);
     report["used_bytes"] = store_->get_usage().used_bytes;
     report["peak_rss_bytes"] = get_resource_usage().ru_maxrss * 1024;
     co_return Status();

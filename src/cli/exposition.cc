@@ -11,6 +11,12 @@
 namespace epochstore::cli {
 namespace {
 
+// Prometheus reserves the suffix "_count" of typed series for histograms. These gauges keep their
+// released names, which existing queries use.
+constexpr std::string_view kUntypedNames[] = {"server_connection_count", "server_group_count",
+                                              "server_lagging_replica_count",
+                                              "storage_segment_count"};
+
 void add_cluster_samples(const wire::ClusterStatus& status, Exposition& exposition) {
   exposition.add_sample("cluster_groups", {}, status.group_count());
   exposition.add_sample("cluster_degraded_groups", {}, status.degraded_group_count());
@@ -174,6 +180,7 @@ void Exposition::add_sample(std::string_view series, std::string_view label, dou
   }
   std::string_view family_name = name;
   std::string_view type = name.ends_with("_total") ? "counter" : "gauge";
+  if (std::ranges::count(kUntypedNames, name) != 0) type = "untyped";
   for (const std::string_view suffix : {"_seconds_bucket", "_seconds_sum", "_seconds_count"}) {
     if (!name.ends_with(suffix)) continue;
     family_name = name.substr(0, name.rfind('_'));

@@ -157,9 +157,9 @@ class ServerCore {
         {"storage_aggregation_pending", usage.has_background_work ? 1 : 0},
         {"storage_available_bytes", usage.available_bytes},
         {"storage_buffered_bytes", context_.store.get_buffered_bytes()},
-        {"server_connections", router_.get_connection_count()},
-        {"server_groups", context_.cluster.get_assignments().size()},
-        {"server_lagging_replicas", reconciler_.get_catch_up().get_job_count()},
+        {"server_connection_count", router_.get_connection_count()},
+        {"server_group_count", context_.cluster.get_assignments().size()},
+        {"server_lagging_replica_count", reconciler_.get_catch_up().get_job_count()},
         {"server_log_index", context_.cluster.get_log_index()}};
     for (const auto& [name, value] : gauges) metrics.set_gauge(name, static_cast<double>(value));
 

@@ -200,7 +200,7 @@ TEST_F(AggregationTest, DropsTombstonesAndRaisesHorizon) {
   ASSERT_TRUE(target.import_replica(store_, kReplica, 0).is_ok());
   commit_epoch({{RecordKind::kDeleteKey, kObject, make_put(1, {}).key}});
   store_.wait_until_idle();
-  EXPECT_EQ(store_.get_metric("storage_segments"), 0);
+  EXPECT_EQ(store_.get_metric("storage_segment_count"), 0);
 
   restart_store();
   EXPECT_EQ(store_->open_export(kReplica, 1)->get_range().after_epoch, 0U);
@@ -264,7 +264,7 @@ TEST_F(AggregationTest, YearOfOverwritingEpochsLeavesNothingBehind) {
     payload = generate_bytes(random_, 500);
     commit_epoch({make_write(0, 0, payload), make_put(epoch_ % 3, "value")}, 2);
     simulation_.run_for(20ms);
-    max_segment_count = std::max(max_segment_count, store_.get_metric("storage_segments"));
+    max_segment_count = std::max(max_segment_count, store_.get_metric("storage_segment_count"));
   }
   EXPECT_LE(max_segment_count, 16);
   EXPECT_LT(restart_store(), 16U << 10);
@@ -281,7 +281,7 @@ TEST_F(AggregationTest, YearOfAppendingEpochsKeepsFilesAndReadsBounded) {
     commit_epoch({make_write(0, static_cast<uint32_t>(series.size()), step)});
     series += step;
     simulation_.run_for(20ms);
-    max_segment_count = std::max(max_segment_count, store_.get_metric("storage_segments"));
+    max_segment_count = std::max(max_segment_count, store_.get_metric("storage_segment_count"));
   }
   EXPECT_LE(max_segment_count, 64);
   EXPECT_LE(get_space_amplification(series.size()), 1.2);

@@ -87,7 +87,7 @@ TEST_F(CompactionTest, ReplicasCanBeDroppedWhileTheirRecordsAreQueued) {
   for (const ReplicaId replica : store_->list_replicas()) store_->drop_replica(replica);
   simulation_.run_for(10s);
   EXPECT_EQ(store_.get_metric("storage_checksum_errors_total"), 0);
-  EXPECT_EQ(store_.get_metric("storage_segments"), 0);
+  EXPECT_EQ(store_.get_metric("storage_segment_count"), 0);
 }
 
 // Each pinned epoch has a version of the same chunk, half of which its own epoch hides.

@@ -75,7 +75,7 @@ TEST(SegmentLocatorTest, ReadsProbeOneOf1800SegmentsPerEpoch) {
   SegmentedStore fixture;
   fixture.commit_chunks(1800);
   fixture.commit_chunks(1800);
-  ASSERT_EQ(fixture.store.get_metric("storage_segments"), 3600);
+  ASSERT_EQ(fixture.store.get_metric("storage_segment_count"), 3600);
   fixture.check_random_reads(2, 10);
   EXPECT_EQ(fixture.get_locator_bytes(), 0) << "10 reads do not justify reading the indexes";
 
@@ -126,7 +126,7 @@ TEST(SegmentLocatorTest, ReleasedEpochsFreeTheirRowsAndSegments) {
   fixture.store->set_retained_epochs(kContainer, 3, {3});
   fixture.simulation.run_for(1min);
   EXPECT_EQ(fixture.get_locator_bytes(), 0);
-  EXPECT_EQ(fixture.store.get_metric("storage_segments"), 100);
+  EXPECT_EQ(fixture.store.get_metric("storage_segment_count"), 100);
 }
 
 TEST(SegmentLocatorTest, FullTableMovesToTheEpochThatIsRead) {

@@ -9,11 +9,11 @@ namespace epochstore::storage {
 
 Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
     : info(std::move(segment_info)), context_(context), name_(format_segment_name(info)) {
-  context.runtime.get_metrics().increment("storage_segments");
+  context.runtime.get_metrics().increment("storage_segment_count");
 }
 
 Segment::~Segment() {
-  context_.runtime.get_metrics().increment("storage_segments", -1);
+  context_.runtime.get_metrics().increment("storage_segment_count", -1);
   if (!context_.on_release) return;
   if (successor_) {
     context_.on_release({.name = name_,
