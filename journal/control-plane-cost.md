@@ -14,3 +14,36 @@ in 100 processes: `epochstore-bench checkpoint --servers 400 --coordinators 5 --
 The second step waited for 400 directives that announce the commit to the servers, which no writer needs. Spreading every burst
 of directives fixed that, but the seal became slower: each iteration then polled and read a few reports, and the last
 server got its order later. The first and third columns run the same code in the first step, so 31 to 44 is the noise.
+
+## With agents, in the simulator
+
+`epochstore-scale-simulator`, 20,000 processes and 400 servers, one run each. Its processor costs are assumed.
+
+| | Seconds | Log entries | Frames into the leader | Header bytes into the leader | Leader's processor, s |
+|---|---|---|---|---|---|
+| launch, direct sessions | 1.41 | 173 | 37,907 | 5.4 MB | 1.39 |
+| launch with `--agents` | 0.16 | 35 | 4,343 | 2.9 MB | 0.11 |
+| commit of ranks that wrote nothing, direct sessions | 0.22 | 14 | 5,551 | 0.9 MB | 0.21 |
+| commit with `--agents --rank-bytes 2000 --fields 100`, including its writes | 0.24 | 20 | 4,953 | 2.7 MB | 0.11 |
+
+**Launch.** A process makes three round trips in sequence: the map, its container and the join. Each waits for one log entry.
+The agent shares the first two, so the floor is 20,000 logged joins. `perf` on the simulator with direct sessions put the real code
+at about 5 µs per relayed request on the leader, and at 0.3 s per coordinator for applying all joins and finishes. The joins thus
+need about 0.3 s of the leader, which is far below the time in which 200 processes start on a host with four cores.
+
+**Commit.** After the last acknowledgement come the finish, the seal order, the flush, the seal report, one log entry and the
+decision. The finish is logged in parallel with the seal. The leader's floor is one send and one receive per server, which took about
+30 µs each, so 25 ms for 400 servers.
+
+## What direct sessions still need
+
+| Without | 20,000 direct sessions: launch, s | their commit with a paused follower, s | Launch at `--cost-factor 40`, s |
+|---|---|---|---|
+| (nothing left out) | 1.41 | 2.08 | 18.6 |
+| the standby connection | 1.41 | 2.08 | 25.3 |
+| the backoff of probes | 1.41 | 2.08 | over 60 |
+| the coordinators' ping pacing | 1.69 | 1.09 | 18.6 |
+
+No run had an election. All three stay. The first two cost nothing until a coordinator is overloaded, and are needed then. Pacing costs
+direct sessions a second of failover, but real coordinators with two cores were saturated by 10,000 pings a second
+([flow control](flow-control.md)), and 4,000 unpaced sessions send twice as many. The 20 agents of a gateway are never paced.

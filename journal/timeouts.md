@@ -29,3 +29,16 @@ lost with any election in the 15 minutes between two checkpoints. Two false abor
   five heartbeats per `writer_timeout`: one per 6 s by default.
 - A job that is launched again with the same `run_id` would be blamed for its earlier processes. When any rank joins from
   a new process, the run's earlier processes are forgotten.
+
+## One table, one clock, one connection class
+
+Five classes replaced a silent connection, each by its own rule, six counted timer expirations to leave out their own pauses, and
+multiples of `suspect_timeout` stood in 27 files. `PeerConnection`, `ActiveClock` and `Timeouts` replace them.
+
+- **One rule, but not one value.** A Raft link holds no state and is replaced after one `suspect_timeout`. A writer's connection
+  holds frames that would be sent again, and keeps its 20.
+- **An adaptive timeout per connection was not enough.** A client that moved to another gateway started again from the shortest
+  timeout, and the launch at 40 times the processor cost exceeded 30 s. It now takes its timeout along: 20.3 to 20.5 s for three
+  seeds, against 19.9 to 23.1 s before the change.
+- **The active run's timeout now pauses** while the leader hears no server, as the leases' did, since both use one `ContactTable`.
+- `AgentConnection` still counts unanswered pings, because its interval changes with the shortest lease.

@@ -10,10 +10,9 @@ constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
                      CoordinatorAddressTable& address_table)
     : runtime_(runtime),
-      settings_(cluster.settings),
+      timeouts_(cluster.settings),
       address_table_(address_table),
       links_(cluster.coordinator_addresses.size()) {
-  const Timeouts timeouts(settings_);
   for (uint32_t peer = 0; peer < links_.size(); ++peer) {
     const auto connect = [this, peer] {
       links_[peer].address = address_table_.get_address(peer);
@@ -24,7 +23,7 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
       std::ignore = address_table_.merge_replacements(envelope.message.coordinator_replacements());
     };
     links_[peer].connection = std::make_unique<PeerConnection>(
-        runtime, settings_, timeouts.between_coordinators,
+        runtime, cluster.settings, timeouts_.between_coordinators,
         PeerConnection::Handlers{.connect = connect, .on_message = merge_replacements});
   }
   ping_peers();
@@ -49,7 +48,7 @@ void PeerLinks::ping_peers() {
     ping.mutable_ping();
     link.connection->call(std::move(ping), {}, [](const Response& /*response*/) {});
   }
-  timer_ = runtime_.start_timer(Duration(settings_.suspect_timeout) / 2, [this] { ping_peers(); });
+  timer_ = runtime_.start_timer(timeouts_.coordinator_ping_interval, [this] { ping_peers(); });
 }
 
 }  // namespace epochstore::coordinator

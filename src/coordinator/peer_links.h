@@ -27,7 +27,7 @@ class PeerLinks {
   void ping_peers();
 
   Runtime& runtime_;
-  const Settings& settings_;
+  const Timeouts timeouts_;
   CoordinatorAddressTable& address_table_;
   std::vector<Link> links_;
   std::unique_ptr<Timer> timer_;

@@ -33,6 +33,10 @@ void check_order(const Timeouts& timeouts, Duration heartbeat, Duration election
         timeouts.server_to_coordinator}) {
     EPOCHSTORE_CHECK(peer.silence <= peer.reconnect);
   }
+  // A read tries another replica before the first counts as silent, and so does a shared listing
+  // before its waiters give up.
+  EPOCHSTORE_CHECK(timeouts.max_hedge_delay < timeouts.client_to_server.silence);
+  EPOCHSTORE_CHECK(timeouts.client_to_server.silence < timeouts.catalog_listing);
   // Clients wait at their gateway through an ordinary election.
   EPOCHSTORE_CHECK(election < timeouts.gateway_to_leader.silence);
   // A stalled gateway closes only sessions whose clients have looked for another one, and their
@@ -63,7 +67,8 @@ Timeouts::Timeouts(const Settings& settings) {
   const Duration heartbeat = limit(settings.heartbeat_interval);
   const Duration suspect = limit(settings.suspect_timeout);
   const Duration election = limit(settings.election_timeout);
-  const Duration lag = std::max(limit(settings.lag_timeout), suspect);
+  const Duration lag = limit(settings.lag_timeout);
+  const Duration stall = std::max(lag, suspect);
   FactorSource factors(settings.timeout_seed);
   const auto scale = [&](Duration base, int standard, int min, int max) {
     return base * factors.choose_factor(standard, min, max);
@@ -84,7 +89,7 @@ Timeouts::Timeouts(const Settings& settings) {
                        .max_backoff = election / 20};
   server_to_leader = {
       .silence = suspect, .reconnect = scale(suspect, 4, 2, 6), .max_backoff = suspect};
-  server_to_server = {.silence = suspect, .reconnect = lag, .max_backoff = suspect};
+  server_to_server = {.silence = suspect, .reconnect = stall, .max_backoff = suspect};
   between_coordinators = {
       .silence = suspect, .reconnect = scale(suspect, 1, 1, 3), .max_backoff = election / 10};
   server_to_coordinator = {
@@ -95,7 +100,14 @@ Timeouts::Timeouts(const Settings& settings) {
   max_gateway_silence = client_to_gateway.max_silence_factor * client_to_gateway.silence;
   max_leader_wait = scale(suspect, 8, 1, 8);
   max_leaderless_hold = scale(suspect, 10, 9, 12);
+  agent_silence = stall;
+  write_tick_interval = heartbeat / 2;
+  lag_penalty = 4 * lag;
+  min_hedge_delay = heartbeat / 10;
+  max_hedge_delay = suspect / 4;
+  catalog_listing = 2 * suspect;
 
+  coordinator_ping_interval = suspect / 2;
   max_gateway_stall = scale(suspect, 4, 4, 6);
 
   overdue_report = std::max(suspect - heartbeat, suspect / 2);
@@ -103,9 +115,12 @@ Timeouts::Timeouts(const Settings& settings) {
   // The detection of slow servers needs eight samples per slow_server_timeout.
   busy_report_interval =
       std::min({overdue_report, idle_report_interval, limit(settings.slow_server_timeout) / 8});
-  peer_call = 6 * lag;
-  disk_recovery = lag;
-  disk_operation = 6 * lag;
+  peer_call = 6 * stall;
+  commit_notice = suspect / 2;
+  repair_source = suspect / 2;
+  stalled_reader = 2 * lag;
+  disk_recovery = stall;
+  disk_operation = 6 * stall;
 
   leader_tick_interval = heartbeat / 2;
   min_probe_silence = scale(heartbeat, 2, 1, 2);
@@ -113,6 +128,8 @@ Timeouts::Timeouts(const Settings& settings) {
   max_relay_interruption = scale(suspect, 8, 7, 10);
   server_registration = scale(suspect, 2, 2, 4);
   client_reconnection = scale(suspect, 6, 6, 8);
+  max_third_copy_wait = 3 * lag;
+  overload_learner_delay = 6 * lag;
 
   check_order(*this, heartbeat, election);
 }

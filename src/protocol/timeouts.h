@@ -34,16 +34,26 @@ struct Timeouts {
   Duration max_gateway_silence;  // The longest wait before a client probes other gateways.
   Duration max_leader_wait;      // For which a client asks a leaderless gateway to hold its calls.
   Duration max_leaderless_hold;  // A gateway that holds a call for longer has a leader.
+  Duration agent_silence;  // After which a process abandons its agent, unless a lease is shorter.
+  Duration write_tick_interval;
+  Duration lag_penalty;  // For which writers do not wait for a server that has lagged.
+  Duration min_hedge_delay;
+  Duration max_hedge_delay;
+  Duration catalog_listing;  // The longest wait for a shared listing.
 
-  // Gateways.
+  // Gateways and Raft.
+  Duration coordinator_ping_interval;
   Duration max_gateway_stall;  // After a longer stall of its process, it closes its sessions.
 
   // Servers.
   Duration idle_report_interval;
   Duration busy_report_interval;  // While the server's counters change.
   Duration peer_call;             // For a peer that answers pings, and for idle transfers.
-  Duration disk_recovery;         // The time without an error that ends a disk failure.
-  Duration disk_operation;        // An operation that takes longer marks the disk as failed.
+  Duration commit_notice;         // A read of an epoch waits this long for its commit to arrive.
+  Duration repair_source;   // A source that has failed for this long is reported as unreachable.
+  Duration stalled_reader;  // A reader that holds memory which others await is disconnected.
+  Duration disk_recovery;   // The time without an error that ends a disk failure.
+  Duration disk_operation;  // An operation that takes longer marks the disk as failed.
 
   // The leader.
   Duration leader_tick_interval;
@@ -53,6 +63,8 @@ struct Timeouts {
   Duration max_relay_interruption;  // The longest such pause for a gateway.
   Duration server_registration;     // After an election, until an absent server is suspected.
   Duration client_reconnection;     // After an election, inherited timeouts are this much longer.
+  Duration max_third_copy_wait;     // Even for a replica that keeps making progress.
+  Duration overload_learner_delay;  // While many servers are suspected at once.
 };
 
 }  // namespace epochstore

@@ -49,7 +49,7 @@ void CatchUp::cancel_job(ReplicaId replica) {
 }
 
 void CatchUp::handle_tick() {
-  ++tick_count_;
+  clock_.handle_tick();
   if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
   observe_seals();
   needs_ranking_ = true;
@@ -216,10 +216,10 @@ bool CatchUp::is_salvage_due(ReplicaId replica) const {
 }
 
 Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
-  const int64_t first_tick = tick_count_;
+  const Duration start_time = clock_.get_time();
   const Result<Salvager::Copy> copy = co_await salvager_.salvage_replica(replica);
-  // Counted in ticks, so that a pause of this process is not multiplied.
-  const Duration duration = (tick_count_ - first_tick) * context_.settings.heartbeat_interval;
+  // Active time, so that a pause of this process is not multiplied.
+  const Duration duration = clock_.get_time() - start_time;
   jobs_.at(replica).salvage_time =
       context_.runtime.get_time() +
       std::max<Duration>(context_.settings.lag_timeout, kSalvagePauseFactor * duration);
@@ -414,7 +414,7 @@ Task<Status> CatchUp::install_transfer(ReplicaId replica,
   context_.awaited_log_index = std::max(context_.awaited_log_index, transfer.log_index());
   const auto is_current = [&] { return context_.cluster.get_log_index() >= transfer.log_index(); };
   if (!is_current()) context_.increment_metric("transfers_waiting_for_directive_total");
-  if (!co_await context_.wait_until(is_current, context_.limits.peer_timeout)) {
+  if (!co_await context_.wait_until(is_current, context_.timeouts.peer_call)) {
     co_return make_error(ErrorCode::kUnavailable, "no directive with log_index {} arrived",
                          transfer.log_index());
   }

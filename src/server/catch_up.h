@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "runtime/active_clock.h"
 #include "server/commit_fetcher.h"
 #include "server/salvager.h"
 
@@ -103,7 +104,7 @@ class CatchUp {
   std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.
   bool needs_ranking_ = false;
   std::map<ContainerId, ObservedSeal> lowest_seals_;
-  int64_t tick_count_ = 0;
+  ActiveClock clock_{context_.runtime, context_.settings.heartbeat_interval};
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;
   std::unique_ptr<Timer> start_timer_;

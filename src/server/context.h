@@ -14,23 +14,20 @@
 
 namespace epochstore::server {
 
-// The division of server_memory_bytes, and the timeouts derived from the settings.
+// The division of server_memory_bytes.
 struct Limits {
   explicit Limits(const Settings& settings)
       : store_bytes(settings.server_memory_bytes / 2),
         write_bytes(std::clamp<size_t>(settings.server_memory_bytes / 32, 4096, size_t{256} << 20)),
         read_bytes(std::max<size_t>(settings.server_memory_bytes / 8, 4096)),
         part_bytes(std::clamp<size_t>(settings.server_memory_bytes / 256, 4096, size_t{4} << 20)),
-        page_range_count(part_bytes / 2048),
-        peer_timeout(Timeouts(settings).peer_call) {}
+        page_range_count(part_bytes / 2048) {}
 
   size_t store_bytes;       // Indexes and caches.
   size_t write_bytes;       // Granted bytes in transit plus bytes not yet on disk.
   size_t read_bytes;        // Responses being assembled.
   size_t part_bytes;        // One response of a repair or a transfer.
   size_t page_range_count;  // One request of a repair.
-  // For a call to a peer that still answers pings, and for idle peer connections and transfers.
-  Duration peer_timeout;
 };
 
 // What the last salvage of a replica found no intact copy of.
@@ -47,6 +44,7 @@ struct ServerContext {
   const Settings settings;
   const ServerId id;
   const Limits limits{settings};
+  const Timeouts timeouts{settings};
   ClusterState cluster{id};
   StateRecorder recorder{store, cluster, id};
 

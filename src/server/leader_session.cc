@@ -124,8 +124,9 @@ void LeaderSession::handle_registration(Response& response) {
   incarnation_ = directive.incarnation();
   is_first_report_ = true;
   // All servers register at once after an election, so their heartbeats are spread.
-  heartbeat_time_ = context_.runtime.get_time() - Duration(context_.runtime.generate_random() %
-                                                           timeouts_.idle_report_interval.count());
+  heartbeat_time_ =
+      context_.runtime.get_time() -
+      Duration(context_.runtime.generate_random() % context_.timeouts.idle_report_interval.count());
   handlers_.on_directive(directive);
   schedule_report();
 }
@@ -175,11 +176,11 @@ void LeaderSession::send_report(bool is_tick) {
   handlers_.fill_report(is_first, report);
   const Time now = context_.runtime.get_time();
   report.set_is_heartbeat(is_tick &&
-                          (now - heartbeat_time_ >= timeouts_.idle_report_interval ||
+                          (now - heartbeat_time_ >= context_.timeouts.idle_report_interval ||
                            context_.cluster.get_log_index() < context_.awaited_log_index));
   const bool is_periodic =
       report.is_heartbeat() ||
-      (is_tick && now - periodic_report_time_ >= timeouts_.busy_report_interval &&
+      (is_tick && now - periodic_report_time_ >= context_.timeouts.busy_report_interval &&
        get_counters(report) != sent_counters_);
   const bool has_news = !report.seals().empty() || !report.containers().empty() ||
                         report.map_version() != sent_map_version_ ||

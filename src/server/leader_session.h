@@ -42,7 +42,6 @@ class LeaderSession {
   void send_report(bool is_tick);
 
   ServerContext& context_;
-  const Timeouts timeouts_{context_.settings};
   Handlers handlers_;
   const uint64_t start_nonce_;
   const uint32_t pid_;

@@ -16,7 +16,7 @@ Completion<Response> PeerClient::call_peer(ServerId server, wire::Message reques
   peer.last_call_time = context_.runtime.get_time();
   const uint64_t call_id = next_call_id_++;
   const Duration timeout = policy == FailurePolicy::kSkipIfLagging ? context_.settings.lag_timeout
-                                                                   : context_.limits.peer_timeout;
+                                                                   : context_.timeouts.peer_call;
   peer.calls[call_id] = {policy, peer.last_call_time + timeout, completion.make_callback()};
   peer.connection->call(std::move(request), std::move(payload),
                         [this, server, call_id](Response response) {
@@ -45,7 +45,7 @@ void PeerClient::check_timeouts() {
         ++call;
       }
     }
-    const bool is_idle = now - peer.last_call_time >= context_.limits.peer_timeout;
+    const bool is_idle = now - peer.last_call_time >= context_.timeouts.peer_call;
     entry = peer.calls.empty() && (is_silent || is_idle) ? peers_.erase(entry) : std::next(entry);
   }
   for (auto& on_response : expired_calls) {
@@ -62,7 +62,7 @@ PeerClient::Peer& PeerClient::connect_peer(ServerId server) {
     return context_.runtime.get_network().connect(entry.address());
   };
   peer.connection = std::make_unique<PeerConnection>(
-      context_.runtime, context_.settings, Timeouts(context_.settings).server_to_server,
+      context_.runtime, context_.settings, context_.timeouts.server_to_server,
       PeerConnection::Handlers{
           .connect = connect,
           .on_close = [this, server](const Status& reason) { close_peer(server, reason); }});

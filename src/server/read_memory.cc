@@ -122,7 +122,7 @@ void ReadMemory::close_stalled_connections() {
   }
   const bool is_urgent =
       blocked_duration >= settings.suspect_timeout && 2 * stalled_bytes > held_bytes;
-  const Duration timeout = is_urgent ? settings.suspect_timeout : 2 * settings.lag_timeout;
+  const Duration timeout = is_urgent ? settings.suspect_timeout : context_.timeouts.stalled_reader;
   for (const auto& [id, queue] : queues_) {
     if (now - queue.progress_time < timeout) continue;
     context_.increment_metric("stalled_readers_closed_total");

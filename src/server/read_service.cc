@@ -419,7 +419,7 @@ Task<Status> ReadService::wait_for_commit(const wire::ReadView& view) {
   };
   if (is_decided()) co_return Status();
   context_.increment_metric("reads_waiting_for_commit_total");
-  if (co_await context_.wait_until(is_decided, context_.settings.suspect_timeout / 2)) {
+  if (co_await context_.wait_until(is_decided, context_.timeouts.commit_notice)) {
     co_return Status();
   }
   co_return make_error(ErrorCode::kUnavailable,

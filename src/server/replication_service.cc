@@ -203,7 +203,7 @@ void ReplicationService::remove_connection(uint64_t connection_id) {
 }
 
 void ReplicationService::expire_transfers() {
-  const Time cutoff = context_.runtime.get_time() - context_.limits.peer_timeout;
+  const Time cutoff = context_.runtime.get_time() - context_.timeouts.peer_call;
   const size_t expired_count = std::erase_if(
       streams_, [&](const auto& entry) { return entry.second->last_request_time <= cutoff; });
   if (expired_count != 0) context_.increment_metric("expired_transfers_total", expired_count);

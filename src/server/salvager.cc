@@ -125,7 +125,7 @@ Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
 // The merge does not read a stream with few records for long periods.
 Task<> Salvager::keep_streams_open(const std::vector<Stream>& streams) {
   while (true) {
-    co_await context_.runtime.sleep_for(context_.limits.peer_timeout / 4);
+    co_await context_.runtime.sleep_for(context_.timeouts.peer_call / 4);
     for (const Stream& stream : streams) {
       std::ignore = peers_.call_peer(stream.server,
                                      make_part_request(stream.transfer_id, kKeepAlivePartIndex),

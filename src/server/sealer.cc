@@ -171,7 +171,7 @@ Task<> Sealer::repair_group(SealPointer seal, GroupId group, ServerId source) {
   if (outcome.source_status.is_ok()) {
     state.fetch_start_times.erase(source);
     state.failed_sources.erase(source);
-  } else if (now - start_time >= context_.settings.suspect_timeout / 2) {
+  } else if (now - start_time >= context_.timeouts.repair_source) {
     // A quicker failure, such as a reset connection, is retried first.
     state.failed_sources.insert(source);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::client {
 namespace {
@@ -25,7 +26,7 @@ AgentConnection::AgentConnection(Runtime& runtime, const Settings& settings,
                                  std::shared_ptr<AgentConnector> connector)
     : runtime_(runtime),
       connector_(std::move(connector)),
-      max_silence_(std::max(settings.lag_timeout, settings.suspect_timeout)) {}
+      max_silence_(Timeouts(settings).agent_silence) {}
 
 bool AgentConnection::try_attach() {
   if (channel_) return true;

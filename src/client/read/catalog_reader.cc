@@ -6,6 +6,7 @@
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
 #include "protocol/data/placement.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::client {
 namespace {
@@ -59,9 +60,9 @@ Task<Result<CatalogListing>> CatalogLister::get_listing(CatalogVersion version) 
   if (is_new) {
     if (recent_requests_.size() == kMaxRecentRequestCount) recent_requests_.pop_front();
     recent_requests_.push_back(request);
-    // Long enough for the listing to bypass a silent server.
-    request->timer = context_.runtime.start_timer(2 * context_.cluster.settings.suspect_timeout,
-                                                  [&pending = *request] { pending.end_wait(); });
+    request->timer =
+        context_.runtime.start_timer(Timeouts(context_.cluster.settings).catalog_listing,
+                                     [&pending = *request] { pending.end_wait(); });
     request->task.spawn(run_request(*request));
   }
   if (request->is_awaited) co_await request->on_change.wait();

@@ -255,12 +255,11 @@ void ReadScheduler::send_request(ServerId server, UnsentRequest unsent, bool is_
 }
 
 Duration ReadScheduler::get_hedge_delay() const {
-  return std::max(Duration(settings_.heartbeat_interval) / 10,
-                  kHedgeLatencyFactor * average_latency_);
+  return std::max(timeouts_.min_hedge_delay, kHedgeLatencyFactor * average_latency_);
 }
 
 void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
-  delay = std::min(delay, Duration(settings_.suspect_timeout) / 4);
+  delay = std::min(delay, timeouts_.max_hedge_delay);
   request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Time now = runtime_.get_time();
     // A server that answers earlier requests is not stuck, however long its queue is.

@@ -15,6 +15,7 @@
 #include "client/session/cluster_monitor.h"
 #include "client/session/dispatcher.h"
 #include "client/session/server_transport.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::client {
 
@@ -92,6 +93,7 @@ class ReadScheduler {
 
   Runtime& runtime_;
   const Settings& settings_;
+  const Timeouts timeouts_{settings_};
   const CoreOptions& options_;
   ClusterMonitor& monitor_;
   ServerTransport& transport_;

@@ -20,7 +20,6 @@ class ServerLink {
 
   // kDown also while the leader suspects the server.
   PeerHealth get_health() const;
-  bool has_failed() const { return get_health() == PeerHealth::kDown; }
   bool is_bypassed() const { return get_health() >= PeerHealth::kSilent; }
   // Connections fail repeatedly. The link probes the server until it answers again.
   bool is_down() const { return connection_.get_health() == PeerHealth::kDown; }

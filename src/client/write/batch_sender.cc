@@ -11,8 +11,6 @@
 namespace epochstore::client {
 namespace {
 
-// A lagging server is not waited for during this many times lag_timeout.
-constexpr int kLagPenaltyFactor = 4;
 constexpr uint64_t kHealthyScanTicks = 10;
 
 // Whether the same server can accept the batch later.
@@ -327,7 +325,8 @@ bool BatchSender::is_lagging(const BatchTarget& target) const {
 
 bool BatchSender::is_link_blocked(ServerId server) {
   const ServerLink& link = links_.get_link(server);
-  return queues_[server.value].is_blocking ? link.is_bypassed() : link.has_failed();
+  return link.get_health() >=
+         (queues_[server.value].is_blocking ? PeerHealth::kSilent : PeerHealth::kDown);
 }
 
 // Of two lagging members, all writers wait for the same one. Otherwise neither would hold the whole
@@ -394,8 +393,7 @@ void BatchSender::complete_batch(PendingBatch& pending, const Status& status) {
 }
 
 void BatchSender::start_tick_timer() {
-  tick_timer_ =
-      runtime_.start_timer(Duration(settings_.heartbeat_interval) / 2, [this] { handle_tick(); });
+  tick_timer_ = runtime_.start_timer(timeouts_.write_tick_interval, [this] { handle_tick(); });
 }
 
 // Skipping a server that is merely behind a stalled connection costs a repair at the seal, and
@@ -468,7 +466,7 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
         continue;
       }
       runtime_.get_metrics().increment("client_lagging_servers_total");
-      queue.lagging_until = now + kLagPenaltyFactor * settings_.lag_timeout;
+      queue.lagging_until = now + timeouts_.lag_penalty;
     }
   }
   evaluate_batch(pending);

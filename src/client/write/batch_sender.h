@@ -8,6 +8,7 @@
 #include "client/session/server_link.h"
 #include "client/write/pending_batch.h"
 #include "protocol/rpc/credit_window.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::client {
 
@@ -77,6 +78,7 @@ class BatchSender {
 
   Runtime& runtime_;
   const Settings& settings_;
+  const Timeouts timeouts_{settings_};
   const CoreOptions& options_;
   ClusterMonitor& monitor_;
   BatchHandler on_done_;

@@ -11,8 +11,6 @@
 namespace epochstore::coordinator {
 namespace {
 
-// A replica that keeps making progress delays a commit by at most this many lag_timeouts.
-constexpr int kMaxLagTimeoutCount = 3;
 constexpr size_t kMaxListedServerCount = 8;
 // A third copy may lengthen a checkpoint by this fraction.
 constexpr int kThirdCopyTimeDivisor = 20;
@@ -186,7 +184,7 @@ bool Certifier::is_third_copy_awaited() {
   const Duration now = context_.get_time();
   const Duration lag_timeout = context_.settings.lag_timeout;
   if (!quorum_time_) quorum_time_ = now;
-  if (now - *quorum_time_ >= kMaxLagTimeoutCount * lag_timeout) return false;
+  if (now - *quorum_time_ >= context_.timeouts.max_third_copy_wait) return false;
   bool is_awaited = false;
   for (uint32_t server = 0; server < incarnations_.size(); ++server) {
     if (tally_->is_awaited(server) && !monitor_.is_suspected(server) &&

@@ -10,7 +10,6 @@ namespace {
 
 constexpr auto kMapDistributionTimePerServer = std::chrono::milliseconds(1);
 constexpr size_t kUrgentLearnersPerServer = 2;
-constexpr int kOverloadLagTimeoutCount = 6;
 
 using Members = std::vector<const wire::Member*>;
 
@@ -81,7 +80,7 @@ class Planner {
     const Settings& settings = context_.settings;
     // Widespread suspicion usually means overload, which the transfers of learners would add to.
     const Duration down_timeout = monitor_.is_suspicion_widespread()
-                                      ? kOverloadLagTimeoutCount * settings.lag_timeout
+                                      ? context_.timeouts.overload_learner_delay
                                       : settings.suspect_timeout;
     for (uint32_t id = 0; id < membership_.get_server_count(); ++id) {
       Server& server = servers_.emplace_back();
