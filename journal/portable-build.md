@@ -42,7 +42,7 @@ What went wrong on the way:
   the six tests take 140 s on two cores.
 - After thousands of steps the example's fields were uniform, so their comparison was vacuous. A check for distinct bytes
   caught it; the fields now have a gradient.
-- One run in six took a running job for ended. Slurm precedes the time limit's signal with SIGCONT, and shows the job as
+- One run took a running job for ended. Slurm precedes the time limit's signal with SIGCONT, and shows the job as
   `SIGNALING` until that is delivered; the test now lists the final states instead of the active ones.
 - A state that fits into the budget tests nothing. The test uses checkpoints of 67 MB, a 16 MiB budget and a 100 Mbit/s link, which
   also keeps a checkpoint open long enough to kill the node in it.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import run_command, start_process
 
-HOST_NAMES = ["login", "node1", "node2", "store01", "store02", "store03", "store04"]
+HOST_NAMES = ["login", "compute1", "compute2", "store01", "store02", "store03", "store04"]
 USER = "modeller"
 USER_ID = 5000
 CLEAN_ENVIRONMENT = {"PATH": "/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"}
@@ -62,7 +62,7 @@ def can_create_hosts() -> bool:
 
 
 def get_address(name: str) -> str:
-    return f"10.77.0.{HOST_NAMES.index(name) + 1}"
+    return f"192.0.2.{HOST_NAMES.index(name) + 1}"
 
 
 def get_inner_pid(pid: int) -> str:

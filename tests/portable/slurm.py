@@ -1,4 +1,4 @@
-"""Debian's Slurm on the hosts login, node1 and node2."""
+"""Debian's Slurm on the hosts login, compute1 and compute2."""
 
 import re
 import shlex
@@ -8,7 +8,7 @@ from guides import TEST_DIRECTORY
 from harness import run_command, wait_until
 from hosts import USER, Namespaces
 
-COMPUTE_NODES = ["node1", "node2"]
+COMPUTE_NODES = ["compute1", "compute2"]
 FINAL_STATES = {"CANCELLED", "COMPLETED", "FAILED", "NODE_FAIL", "TIMEOUT"}
 CONFIG = """
 ClusterName=test
@@ -27,7 +27,7 @@ SelectType=select/cons_tres
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 TaskProlog=/srv/task_prolog.sh
-NodeName=node[1-2] CPUs=32
+NodeName=compute[1-2] CPUs=32
 PartitionName=compute Nodes=ALL Default=YES
 """
 

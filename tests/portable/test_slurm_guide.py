@@ -87,30 +87,34 @@ def test_requeue_after_a_node_failure_in_mid_checkpoint(
     create_container(hosts, "ocean")
     # Checkpoints of 67 MB, which the slow link keeps in the buffers for seconds.
     (home / "ocean.nml").write_text("&ocean nx = 2047, ny = 64, nz = 32 /\n")
-    hosts["node1"].run_script("tc qdisc add dev eth0 root tbf rate 100mbit burst 256k latency 50ms")
+    hosts["compute1"].run_script(
+        "tc qdisc add dev eth0 root tbf rate 100mbit burst 256k latency 50ms"
+    )
     job = Job(hosts["login"], USER_ENVIRONMENT + SUBMISSION)
     samples = []
 
     def is_in_second_checkpoint() -> bool:
         assert job.is_active(), job.read_output()
-        samples.append(measure_shared_memory(hosts["node1"]))
+        samples.append(measure_shared_memory(hosts["compute1"]))
         return get_epoch_states(hosts, "ocean") == {1: "committed", 2: "open"}
 
     wait_until(is_in_second_checkpoint)
-    first_bytes = count_sent_bytes(hosts["node1"])
+    first_bytes = count_sent_bytes(hosts["compute1"])
     wait_until(
-        lambda: is_in_second_checkpoint() and count_sent_bytes(hosts["node1"]) > first_bytes + 2**20
+        lambda: (
+            is_in_second_checkpoint() and count_sent_bytes(hosts["compute1"]) > first_bytes + 2**20
+        )
     )
-    process_names = hosts["node1"].run_script("cat /proc/[0-9]*/comm || true").split()
-    cgroup_files = hosts["node1"].run_script(f"ls /dev/shm/cgroup-{job.id}-0-*").split()
-    fail_node(hosts, "node1")
+    process_names = hosts["compute1"].run_script("cat /proc/[0-9]*/comm || true").split()
+    cgroup_files = hosts["compute1"].run_script(f"ls /dev/shm/cgroup-{job.id}-0-*").split()
+    fail_node(hosts, "compute1")
     assert process_names.count("ocean_model") == len(cgroup_files) == 32
     assert process_names.count("epochstore-agen") == 1
     print(f"at most {max(samples)} bytes were buffered")
     assert BUDGET_BYTES / 2 < max(samples) <= BUDGET_BYTES
 
     output = job.wait_for_success()
-    assert (job.get_field("Restarts"), job.get_field("BatchHost")) == ("1", "node2")
+    assert (job.get_field("Restarts"), job.get_field("BatchHost")) == ("1", "compute2")
     assert output.endswith(f"Resuming after step 10\n{AGENT_REPORT}Finished step 40\n")
     assert get_epoch_states(hosts, "ocean")[2] == "aborted"
     check_equal_to_uninterrupted_run(hosts, directory, 40)
