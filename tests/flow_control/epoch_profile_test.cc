@@ -1,4 +1,4 @@
-// An epoch's profile names the link that limits the checkpoint.
+// An epoch's profile names the link or disk that limits the checkpoint.
 #include "flow_control/link_fixture.h"
 #include "protocol/rpc/leader_channel.h"
 
@@ -32,6 +32,16 @@ TEST_F(EpochProfileTest, NamesAServerWithASlowLink) {
     EXPECT_EQ(profile.cost().logical_bytes(), get_array_bytes());
     EXPECT_GT(profile.cost().stored_bytes(), get_array_bytes());
     EXPECT_LT(profile.cost().stored_bytes(), get_array_bytes() * 102 / 100);
+  }
+}
+
+TEST_F(EpochProfileTest, NamesAServerWithASlowDisk) {
+  start_cluster({});
+  server_nodes_[4]->get_disk().get_options().write_bytes_per_second = 5'000'000;
+  for (const EpochNumber epoch : {1, 2}) {
+    run_checkpoint();
+    const wire::EpochProfile profile = get_profile(epoch);
+    EXPECT_EQ(profile.servers().slowest(0).server(), 4) << profile.DebugString();
   }
 }
 
