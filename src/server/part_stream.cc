@@ -5,6 +5,10 @@ namespace {
 
 // One part each for the source's disk, the link and the target's disk.
 constexpr size_t kPipelineDepth = 3;
+// Many streams together request 3/8 of the window. With more, the targets of an all-to-all exchange
+// enlarge their windows against each other's queues at the sources, and some get a third of their
+// link. With less, the window would stop growing before it fills a link with a long round trip.
+constexpr size_t kPartsPerWindowPerStream = 8;
 
 }  // namespace
 
@@ -25,11 +29,11 @@ Task<Response> PartStream::read_part() {
 Task<> PartStream::request_parts() {
   LinkScheduler& link = context_.inbound_link;
   while (!unsent_requests_.empty()) {
-    // Parts grow with the stream, so that a short one reserves little. With several streams
-    // they are smaller, so that parts from many sources are in transit.
+    const size_t part_count =
+        kPipelineDepth + kPartsPerWindowPerStream * (scheduler_.stream_count_ - 1);
+    // Parts grow with the stream, so that a short one reserves little.
     const size_t byte_count =
-        std::min({context_.limits.part_bytes,
-                  link.get_window_bytes() / std::max(kPipelineDepth, 2 * scheduler_.stream_count_),
+        std::min({context_.limits.part_bytes, link.get_window_bytes() / part_count,
                   std::max(LinkScheduler::kMinTransferBytes, 4 * received_bytes_)});
     LinkScheduler::Permit permit = co_await link.acquire_permit(
         flow_, options_.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground,

@@ -38,7 +38,7 @@ TEST_F(DeferredReplicationTest, CommitTakesTheTimeOfTwoCopies) {
     const CheckpointResult result = run_checkpoint();
     EXPECT_LT(record_seconds(name, result.seconds), kImmediateSeconds / 1.35);
     EXPECT_EQ(result.min_copy_count, 2);
-    record_seconds(name + "_copy", wait_for_third_copy());
+    EXPECT_LT(record_seconds(name + "_copy", wait_for_third_copy()), 1.3 * kImmediateSeconds / 3);
   }
   EXPECT_EQ(sum_metric("repair_orders_total") + sum_metric("transferred_bytes_total"), 0);
   EXPECT_EQ(sum_metric("client_write_bytes_total"), 2 * sum_metric("repaired_bytes_total"));
