@@ -1,25 +1,31 @@
 #include "coordinator/state/route_fence.h"
 
+#include "common/coding.h"
 #include "common/error.h"
+#include "common/hash.h"
 
 namespace epochstore::coordinator {
 
 void RouteFence::restore_entries(const stored::Snapshot& snapshot) {
-  for (const wire::Route& route : snapshot.routes())
-    attachments_.insert_entry(route.client_id(), route.attachment());
+  for (const stored::Attachment& entry : snapshot.attachments())
+    attachments_.insert_entry(entry.key(), entry.number());
 }
 
 void RouteFence::save_entries(stored::Snapshot& snapshot) const {
-  for (const uint64_t client_id : attachments_.get_keys()) {
-    wire::Route& route = *snapshot.add_routes();
-    route.set_client_id(client_id);
-    route.set_attachment(*attachments_.find_value(client_id));
+  for (const uint64_t key : attachments_.get_keys()) {
+    stored::Attachment& entry = *snapshot.add_attachments();
+    entry.set_key(key);
+    entry.set_number(*attachments_.find_value(key));
   }
 }
 
-Status RouteFence::admit_request(const wire::Route& route) {
-  if (route.attachment() != 0) attachments_.insert_entry(route.client_id(), route.attachment());
-  uint32_t* const highest = attachments_.find_value(route.client_id());
+Status RouteFence::admit_request(uint64_t credential, const wire::Route& route) {
+  std::string client;
+  append_fixed(client, credential);
+  append_fixed(client, route.client_id());
+  const uint64_t key = compute_hash64(client);
+  if (route.attachment() != 0) attachments_.insert_entry(key, route.attachment());
+  uint32_t* const highest = attachments_.find_value(key);
   if (highest == nullptr) return {};
   *highest = std::max(*highest, route.attachment());
   if (!route.is_relayed() || route.attachment() == *highest) return {};

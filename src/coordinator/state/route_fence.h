@@ -15,13 +15,14 @@ class RouteFence {
   void save_entries(stored::Snapshot& snapshot) const;
 
   // Called for each logged request, before it is applied.
-  Status admit_request(const wire::Route& route);
+  Status admit_request(uint64_t credential, const wire::Route& route);
 
  private:
   // Only processes whose agent has failed get an entry.
   static constexpr size_t kClientCount = 65'536;
 
-  BoundedMap<uint32_t, kClientCount> attachments_;  // The highest, by client id.
+  // The highest, by a hash of credential and client id, so that no credential fences another.
+  BoundedMap<uint32_t, kClientCount> attachments_;
 };
 
 }  // namespace epochstore::coordinator

@@ -29,6 +29,27 @@ RC_GTEST_PROP(RouteFenceTest, RefusesExactlyTheRelayedRequestsOfEarlierAttachmen
   }
 }
 
+TEST(RouteFenceTest, ACredentialFencesNoClientOfAnotherCredential) {
+  StateMachine state;
+  Changes changes;
+  wire::Message request;
+  request.mutable_create_container()->set_name("ocean");
+  const Reply reply = state.apply_command(make_request_command({}, request), 0, changes);
+  const ContainerId container(reply->container_info().id());
+  request.mutable_release_pin()->set_container(container.value);
+  request.mutable_route()->set_client_id(7);
+  request.mutable_route()->set_is_relayed(true);
+  const auto apply_request = [&](uint64_t credential, uint32_t attachment) {
+    request.mutable_route()->set_attachment(attachment);
+    const Principal principal{Access::kReadOnly, container, credential};
+    return state.apply_command(make_request_command(principal, request), 0, changes).status();
+  };
+  EXPECT_EQ(apply_request(/*credential=*/1, /*attachment=*/5).to_string(), "ok");
+  state = *StateMachine::restore_snapshot(state.save_snapshot());
+  EXPECT_EQ(apply_request(/*credential=*/2, /*attachment=*/0).to_string(), "ok");
+  EXPECT_EQ(apply_request(/*credential=*/1, /*attachment=*/0).code(), ErrorCode::kFenced);
+}
+
 TEST(RouteFenceTest, ARetryOverAnotherRouteGetsTheFirstAnswer) {
   StateMachine state;
   Changes changes;

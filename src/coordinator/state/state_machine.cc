@@ -251,7 +251,8 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   if (request.has_deferral()) context.deferral = &request.deferral();
   if (request.has_space_limit()) context.space_limit = &request.space_limit();
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
-  RETURN_IF_ERROR(route_fence_.admit_request(request.message().route()));
+  RETURN_IF_ERROR(
+      route_fence_.admit_request(context.principal.credential_id, request.message().route()));
   const RequestTraits traits = *get_request_traits(request.message());
   if (traits.token != 0) {
     if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
