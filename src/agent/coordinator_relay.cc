@@ -116,9 +116,11 @@ void CoordinatorRelay::handle_response(const RequestPointer& request, Response r
       continue;
     }
     delays_.end_call(pending.call.request);
+    const bool opens_container = !pending.call.request.get_container().name().empty();
     calls_.extract(id).mapped().call.on_response(response);
-    // The leader has one process of a host check each pin.
-    if (response.is_ok() && response->message.has_container_info()) {
+    // One process of a launch checks each pin. One that asks by id was refused a pin, and must
+    // itself have pruned before it tries again.
+    if (opens_container && response.is_ok() && response->message.has_container_info()) {
       response->message.mutable_container_info()->clear_pins_to_check();
     }
   }

@@ -1,5 +1,8 @@
 // Coordinator sessions through a production agent.
+#include <ranges>
+
 #include "client_faults/client_fixture.h"
+#include "protocol/timeouts.h"
 #include "simulated_agent/agent_host.h"
 
 namespace epochstore::client {
@@ -25,6 +28,7 @@ class AgentSessionTest : public ClientFaultsTest {
       CoreOptions options{.agent_connector = host_.make_connector(node)};
       options.process.set_host("host");
       options.process.set_pid(index + 1);
+      options.is_proven_dead = [this](const auto& holder) { return holder.pid() == exited_pid_; };
       Process& process =
           *processes_.emplace_back(new Process{node, ClientCore(node, cluster_, options)});
       process.container = *run(process.core.open_container("test"));
@@ -81,6 +85,7 @@ class AgentSessionTest : public ClientFaultsTest {
   SimulatedNode& get_agent() const { return *host_.list_agents().back(); }
   double sum_counter(const std::string& name) const { return simulation_.sum_metrics()[name]; }
 
+  uint32_t exited_pid_ = 0;
   std::vector<wire::Message> requests_;
   simulation::AgentHost host_{simulation_, "host", cluster_, {.worker_count = 2}};
   std::vector<std::unique_ptr<Process>> processes_;
@@ -165,6 +170,63 @@ TEST_F(AgentSessionTest, AQueryDoesNotJoinOneThatWasSentBeforeACommit) {
   network.unblock_link(coordinator_node_.get_host(), get_agent().get_host());
   simulation_.run_for(1s);
   EXPECT_THAT(epochs, testing::UnorderedElementsAre(0, 1));
+}
+
+TEST_F(AgentSessionTest, ACallThroughANewAgentDoesNotOvertakeADirectOne) {
+  start_processes(1);
+  Process& process = *processes_[0];
+  auto snapshot = *run(process.container->acquire_snapshot({}));
+  simulation::SimulatedNetwork& network = simulation_.get_network();
+  network.block_link(process.node.get_host(), coordinator_node_.get_host());
+  host_.kill_agent(get_agent());
+  simulation_.run_for(1ms);
+  snapshot.reset();  // Releases the pin in the background, and starts the next agent.
+  simulation_.run_for(50ms);
+  simulation_.schedule(
+      50ms, [&] { network.unblock_link(process.node.get_host(), coordinator_node_.get_host()); });
+  EXPECT_EQ(run(process.core.delete_container("test", /*force=*/false)).to_string(), "ok");
+
+  observe_requests();
+  EXPECT_TRUE(run(process.core.list_containers()).is_ok());
+  EXPECT_EQ(count_requests(wire::Message::kListContainers), 1);
+}
+
+TEST_F(AgentSessionTest, AHeartbeatInAPausedAgentDoesNotDelayThoseOfAShortLease) {
+  start_processes(1);
+  get_agent().pause();
+  simulation_.run_for(Timeouts(cluster_.settings).idle_client_heartbeat_interval + 100ms);
+  join_epoch(1, 500ms);
+  simulation_.run_for(2s);
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+}
+
+TEST_F(AgentSessionTest, AllProcessesThatLackSpaceForAPinPruneThoseOfExitedHolders) {
+  cluster_.settings.server_capacity_bytes = 12 * kArrayBytes;
+  start_processes(20);
+  std::vector<std::shared_ptr<SnapshotReader>> snapshots;
+  for (EpochNumber epoch = 1;; ++epoch) {
+    ASSERT_TRUE(commit_array(epoch).is_ok());
+    simulation_.run_for(2s);
+    const auto snapshot = run(processes_[0]->container->acquire_snapshot({}));
+    if (snapshot.status().code() == ErrorCode::kNoSpace) break;
+    snapshots.push_back(*snapshot);
+  }
+  exited_pid_ = 1;
+  // The first caller of each shared request for the list of pins is descheduled.
+  simulation_.get_network().set_frame_observer(
+      [this](const simulation::Host&, const simulation::Host& target, std::string_view header) {
+        wire::Message request;
+        request.ParseFromString(std::string(header));
+        if (&target != &coordinator_node_.get_host() || !request.has_get_container()) return;
+        SimulatedNode& node = processes_.at(request.get_container().process().pid() - 1)->node;
+        node.pause();
+        simulation_.schedule(100ms, [&node] { node.resume(); });
+      });
+  std::vector<Task<Result<std::shared_ptr<SnapshotReader>>>> acquisitions;
+  for (const auto& process : processes_ | std::views::drop(1))
+    acquisitions.push_back(process->container->acquire_snapshot({}));
+  for (const auto& snapshot : run(wait_for_all(std::move(acquisitions))))
+    EXPECT_EQ(snapshot.status().to_string(), "ok");
 }
 
 TEST_F(AgentSessionTest, ANewAgentServesReadsWhileTheCoordinatorsAreDown) {

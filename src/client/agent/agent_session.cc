@@ -11,6 +11,12 @@ using namespace std::chrono_literals;
 // direct heartbeat follows a failure with over a third of the lease left.
 constexpr int kSilencesPerLease = 4;
 
+// Whether later calls must follow `request` on its connection, as the deletion of a container must
+// follow the release of its last pin, which nobody waits for.
+bool is_ordered(const wire::Message& request) {
+  return !request.has_heartbeat() && !request.has_get_epoch() && !request.has_wait_for_epoch();
+}
+
 }  // namespace
 
 AgentSession::CallId AgentSession::call(wire::Message request,
@@ -18,8 +24,9 @@ AgentSession::CallId AgentSession::call(wire::Message request,
                                         Callback<Response> on_response) {
   record_writer_timeout(request);
   const CallId id = next_call_id_++;
+  const bool is_relayed = should_use_agent();
   Call& call = calls_[id] = {std::move(request), unreachable_timeout, std::move(on_response)};
-  if (should_use_agent()) {
+  if (is_relayed) {
     send_to_agent(id, call);
   } else {
     send_directly(id, call);
@@ -37,11 +44,19 @@ void AgentSession::cancel_call(CallId id) {
   }
 }
 
-// A shorter lease could expire before a silent agent is told from a busy one. The first agent is
-// trusted before it has answered, or every process of a launch would connect directly.
+// Such a lease could expire before a silent agent is told from a busy one.
+bool AgentSession::is_lease_too_short() const {
+  return min_writer_timeout_ / kSilencesPerLease < cluster_.settings.suspect_timeout;
+}
+
+// The first agent is trusted before it has answered, or every process of a launch would connect
+// directly.
 bool AgentSession::should_use_agent() {
-  return min_writer_timeout_ / kSilencesPerLease >= cluster_.settings.suspect_timeout &&
-         agent_.try_attach() && (agent_.is_confirmed() || agent_.get_attachment_number() == 0);
+  if (is_lease_too_short() || !agent_.try_attach()) return false;
+  if (!agent_.is_confirmed() && agent_.get_attachment_number() != 0) return false;
+  return !direct_ || std::ranges::none_of(calls_, [](const auto& entry) {
+    return !entry.second.is_relayed && is_ordered(entry.second.request);
+  });
 }
 
 wire::Message AgentSession::add_route(wire::Message request, bool is_relayed) const {
@@ -87,6 +102,15 @@ void AgentSession::send_directly(CallId id, Call& call) {
                     std::bind_front(&AgentSession::complete_call, this, id));
 }
 
+// The process sends no further heartbeat while the agent holds one.
+void AgentSession::repeat_heartbeats_directly() {
+  for (auto& [id, call] : calls_) {
+    if (!call.is_relayed || !call.request.has_heartbeat()) continue;
+    agent_.cancel_call(call.transport_id);
+    send_directly(id, call);
+  }
+}
+
 void AgentSession::complete_call(CallId id, Response response) {
   if (response.is_ok()) record_writer_timeout(response->message);
   calls_.extract(id).mapped().on_response(std::move(response));
@@ -102,6 +126,7 @@ void AgentSession::record_writer_timeout(const wire::Message& message) {
     min_writer_timeout_ = std::chrono::milliseconds(timeout_ms);
     agent_.limit_silence(std::max<Duration>(min_writer_timeout_ / kSilencesPerLease,
                                             cluster_.settings.suspect_timeout));
+    if (is_lease_too_short()) repeat_heartbeats_directly();
   }
 }
 

@@ -10,7 +10,8 @@ namespace epochstore::client {
 
 // The coordinator transport through the host's agent. If the agent fails, the outstanding calls are
 // repeated in order over this process's own connection, which also carries later ones until another
-// agent has answered. The log then refuses what the failed agent still holds; see wire::Route.
+// agent has answered and none of them can overtake an earlier one. The log then refuses what the
+// failed agent still holds; see wire::Route.
 class AgentSession final : public CoordinatorTransport {
  public:
   AgentSession(Runtime& runtime, ClusterDefinition cluster, AgentConnection& agent,
@@ -30,10 +31,12 @@ class AgentSession final : public CoordinatorTransport {
     uint64_t transport_id = 0;  // In `agent_` or in `direct_`.
   };
 
+  bool is_lease_too_short() const;
   bool should_use_agent();
   wire::Message add_route(wire::Message request, bool is_relayed) const;
   void send_to_agent(CallId id, Call& call);
   void send_directly(CallId id, Call& call);
+  void repeat_heartbeats_directly();
   void complete_call(CallId id, Response response);
   void record_writer_timeout(const wire::Message& message);
 
