@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "protocol/data/fragment.h"
 #include "protocol/data/placement.h"
 #include "storage/write/batch_reader.h"
 
@@ -84,7 +85,7 @@ Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder&
 }
 
 void subtract_batch(const Batch& batch, BatchSection& section) {
-  section.digest.remove_hash(batch.hash);
+  section.digest.remove_hash(get_digest_hash(batch));
   for (RecordReader reader(batch); reader.read_next();) {
     const Record& record = reader.get_record();
     if (record.object != kCatalogObject) continue;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/data/fragment.h"
+
 namespace epochstore::coordinator {
 namespace {
 
@@ -12,8 +14,11 @@ Digest negate_digest(const Digest& digest) {
 }  // namespace
 
 int SealTally::Group::count_copies() const {
-  return static_cast<int>(
-      std::ranges::count_if(replicas, [this](const Replica& replica) { return is_copy(replica); }));
+  absl::InlinedVector<uint32_t, kMaxMemberCount> masks;
+  for (const Replica& replica : replicas) {
+    if (is_certifier(replica)) masks.push_back(get_fragment_mask(replica));
+  }
+  return count_equivalent_copies(masks);
 }
 
 SealTally::SealTally(const Membership& membership)
@@ -45,7 +50,10 @@ void SealTally::add_report(uint32_t server, const wire::SealReport& report,
              entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
-         .catalog_conflict = entry.catalog_conflict()});
+         .catalog_conflict = entry.catalog_conflict(),
+         .has_unexpanded_fragments = entry.has_unexpanded_fragments(),
+         .fragment_index = entry.fragment_index() % kFragmentCount,
+         .coverage = decode_digest(entry.coverage())});
   }
 }
 
@@ -61,7 +69,9 @@ void SealTally::replace_replica(uint32_t id, Replica replica) {
   update_totals(id, -1);
   const uint32_t server = replica.server;
   *std::ranges::find(group.replicas, server, &Replica::server) = std::move(replica);
-  group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
+  group.candidate = {};
+  for (const Replica& member : group.replicas)
+    group.candidate = std::max({group.candidate, member.digest, member.coverage});
   update_totals(id, 1);
 }
 
@@ -81,10 +91,10 @@ void SealTally::update_totals(uint32_t id, int sign) {
   };
   size_t full_count = 0;
   for (const Replica& replica : group.replicas) {
-    if (group.is_copy(replica)) {
-      if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
-      continue;
-    }
+    if (group.is_certifier(replica) && !replica.catalog_conflict.empty())
+      update_set(conflicting_groups_);
+    if (replica.has_unexpanded_fragments) update_set(differing_groups_);
+    if (group.is_copy(replica)) continue;
     if (copy_count < kReplicaCount && !replica.is_excluded_from_wait)
       awaited_counts_[replica.server] += sign;
     if (!replica.has_report || replica.digest == group.candidate) continue;
@@ -104,6 +114,8 @@ std::optional<Digest> SealTally::sum_agreed_digests(
     for (const Replica& replica : group.replicas) {
       if (abandoned_servers.contains(replica.server)) continue;
       if (!replica.has_report || (digest && replica.digest != *digest)) return std::nullopt;
+      if (replica.has_unexpanded_fragments && replica.finished_repair_attempt == 0)
+        return std::nullopt;
       digest = replica.digest;
     }
     if (!digest) return std::nullopt;
@@ -126,7 +138,8 @@ void SealTally::add_certificates(stored::CommitEpoch& command) const {
     certificate.set_group(id);
     *certificate.mutable_digest() = encode_digest(group.candidate);
     for (const Replica& replica : group.replicas) {
-      if (!group.is_copy(replica)) continue;
+      if (!group.is_certifier(replica)) continue;
+      certificate.add_fragment_masks(group.get_fragment_mask(replica));
       certificate.add_servers(replica.server);
       certificate.add_assignments(replica.assignment);
     }
