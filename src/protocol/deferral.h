@@ -16,21 +16,17 @@ namespace epochstore {
 class DeferralTable {
  public:
   static constexpr uint32_t kRotationCount = 3;
-  using Members = std::array<uint32_t, kRotationCount>;
 
   // `map` is packed and valid. The rotation of `deferral` does not matter.
   DeferralTable(const wire::ClusterMap& map, const wire::Deferral& deferral);
 
   bool is_valid_for(uint64_t map_version, const wire::Deferral& deferral) const;
-  // The server of each fragment. Empty if the members are changing, or one is avoided.
-  std::optional<Members> find_fragment_holders(GroupId group) const {
-    const std::optional<Members>& members = groups_.at(group.value);
-    return members && members->front() != members->back() ? members : std::nullopt;
-  }
   // Empty for a group whose members are changing.
   std::optional<ServerId> find_deferred_member(GroupId group, uint32_t rotation) const;
 
  private:
+  using Members = std::array<uint32_t, kRotationCount>;
+
   static void balance_positions(std::span<Members* const> groups, size_t server_count);
 
   uint64_t map_version_;

@@ -109,9 +109,8 @@ wire::BatchQuery BatchFetcher::build_query_page(ContainerId container, const Req
   const size_t max_count = context_.limits.page_range_count;
   for (size_t count = 0; cursor.request != requests.end() && count < max_count;) {
     const storage::BatchSelection& selection = cursor.request->second.selection;
-    const storage::BatchRangePage page =
-        context_.store.list_batches({container, get_base_group(selection.group)}, selection.epoch,
-                                    cursor.range_cursor, max_count - count);
+    const storage::BatchRangePage page = context_.store.list_batches(
+        {container, selection.group}, selection.epoch, cursor.range_cursor, max_count - count);
     wire::BatchQuery::Selection& encoded = *query.add_selections();
     encoded.set_epoch(selection.epoch);
     encoded.set_group(selection.group.value);
@@ -147,81 +146,39 @@ Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(ContainerId container, R
     if (!response->message.has_read_transfer_response()) {
       co_return {.source_status = {ErrorCode::kCorruption, "a response is not part of a stream"}};
     }
-    const Outcome outcome = co_await append_part(container, requests, response->payload);
+    const Outcome outcome = append_part(container, requests, response->payload);
     if (!outcome.is_ok() || response->message.read_transfer_response().is_last()) co_return outcome;
   }
   co_return {.source_status = {ErrorCode::kEpochClosed, "the batches are no longer needed"}};
 }
 
-Task<BatchFetcher::Outcome> BatchFetcher::append_part(ContainerId container, Requests& requests,
-                                                      const Buffer& payload) {
-  if (payload.empty()) co_return {};
-  Result<std::vector<Batch>> batches = decode_batches(payload);
-  if (!batches.is_ok()) co_return {.source_status = batches.status()};
+BatchFetcher::Outcome BatchFetcher::append_part(ContainerId container, Requests& requests,
+                                                const Buffer& payload) {
+  if (payload.empty()) return {};
+  const Result<std::vector<Batch>> batches = decode_batches(payload);
+  if (!batches.is_ok()) return {.source_status = batches.status()};
   ++context_.progress_counter;
   context_.fetched_bytes += payload.size();
   context_.increment_metric("repaired_bytes_total", payload.size());
   context_.increment_metric("repaired_batches_total", batches->size());
-  std::map<Requests::key_type, std::vector<Batch>> fragments;
-  std::vector<Batch> whole_batches;
-  for (Batch& batch : *batches) {
-    const BatchHeader header = batch.header;
+  for (const Batch& batch : *batches) {
+    const BatchHeader& header = batch.header;
     Request* const request = find_or_null(requests, std::pair(header.epoch, header.group));
     if (request == nullptr || header.container != container) {
-      co_return {.source_status =
-                     make_error(ErrorCode::kCorruption, "group {} of epoch {} was not requested",
-                                header.group, header.epoch)};
+      return {.source_status =
+                  make_error(ErrorCode::kCorruption, "group {} of epoch {} was not requested",
+                             header.group, header.epoch)};
     }
     const uint64_t byte_count = std::min<uint64_t>(batch.bytes.size(), request->remaining_bytes);
     request->remaining_bytes -= byte_count;
     remaining_bytes_ -= byte_count;
-    (is_fragment_group(header.group) ? fragments[{header.epoch, header.group}] : whole_batches)
-        .push_back(std::move(batch));
-  }
-  Status status = append_batches(whole_batches);
-  std::vector<Task<Result<std::vector<Batch>>>> expansions;
-  for (auto& [key, list] : fragments) {
-    std::optional<FragmentExpander>& expander = requests.at(key).expander;
-    if (!expander) expander.emplace(context_.store);
-    context_.increment_metric("expanded_fragments_total", list.size());
-    expansions.push_back(expander->expand_fragments(std::move(list)));
-  }
-  for (const auto& expanded : co_await wait_for_all(std::move(expansions))) {
-    if (status.is_ok()) status = expanded.is_ok() ? append_batches(*expanded) : expanded.status();
-  }
-  co_return {.store_status = status};
-}
-
-Status BatchFetcher::append_batches(std::span<const Batch> batches) {
-  for (const Batch& batch : batches) {
-    const BatchHeader& header = batch.header;
-    if (!is_needed_({header.container, header.group}, header.epoch)) continue;
+    if (!is_needed_({container, header.group}, header.epoch)) continue;
     const Status status = context_.store.append_batch(batch);
     // The replica has installed the epoch, whose missing batches another stream has brought.
-    if (!status.is_ok() && status.code() != ErrorCode::kEpochClosed) return status;
+    if (!status.is_ok() && status.code() != ErrorCode::kEpochClosed)
+      return {.store_status = status};
   }
   return {};
-}
-
-Task<BatchFetcher::Outcome> BatchFetcher::fetch_fragments(ServerId source, ContainerId container,
-                                                          storage::BatchSelection selection) {
-  const GroupId group = selection.group;
-  std::vector<Task<Result<std::vector<storage::BatchTotals>>>> probes;
-  for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    probes.push_back(probe_source(source, {container, make_fragment_group(group, index)},
-                                  std::vector(1, selection.epoch)));
-  }
-  const auto answers = co_await wait_for_all(std::move(probes));
-  for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    if (!answers[index].is_ok()) co_return {.source_status = answers[index].status()};
-    const storage::BatchTotals& totals = answers[index]->front();
-    if (totals.batch_count == 0) continue;
-    selection.group = make_fragment_group(group, index);
-    const Outcome outcome = co_await fetch_batches(source, container, selection,
-                                                   totals.estimated_bytes / selection.share_count);
-    if (!outcome.is_ok()) co_return outcome;
-  }
-  co_return {};
 }
 
 }  // namespace epochstore::server

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "runtime/semaphore.h"
-#include "server/fragment_expander.h"
 #include "server/part_stream.h"
 
 namespace epochstore::server {
@@ -35,9 +34,6 @@ class BatchFetcher {
   // The selections of concurrent calls for one source differ in their epoch or group.
   Task<Outcome> fetch_batches(ServerId source, ContainerId container,
                               storage::BatchSelection selection, uint64_t estimated_bytes = 0);
-  // Fetches one share of the source's fragments, and expands them.
-  Task<Outcome> fetch_fragments(ServerId source, ContainerId container,
-                                storage::BatchSelection selection);
   // What is left of the `estimated_bytes` of the calls in progress.
   uint64_t estimate_remaining_bytes() const { return remaining_bytes_; }
 
@@ -48,7 +44,6 @@ class BatchFetcher {
     storage::BatchSelection selection;
     uint64_t remaining_bytes = 0;
     Callback<Outcome> on_outcome;
-    std::optional<FragmentExpander> expander;
   };
   using Requests = std::map<std::pair<EpochNumber, GroupId>, Request>;
   using QueueKey = std::pair<ServerId, ContainerId>;
@@ -64,8 +59,7 @@ class BatchFetcher {
   wire::BatchQuery build_query_page(ContainerId container, const Requests& requests,
                                     QueryCursor& cursor) const;
   Task<Outcome> receive_parts(ContainerId container, Requests& requests, PartStream& stream);
-  Task<Outcome> append_part(ContainerId container, Requests& requests, const Buffer& payload);
-  Status append_batches(std::span<const Batch> batches);
+  Outcome append_part(ContainerId container, Requests& requests, const Buffer& payload);
 
   ServerContext& context_;
   FetchScheduler& scheduler_;

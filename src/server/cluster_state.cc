@@ -34,7 +34,7 @@ bool ContainerState::is_retained(EpochNumber epoch) const {
 }
 
 const wire::GroupHistory& ContainerState::get_history(GroupId group) const {
-  const auto found = histories.find(get_base_group(group));
+  const auto found = histories.find(group);
   return found == histories.end() ? wire::GroupHistory::default_instance() : found->second;
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "common/identifiers.h"
-#include "protocol/data/fragment.h"
 #include "protocol/schema/control_service.pb.h"
 #include "storage/store.h"
 
@@ -58,7 +57,7 @@ class ClusterState {
   // Null for a container that is deleted or not yet known.
   const ContainerState* find_container(ContainerId container) const;
   bool is_deleted(ContainerId container) const;
-  bool is_member(GroupId group) const { return assignments_.contains(get_base_group(group)); }
+  bool is_member(GroupId group) const { return assignments_.contains(group); }
   bool is_peer(GroupId group, ServerId server) const;
   // Whether this server must keep `replica`.
   bool is_assigned(ReplicaId replica) const {

@@ -60,47 +60,9 @@ Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpo
   co_return has_all_answers;
 }
 
-std::vector<ServerId> CommitFetcher::list_live_peers(GroupId group) const {
-  std::vector<ServerId> peers;
-  for (const wire::Member& member :
-       context_.cluster.get_map().groups(static_cast<int>(group.value)).members()) {
-    const ServerId server(member.server());
-    if (server != context_.id && !context_.cluster.is_suspected(server)) peers.push_back(server);
-  }
-  return peers;
-}
-
-// Each peer first sends its share of the fragments. After a fault, any peer can have any piece.
-Task<Status> CommitFetcher::expand_epoch(ReplicaId replica, MissingEpoch missing) {
-  const std::vector<ServerId> peers = list_live_peers(replica.group);
-  const auto share_count = static_cast<uint32_t>(peers.size());
-  std::vector<Task<BatchFetcher::Outcome>> shares;
-  shares.reserve(share_count);
-  for (uint32_t index = 0; index < share_count; ++index) {
-    shares.push_back(fetcher_.fetch_fragments(peers[index], replica.container,
-                                              {missing.epoch, replica.group, index, share_count}));
-  }
-  std::ignore = co_await wait_for_all(std::move(shares));
-  const auto is_whole = [&] {
-    return context_.store.count_batches(replica, missing.epoch) >= missing.batch_count;
-  };
-  const storage::BatchSelection selection{missing.epoch, replica.group};
-  for (const ServerId peer : peers) {
-    if (!is_whole())
-      std::ignore = co_await fetcher_.fetch_fragments(peer, replica.container, selection);
-    if (!is_whole())
-      std::ignore = co_await fetcher_.fetch_batches(peer, replica.container, selection);
-  }
-  if (!is_whole()) co_return Status(ErrorCode::kUnavailable, "the peers sent too few fragments");
-  co_return co_await context_.store.flush_epoch(replica.container, missing.epoch);
-}
-
 Task<Status> CommitFetcher::fetch_commits(ReplicaId replica) {
   std::vector<MissingEpoch> epochs = list_missing_epochs(replica);
   if (epochs.empty()) co_return Status(ErrorCode::kNotFound, "no listed commit lacks batches");
-  if (has_unexpanded_fragments(context_.store, replica, epochs.front().epoch)) {
-    co_return co_await expand_epoch(replica, epochs.front());
-  }
   const bool has_all_answers = co_await find_sources(replica, epochs);
   std::vector<Task<Status>> fetches;
   for (const MissingEpoch& missing : epochs) {

@@ -30,8 +30,6 @@ class CommitFetcher {
   std::vector<MissingEpoch> list_missing_epochs(ReplicaId replica) const;
   // Returns whether every peer has answered.
   Task<bool> find_sources(ReplicaId replica, std::vector<MissingEpoch>& epochs);
-  std::vector<ServerId> list_live_peers(GroupId group) const;
-  Task<Status> expand_epoch(ReplicaId replica, MissingEpoch missing);
   Task<Status> fetch_epoch(ReplicaId replica, MissingEpoch missing);
 
   ServerContext& context_;

@@ -152,11 +152,10 @@ Task<BatchFetcher::Outcome> Sealer::fetch_missing_batches(Seal& seal, GroupId gr
   std::vector<EpochNumber> epochs(1, seal.epoch);
   const auto totals =
       co_await fetcher_.probe_source(source, {seal.container, group}, std::move(epochs));
-  if (!totals.is_ok()) co_return {.source_status = totals.status()};
+  if (!totals.is_ok() || totals->front().batch_count == 0) {
+    co_return {.source_status = totals.status()};
+  }
   const auto lock = co_await get_group_state(seal, group).fetch_mutex.acquire_permit();
-  const BatchFetcher::Outcome outcome =
-      co_await fetcher_.fetch_fragments(source, seal.container, {seal.epoch, group});
-  if (!outcome.is_ok() || totals->front().batch_count == 0) co_return outcome;
   co_return co_await fetcher_.fetch_batches(source, seal.container, {seal.epoch, group});
 }
 
@@ -281,7 +280,6 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   report.set_assignment(context_.cluster.get_assignments().at(group));
   report.set_finished_repair_attempt(state.finished_attempt);
   if (digest.batch_count != 0) *report.mutable_digest() = encode_digest(digest);
-  describe_fragments(store, replica, seal.epoch, report);
   const Status& error = seal.flush_status.is_ok() ? state.store_status : seal.flush_status;
   if (!error.is_ok()) {
     *report.mutable_error() = encode_error(error);

@@ -57,7 +57,6 @@ void add_replicas(const storage::Store& store, ContainerId container,
       EPOCHSTORE_CHECK(seal.mutable_digest()->ParseFromString(digest));
     }
     for (const GroupId group : pending_groups) {
-      if (is_fragment_group(group)) continue;
       wire::GroupHistory::Commit& pending = *replicas.at(group)->add_pending_epochs();
       pending.set_epoch(epoch);
       *pending.mutable_digest() =
@@ -222,8 +221,7 @@ wire::Inventory StateRecorder::build_inventory(const wire::GetInventoryRequest& 
   std::map<uint64_t, std::vector<GroupId>> containers;
   for (const uint64_t container : list_containers()) containers.try_emplace(container);
   for (const ReplicaId replica : store_.list_replicas()) {
-    if (!is_fragment_group(replica.group))
-      containers[replica.container.value].push_back(replica.group);
+    containers[replica.container.value].push_back(replica.group);
   }
 
   wire::Inventory inventory;

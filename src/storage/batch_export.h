@@ -57,13 +57,4 @@ class BatchExport {
   virtual Task<Result<BufferList>> read_part(size_t max_bytes) = 0;
 };
 
-// Reads by key the batches of one replica and epoch that were pending when it was opened.
-class BatchLookup {
- public:
-  virtual ~BatchLookup() = default;
-
-  // Returns those that exist, in any order. One call at a time.
-  virtual Task<Result<std::vector<Batch>>> read_batches(std::vector<BatchKey> keys) = 0;
-};
-
 }  // namespace epochstore::storage

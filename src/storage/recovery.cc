@@ -4,7 +4,6 @@
 #include <array>
 
 #include "common/error.h"
-#include "protocol/data/fragment.h"
 #include "protocol/data/placement.h"
 #include "storage/write/batch_reader.h"
 
@@ -85,7 +84,7 @@ Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder&
 }
 
 void subtract_batch(const Batch& batch, BatchSection& section) {
-  section.digest.remove_hash(get_digest_hash(batch));
+  section.digest.remove_hash(batch.hash);
   for (RecordReader reader(batch); reader.read_next();) {
     const Record& record = reader.get_record();
     if (record.object != kCatalogObject) continue;

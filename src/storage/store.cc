@@ -6,7 +6,6 @@
 #include "storage/recovery.h"
 #include "storage/salvage/salvage_export.h"
 #include "storage/transfer.h"
-#include "storage/write/batch_lookup.h"
 #include "storage/write/checkpoint_estimator.h"
 #include "storage/write/segment_batch_export.h"
 
@@ -139,10 +138,6 @@ class SegmentStore final : public Store {
                                                           : pending_.list_sources(replica, epoch);
     return {is_installed ? installed_.count_batches(replica, epoch) : count_batches(replica, epoch),
             estimate_group_bytes(list_segments(sources))};
-  }
-  Task<Result<std::unique_ptr<BatchLookup>>> open_batch_lookup(ReplicaId replica,
-                                                               EpochNumber epoch) override {
-    return make_batch_lookup(context_, reader_, pending_, replica, epoch);
   }
   std::unique_ptr<BatchExport> open_batch_export(ContainerId container) override {
     return make_batch_export(context_, reader_, pending_, installed_, container);

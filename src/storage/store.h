@@ -220,8 +220,6 @@ class Store {
 
   // The caller guarantees that `epoch` is retained and that the replica is complete through it.
   virtual std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) = 0;
-  virtual Task<Result<std::unique_ptr<BatchLookup>>> open_batch_lookup(ReplicaId replica,
-                                                                       EpochNumber epoch) = 0;
   // The batches that an export would find: the pending ones, or all of an installed epoch.
   virtual BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const = 0;
   virtual std::unique_ptr<BatchExport> open_batch_export(ContainerId container) = 0;

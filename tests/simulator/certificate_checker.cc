@@ -8,13 +8,7 @@ void CertificateChecker::record_report(const std::string& server,
                                        const wire::ServerReport& report) {
   for (const wire::SealReport& seal : report.seals()) {
     for (const wire::SealReport::Group& group : seal.groups()) {
-      if (!group.is_complete()) continue;
-      if (group.has_coverage()) {
-        servers_[server].fragments[{seal.container(), seal.epoch(), group.group(),
-                                    group.coverage().SerializeAsString()}] |=
-            1U << group.fragment_index();
-      }
-      if (!group.has_digest()) continue;
+      if (!group.is_complete() || !group.has_digest()) continue;
       servers_[server].certificates.emplace(seal.container(), seal.epoch(), group.group(),
                                             group.digest().SerializeAsString());
     }
@@ -29,12 +23,10 @@ void CertificateChecker::record_directive(const std::string& name,
   server.incarnation = std::max(server.incarnation, directive.incarnation());
   for (const wire::ContainerDirective& container : directive.containers()) {
     if (has_restarted) {
-      const auto is_void = [&](const Certificate& certificate) {
+      std::erase_if(server.certificates, [&](const Certificate& certificate) {
         const auto& [id, epoch, group, digest] = certificate;
         return id == container.container() && epoch > container.highest_committed_epoch();
-      };
-      std::erase_if(server.certificates, is_void);
-      std::erase_if(server.fragments, [&](const auto& entry) { return is_void(entry.first); });
+      });
     }
     for (const wire::GroupHistory& history : container.groups()) {
       for (const wire::GroupHistory::Commit& commit : history.digests()) {
@@ -49,16 +41,7 @@ void CertificateChecker::check_commits(History& history) const {
   for (const Certificate& commit : commits_) {
     const auto copy_count = std::ranges::count_if(
         servers_, [&](const auto& entry) { return entry.second.certificates.contains(commit); });
-    const auto is_decodable_without = [&](const auto& lost) {
-      uint32_t mask = 0;
-      for (const auto& [name, server] : servers_) {
-        if (name == lost.first) continue;
-        if (server.certificates.contains(commit)) return true;
-        if (server.fragments.contains(commit)) mask |= server.fragments.at(commit);
-      }
-      return std::popcount(mask) >= 2;
-    };
-    if (copy_count >= 2 || std::ranges::all_of(servers_, is_decodable_without)) continue;
+    if (copy_count >= 2) continue;
     const auto& [container, epoch, group, digest] = commit;
     history.report_violation("{} committed with {} valid certificates for group {}",
                              EpochId{ContainerId(container), epoch}, copy_count, group);

@@ -28,7 +28,6 @@ class CertificateChecker {
   struct Server {
     uint64_t incarnation = 0;
     std::set<Certificate> certificates;
-    std::map<Certificate, uint32_t> fragments;  // Masks of the reported fragment indexes.
   };
 
   std::map<std::string, Server> servers_;

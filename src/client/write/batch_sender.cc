@@ -5,7 +5,7 @@
 #include "client/write/batch_relay.h"
 #include "common/error.h"
 #include "common/prefetch.h"
-#include "protocol/data/fragment.h"
+#include "protocol/data/batch.h"
 #include "protocol/quorum.h"
 
 namespace epochstore::client {
@@ -48,14 +48,13 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
       sent_byte_count_(runtime.get_metrics().get_series("client_sent_bytes_total")) {}
 
 void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
+  const Time now = runtime_.get_time();
   runtime_.get_metrics().increment("client_batches_total", static_cast<double>(batches.size()));
   for (OutgoingBatch& batch : batches) {
-    const DeferralTable* const table = find_deferral_table(*batch.epoch);
-    const auto holders =
-        table != nullptr ? table->find_fragment_holders(batch.group) : std::nullopt;
-    if (holders && send_fragments(batch, *holders)) continue;
-    const PendingPointer pending = add_pending(std::move(batch));
-    pending->needs_all_members = holders.has_value();
+    const auto pending = std::make_shared<PendingBatch>();
+    pending->batch = std::move(batch);
+    pending->submit_time = now;
+    pending->position = pending_.insert(pending_.end(), pending);
     if (pending->batch.epoch->is_closed) {
       evaluate_batch(*pending);
     } else {
@@ -66,66 +65,11 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
   if (!tick_timer_) start_tick_timer();
 }
 
-PendingPointer BatchSender::add_pending(OutgoingBatch batch) {
-  const auto pending = std::make_shared<PendingBatch>();
-  pending->batch = std::move(batch);
-  pending->submit_time = runtime_.get_time();
-  pending->position = pending_.insert(pending_.end(), pending);
-  return pending;
-}
-
-bool BatchSender::send_fragments(OutgoingBatch& batch, const DeferralTable::Members& holders) {
-  if (batch.epoch->is_closed || monitor_.get_map().version() != batch.epoch->min_map_version ||
-      std::ranges::any_of(holders, [&](uint32_t id) { return is_impaired({ServerId(id)}); })) {
-    return false;
-  }
-  const auto fragments = split_batch(batch.bytes);
-  if (!fragments) return false;
-  const auto whole = std::make_shared<CodedBatch>(std::move(batch));
-  for (uint32_t index = 0; index < kFragmentCount; ++index) {
-    const PendingPointer pending =
-        add_pending({whole->batch.epoch, whole->batch.group, (*fragments)[index].bytes});
-    pending->whole = whole;
-    pending->targets.push_back({ServerId(holders[index])});
-    whole->unacknowledged_fragments.push_back(pending->position);
-    queues_[holders[index]].batches.push_back(pending);
-  }
-  runtime_.get_metrics().increment("client_coded_batches_total");
-  return true;
-}
-
-// All three fragments must be acknowledged under the epoch's first map. Otherwise the whole batch
-// goes to the members, by the usual rules.
-void BatchSender::evaluate_fragment(PendingBatch& fragment) {
-  const std::shared_ptr<CodedBatch> whole = fragment.whole;
-  const BatchEpoch& epoch = *whole->batch.epoch;
-  const BatchTarget& target = fragment.targets.front();
-  const bool is_current = !epoch.is_closed && monitor_.get_map().version() == epoch.min_map_version;
-  const bool is_delivered = is_current && target.delivery == Delivery::kAcknowledged;
-  if (is_current && !is_delivered && !is_impaired(target)) return;
-  const PendingPointer owner = *fragment.position;
-  std::erase_if(whole->unacknowledged_fragments, [&](PendingList::iterator position) {
-    if (is_delivered && *position != owner) return false;
-    (*position)->is_done = true;
-    (*position)->batch = {};
-    pending_.erase(position);
-    return true;
-  });
-  if (!whole->unacknowledged_fragments.empty()) return;
-  if (is_delivered) return on_done_(std::exchange(whole->batch, {}), Status());
-  runtime_.get_metrics().increment("client_coding_fallbacks_total");
-  const PendingPointer pending = add_pending(std::exchange(whole->batch, {}));
-  pending->needs_all_members = true;
-  assign_targets(pending);
-  evaluate_batch(*pending);
-}
-
 void BatchSender::apply_map_change() {
   queues_.resize(std::max(queues_.size(), static_cast<size_t>(monitor_.get_map().servers_size())));
-  // A fragment's evaluation can remove its siblings from the list.
-  for (const PendingPointer& pending : std::vector(pending_.begin(), pending_.end())) {
-    if (pending->is_done) continue;
-    if (!pending->whole) assign_targets(pending);
+  for (auto position = pending_.begin(); position != pending_.end();) {
+    const PendingPointer pending = *position++;
+    assign_targets(pending);
     evaluate_batch(*pending);
   }
 }
@@ -156,23 +100,18 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
   }
 }
 
-const DeferralTable* BatchSender::find_deferral_table(BatchEpoch& epoch) {
-  if (!epoch.deferral) return nullptr;
+void BatchSender::defer_target(PendingBatch& pending) {
+  BatchEpoch& epoch = *pending.batch.epoch;
+  if (!epoch.deferral) return;
   if (!epoch.deferral_table) {
     if (!deferral_table_ ||
         !deferral_table_->is_valid_for(epoch.min_map_version, *epoch.deferral)) {
       // A table of another map could name another member than the other writers skip.
-      if (monitor_.get_map().version() != epoch.min_map_version) return nullptr;
+      if (monitor_.get_map().version() != epoch.min_map_version) return;
       deferral_table_ = std::make_shared<DeferralTable>(monitor_.get_map(), *epoch.deferral);
     }
     epoch.deferral_table = deferral_table_;
   }
-  return epoch.deferral_table.get();
-}
-
-void BatchSender::defer_target(PendingBatch& pending) {
-  const BatchEpoch& epoch = *pending.batch.epoch;
-  if (!epoch.deferral_table || pending.needs_all_members) return;
   const std::optional<ServerId> server =
       epoch.deferral_table->find_deferred_member(pending.batch.group, epoch.deferral->rotation());
   BatchTarget* const target = server ? pending.find_target(*server, Delivery::kQueued) : nullptr;
@@ -407,7 +346,6 @@ bool BatchSender::has_current_map(const PendingBatch& pending) const {
 }
 
 void BatchSender::evaluate_batch(PendingBatch& pending) {
-  if (pending.whole) return evaluate_fragment(pending);
   if (pending.batch.epoch->is_closed) {
     complete_batch(pending, {ErrorCode::kEpochAborted, {}});
     return;
@@ -485,10 +423,10 @@ bool BatchSender::has_impaired_server() {
 
 void BatchSender::scan_batches(bool is_any_server_impaired) {
   const Time now = runtime_.get_time();
-  for (const PendingPointer& pending : std::vector(pending_.begin(), pending_.end())) {
-    if (pending->is_done) continue;
+  for (auto position = pending_.begin(); position != pending_.end();) {
+    const PendingPointer pending = *position++;
     if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
-    if (is_any_server_impaired && !pending->whole) relay_for_quorum(pending, now);
+    if (is_any_server_impaired) relay_for_quorum(pending, now);
     check_deadlines(*pending, now);
   }
   for (ServerQueue& queue : queues_) {
@@ -517,8 +455,7 @@ void BatchSender::handle_tick() {
 void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   // With a deferred member, a lagging one keeps the batch from its quorum.
   const std::optional<Time> wait_start_time =
-      pending.whole || pending.find_deferred_target() != nullptr ? pending.submit_time
-                                                                 : pending.quorum_time;
+      pending.find_deferred_target() != nullptr ? pending.submit_time : pending.quorum_time;
   if (wait_start_time && now - *wait_start_time >= settings_.lag_timeout) {
     for (const BatchTarget& target : pending.targets) {
       // A wait for credit is no lag: other writers may be ahead in the server's queue.
@@ -533,8 +470,7 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
     }
   }
   evaluate_batch(pending);
-  if (pending.is_done || pending.whole || now - pending.submit_time < settings_.suspect_timeout)
-    return;
+  if (pending.is_done || now - pending.submit_time < settings_.suspect_timeout) return;
 
   if (!has_current_map(pending)) {
     if (now - pending.submit_time < options_.unreachable_timeout) return;

@@ -39,12 +39,6 @@ class BatchSender {
   };
 
   void assign_targets(const PendingPointer& pending);
-  PendingPointer add_pending(OutgoingBatch batch);
-  // Null unless the batch's epoch is deferred.
-  const DeferralTable* find_deferral_table(BatchEpoch& epoch);
-  // Returns false, and changes nothing, if the batch has to be sent whole.
-  bool send_fragments(OutgoingBatch& batch, const DeferralTable::Members& holders);
-  void evaluate_fragment(PendingBatch& fragment);
   void defer_target(PendingBatch& pending);
   bool can_reach_quorum_without_deferred(const PendingBatch& pending);
   void send_all_queued();

@@ -28,17 +28,9 @@ struct PendingBatch;
 using PendingPointer = std::shared_ptr<PendingBatch>;
 using PendingList = std::list<PendingPointer>;
 
-// A batch that is sent as fragments, each a PendingBatch with one target.
-struct CodedBatch {
-  OutgoingBatch batch;
-  std::vector<PendingList::iterator> unacknowledged_fragments;
-};
-
 // A batch and the state of its delivery to each member of its group.
 struct PendingBatch {
   OutgoingBatch batch;
-  std::shared_ptr<CodedBatch> whole;  // Set for a fragment.
-  bool needs_all_members = false;     // A whole batch in a group that gets fragments.
   absl::InlinedVector<BatchTarget, 3> targets;
   std::optional<ServerId> relay;  // Set while any target is kRelayed.
   Time relay_time = Time::min();  // When a relay was last chosen.

@@ -75,7 +75,7 @@ std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
     const SealTally::Group& group = tally_->get_group(id);
     if (!should_repair(group)) return;
     for (const SealTally::Replica& replica : group.replicas) {
-      if (replica.has_report && group.needs_repair(replica) && plan_repair(id, replica)) {
+      if (replica.has_report && replica.digest != group.candidate && plan_repair(id, replica)) {
         ordered_servers.insert(replica.server);
       }
     }
@@ -96,41 +96,26 @@ std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
 // links.
 bool Certifier::should_repair(const SealTally::Group& group) const {
   if (!is_deferred_) return true;
-  const Duration elapsed = context_.get_time() - start_time_;
-  // A missing batch can be on any member of any group.
-  if (elapsed >= context_.settings.lag_timeout && tally_->get_sum() != expected_) return true;
-  if (elapsed >= third_copy_timeout_) {
-    return group.count_copies() < kMinCopyCount || std::ranges::any_of(
-                                                       group.replicas,
-                                                       [&](const SealTally::Replica& replica) {
-                                                         return replica.has_unexpanded_fragments &&
-                                                                !group.has_candidate(replica) &&
-                                                                tally_->get_sum() != expected_;
-                                                       });
+  if (context_.get_time() - start_time_ >= third_copy_timeout_) {
+    // A missing batch can be on the deferred member of any group.
+    return group.count_copies() < kMinCopyCount || tally_->get_sum() != expected_;
   }
-  // A member that may still report counts as a whole copy.
-  absl::InlinedVector<uint32_t, kMaxMemberCount> masks;
-  for (const SealTally::Replica& replica : group.replicas) {
-    if (replica.has_report ? group.has_candidate(replica)
-                           : !monitor_.is_suspected(replica.server)) {
-      masks.push_back(replica.has_report ? group.get_fragment_mask(replica) : kWholeCopyMask);
-    }
-  }
-  return count_equivalent_copies(masks) < kMinCopyCount;
+  return std::ranges::count_if(group.replicas, [&](const SealTally::Replica& replica) {
+           return replica.has_report ? replica.digest == group.candidate
+                                     : !monitor_.is_suspected(replica.server);
+         }) < kMinCopyCount;
 }
 
 bool Certifier::is_usable_source(const SealTally::Replica& replica) const {
-  return (replica.digest.batch_count != 0 || replica.has_unexpanded_fragments) &&
-         !monitor_.is_suspected(replica.server);
+  return replica.digest.batch_count != 0 && !monitor_.is_suspected(replica.server);
 }
 
 bool Certifier::add_sources(const SealTally::Group& group, const SealTally::Replica& target,
                             wire::RepairOrder& order) const {
   const int previous_count = order.sources_size();
   for (const SealTally::Replica& source : group.replicas) {
-    if (source.server != target.server &&
-        (source.digest != target.digest || source.has_unexpanded_fragments) &&
-        is_usable_source(source) && std::ranges::count(order.sources(), source.server) == 0) {
+    if (source.digest != target.digest && is_usable_source(source) &&
+        std::ranges::count(order.sources(), source.server) == 0) {
       order.add_sources(source.server);
     }
   }
@@ -256,7 +241,7 @@ std::optional<std::string> Certifier::find_abort_reason() {
     const SealTally::Group& group = tally_->get_group(*tally_->get_conflicting_groups().begin());
     context_.increment_metric("catalog_conflict_aborts_total");
     return "conflict: " + std::ranges::find_if(group.replicas, [&](const auto& replica) {
-                            return group.is_certifier(replica) && !replica.catalog_conflict.empty();
+                            return group.is_copy(replica) && !replica.catalog_conflict.empty();
                           })->catalog_conflict;
   }
   if (is_whole && tally_->get_under_replicated_group_count() == 0) return std::nullopt;

@@ -27,10 +27,7 @@ void DigestPruner::propose_drops() {
       // Servers hold the segments of all listed epochs but the newest, until a directive omits
       // them.
       const Container* current = find_or_null(context_.state.get_containers(), id);
-      // They keep the fragments of every listed epoch.
-      if (current && (lowest_epoch < current->get_committed_epoch() ||
-                      current->get_settings().is_replication_deferred()))
-        sessions_.publish_container(id);
+      if (current && lowest_epoch < current->get_committed_epoch()) sessions_.publish_container(id);
     });
   }
 }

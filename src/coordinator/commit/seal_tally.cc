@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/data/fragment.h"
-
 namespace epochstore::coordinator {
 namespace {
 
@@ -14,11 +12,8 @@ Digest negate_digest(const Digest& digest) {
 }  // namespace
 
 int SealTally::Group::count_copies() const {
-  absl::InlinedVector<uint32_t, kMaxMemberCount> masks;
-  for (const Replica& replica : replicas) {
-    if (is_certifier(replica)) masks.push_back(get_fragment_mask(replica));
-  }
-  return count_equivalent_copies(masks);
+  return static_cast<int>(
+      std::ranges::count_if(replicas, [this](const Replica& replica) { return is_copy(replica); }));
 }
 
 SealTally::SealTally(const Membership& membership)
@@ -50,10 +45,7 @@ void SealTally::add_report(uint32_t server, const wire::SealReport& report,
              entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
-         .catalog_conflict = entry.catalog_conflict(),
-         .has_unexpanded_fragments = entry.has_unexpanded_fragments(),
-         .fragment_index = entry.fragment_index() % kFragmentCount,
-         .coverage = decode_digest(entry.coverage())});
+         .catalog_conflict = entry.catalog_conflict()});
   }
 }
 
@@ -69,9 +61,7 @@ void SealTally::replace_replica(uint32_t id, Replica replica) {
   update_totals(id, -1);
   const uint32_t server = replica.server;
   *std::ranges::find(group.replicas, server, &Replica::server) = std::move(replica);
-  group.candidate = {};
-  for (const Replica& member : group.replicas)
-    group.candidate = std::max({group.candidate, member.digest, member.coverage});
+  group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
   update_totals(id, 1);
 }
 
@@ -91,10 +81,10 @@ void SealTally::update_totals(uint32_t id, int sign) {
   };
   size_t full_count = 0;
   for (const Replica& replica : group.replicas) {
-    if (group.is_certifier(replica) && !replica.catalog_conflict.empty())
-      update_set(conflicting_groups_);
-    if (replica.has_unexpanded_fragments) update_set(differing_groups_);
-    if (group.is_copy(replica)) continue;
+    if (group.is_copy(replica)) {
+      if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
+      continue;
+    }
     if (copy_count < kReplicaCount && !replica.is_excluded_from_wait)
       awaited_counts_[replica.server] += sign;
     if (!replica.has_report || replica.digest == group.candidate) continue;
@@ -114,8 +104,6 @@ std::optional<Digest> SealTally::sum_agreed_digests(
     for (const Replica& replica : group.replicas) {
       if (abandoned_servers.contains(replica.server)) continue;
       if (!replica.has_report || (digest && replica.digest != *digest)) return std::nullopt;
-      if (replica.has_unexpanded_fragments && replica.finished_repair_attempt == 0)
-        return std::nullopt;
       digest = replica.digest;
     }
     if (!digest) return std::nullopt;
@@ -138,8 +126,7 @@ void SealTally::add_certificates(stored::CommitEpoch& command) const {
     certificate.set_group(id);
     *certificate.mutable_digest() = encode_digest(group.candidate);
     for (const Replica& replica : group.replicas) {
-      if (!group.is_certifier(replica)) continue;
-      certificate.add_fragment_masks(group.get_fragment_mask(replica));
+      if (!group.is_copy(replica)) continue;
       certificate.add_servers(replica.server);
       certificate.add_assignments(replica.assignment);
     }

@@ -26,10 +26,6 @@ class SealTally {
     Digest digest;
     uint64_t finished_repair_attempt = 0;
     std::string catalog_conflict;
-    // See wire::SealReport::Group.
-    bool has_unexpanded_fragments = false;
-    uint32_t fragment_index = 0;
-    Digest coverage;
   };
   struct Group {
     absl::InlinedVector<Replica, kReplicaCount> replicas;
@@ -41,20 +37,7 @@ class SealTally {
     bool is_copy(const Replica& replica) const {
       return replica.is_complete && replica.digest == candidate;
     }
-    bool has_candidate(const Replica& replica) const {
-      return replica.digest == candidate || replica.coverage == candidate;
-    }
-    bool needs_repair(const Replica& replica) const {
-      return replica.digest != candidate || replica.has_unexpanded_fragments;
-    }
-    bool is_certifier(const Replica& replica) const {
-      return replica.is_complete && has_candidate(replica);
-    }
-    // See count_equivalent_copies().
     int count_copies() const;
-    uint32_t get_fragment_mask(const Replica& replica) const {
-      return replica.digest == candidate ? kWholeCopyMask : 1U << replica.fragment_index;
-    }
   };
   using BehindPredicate =
       absl::FunctionRef<bool(uint32_t group, const wire::Member&, bool is_complete)>;

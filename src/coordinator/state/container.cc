@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "common/error.h"
 #include "common/lookup.h"
@@ -42,19 +41,15 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
     }
     previous_group = certificate.group();
     const auto& servers = certificate.servers();
-    std::vector<uint32_t> masks;
+    uint32_t copy_count = 0;
     for (int index = 0; index < servers.size(); ++index) {
       const uint32_t server = servers[index];
-      const bool is_current =
+      copy_count +=
           std::ranges::find(servers, server) == servers.begin() + index &&
           server < static_cast<uint32_t>(command.incarnations_size()) &&
           membership.is_current_replica(certificate.group(), server, command.incarnations(server),
                                         certificate.assignments(index));
-      if (!is_current) continue;
-      masks.push_back(index < certificate.fragment_masks_size() ? certificate.fragment_masks(index)
-                                                                : kWholeCopyMask);
     }
-    const auto copy_count = static_cast<uint32_t>(count_equivalent_copies(masks));
     if (copy_count < kMinCopyCount) {
       return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
                         certificate.group(), copy_count, kMinCopyCount);
@@ -79,16 +74,6 @@ std::optional<stored::CommitTime> make_commit_time(EpochNumber epoch, const Appl
 }
 
 }  // namespace
-
-int count_equivalent_copies(std::span<const uint32_t> fragment_masks) {
-  int whole_count = 0;
-  uint32_t fragments = 0;
-  for (const uint32_t mask : fragment_masks) {
-    if (mask == kWholeCopyMask) ++whole_count;
-    if (std::has_single_bit(mask)) fragments |= mask & kWholeCopyMask;
-  }
-  return std::max(whole_count, whole_count + std::popcount(fragments) >= 3 ? 2 : 0);
-}
 
 EpochNumber get_last_written(const wire::GroupHistory& history) {
   return history.digests().empty() ? history.digest_floor() : history.digests().rbegin()->epoch();

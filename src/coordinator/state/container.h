@@ -45,11 +45,6 @@ struct ApplyContext {
   Changes& changes;
 };
 
-// Each mask tells what one member has of every batch: bit i for fragment i, or the whole batch.
-// Three members with distinct fragments survive one loss, and so count as two copies.
-inline constexpr uint32_t kWholeCopyMask = 7;
-int count_equivalent_copies(std::span<const uint32_t> fragment_masks);
-
 // The last committed epoch that wrote to the group, or 0.
 EpochNumber get_last_written(const wire::GroupHistory& history);
 

@@ -4,7 +4,6 @@
 
 #include "common/prefetch.h"
 #include "common/radix_sort.h"
-#include "protocol/data/fragment.h"
 #include "protocol/data/placement.h"
 
 // trailer: index blocks, directory, batch table, SegmentInfo, the size of SegmentInfo (4 bytes)
@@ -36,7 +35,7 @@ uint32_t get_locality_key(const Record& record) {
 void index_batch(const NumberedBatch& batch, uint64_t offset, IndexBuilder& index,
                  BatchTable& table) {
   BatchSection& section = table[batch.header.group];
-  section.digest.add_hash(get_digest_hash(batch));
+  section.digest.add_hash(batch.hash);
   section.batches.push_back({.key = batch.header.key,
                              .size = static_cast<uint32_t>(batch.encoding.size()),
                              .offset = offset,
@@ -59,7 +58,7 @@ Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, Ind
   slots.reserve(record_count);
   size_t payload_bytes = 0;
   for (const NumberedBatch& batch : batches) {
-    section.digest.add_hash(get_digest_hash(batch));
+    section.digest.add_hash(batch.hash);
     section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.encoding.size()),
                                batch.record_count, section.entry_positions.size(),
                                batch.session_index});
