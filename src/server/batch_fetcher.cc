@@ -8,7 +8,6 @@
 namespace epochstore::server {
 namespace {
 
-constexpr auto kPolicy = PeerClient::FailurePolicy::kFailFast;
 // The source keeps up to one range for each batch that the target has, at 64 bytes each.
 constexpr size_t kMaxPresentBatchCount = size_t{1} << 18;
 
@@ -22,7 +21,7 @@ Task<Result<std::vector<storage::BatchTotals>>> BatchFetcher::probe_source(
   request.set_group(replica.group.value);
   request.mutable_epochs()->Add(epochs.begin(), epochs.end());
   const Response response =
-      co_await scheduler_.get_peers().call_peer(source, std::move(message), kPolicy);
+      co_await scheduler_.get_peers().call_peer(source, std::move(message), policy_);
   CO_RETURN_IF_ERROR(response);
   const wire::CountBatchesResponse& counts = response->message.count_batches_response();
   if (counts.batch_counts_size() != std::ssize(epochs) ||
@@ -93,11 +92,11 @@ Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& req
     return message;
   };
   context_.increment_metric("batch_streams_total");
-  PartStream stream(scheduler_, {source, kPolicy, /*is_urgent=*/[] { return true; }, make_request});
+  PartStream stream(scheduler_, {source, policy_, /*is_urgent=*/[] { return true; }, make_request});
   const Outcome outcome = co_await receive_parts(container, requests, stream);
   if (!outcome.is_ok()) {
     std::ignore =
-        scheduler_.get_peers().call_peer(source, make_transfer_cancellation(stream_id), kPolicy);
+        scheduler_.get_peers().call_peer(source, make_transfer_cancellation(stream_id), policy_);
   }
   co_return outcome;
 }

@@ -22,9 +22,11 @@ class BatchFetcher {
   // A stream ends early once this is false for all of its selections.
   using NeedPredicate = std::function<bool(ReplicaId, EpochNumber)>;
 
-  BatchFetcher(ServerContext& context, FetchScheduler& scheduler, NeedPredicate is_needed)
+  BatchFetcher(ServerContext& context, FetchScheduler& scheduler, PeerClient::FailurePolicy policy,
+               NeedPredicate is_needed)
       : context_(context),
         scheduler_(scheduler),
+        policy_(policy),
         is_needed_(std::move(is_needed)),
         stream_permits_(context.runtime, kMaxStreamCount) {}
 
@@ -63,6 +65,7 @@ class BatchFetcher {
 
   ServerContext& context_;
   FetchScheduler& scheduler_;
+  const PeerClient::FailurePolicy policy_;
   const NeedPredicate is_needed_;
   Semaphore stream_permits_;
   std::map<QueueKey, Requests> queues_;  // Each exists while its serve_queue() runs.

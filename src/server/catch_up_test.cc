@@ -96,6 +96,18 @@ TEST_F(CatchUpTest, FetchContinuesAtTheOtherSourceAndKeepsWhatItHas) {
   expect_large_epoch(2, 1);
 }
 
+// The source answers pings and probes, and nobody suspects it.
+TEST_F(CatchUpTest, OtherSourceSuppliesTheShareOfASourceWhoseDiskHangs) {
+  get_node(2).pause();
+  commit_large_epoch(1, {0, 1});
+  ASSERT_TRUE(wait_for_install(0, 1));
+  get_node(0).get_disk().get_options().failure = simulation::DiskFailure::kHung;
+  get_node(2).resume();
+  simulation.run_for(2 * settings.lag_timeout);
+  EXPECT_EQ(get_metric(2, "repaired_batches_total"), kKeyCount + 1);
+  expect_large_epoch(2, 1);
+}
+
 TEST_F(CatchUpTest, PartialEpochIsReplacedByATransferIfNoSourceHasItsBatches) {
   commit_put(1, "old", "value");
   write_to_servers(kMembers, make_put(2, "first", "1"));

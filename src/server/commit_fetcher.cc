@@ -4,10 +4,13 @@
 
 namespace epochstore::server {
 
+// A source whose disk hangs still answers pings, and the next deferred commit waits for this fetch.
 CommitFetcher::CommitFetcher(ServerContext& context, FetchScheduler& scheduler)
-    : context_(context), fetcher_(context, scheduler, [this](ReplicaId replica, EpochNumber epoch) {
-        return is_commit_listed(replica, epoch);
-      }) {}
+    : context_(context),
+      fetcher_(context, scheduler, PeerClient::FailurePolicy::kSkipIfLagging,
+               [this](ReplicaId replica, EpochNumber epoch) {
+                 return is_commit_listed(replica, epoch);
+               }) {}
 
 bool CommitFetcher::is_commit_listed(ReplicaId replica, EpochNumber epoch) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);
@@ -84,12 +87,26 @@ Task<Status> CommitFetcher::fetch_epoch(ReplicaId replica, MissingEpoch missing)
                                             {missing.epoch, replica.group, index, share_count},
                                             missing.estimated_bytes / share_count));
   }
-  for (const BatchFetcher::Outcome& outcome : co_await wait_for_all(std::move(shares))) {
-    CO_RETURN_IF_ERROR(outcome.store_status);
-    if (outcome.is_ok()) continue;
-    co_return Status(ErrorCode::kUnavailable, outcome.source_status.message());
+  Status source_error;
+  std::vector<ServerId> working_sources;
+  const std::vector<BatchFetcher::Outcome> outcomes = co_await wait_for_all(std::move(shares));
+  for (uint32_t index = 0; index < share_count; ++index) {
+    CO_RETURN_IF_ERROR(outcomes[index].store_status);
+    if (outcomes[index].is_ok()) {
+      working_sources.push_back(missing.sources[index]);
+    } else {
+      source_error = outcomes[index].source_status;
+    }
   }
-  co_return co_await context_.store.flush_epoch(replica.container, missing.epoch);
+  if (source_error.is_ok()) {
+    co_return co_await context_.store.flush_epoch(replica.container, missing.epoch);
+  }
+  if (working_sources.empty()) co_return Status(ErrorCode::kUnavailable, source_error.message());
+  // Another attempt would give a source that still answers probes the same share again.
+  context_.increment_metric("commit_fetch_failovers_total");
+  missing.estimated_bytes -= missing.estimated_bytes / share_count * working_sources.size();
+  missing.sources = std::move(working_sources);
+  co_return co_await fetch_epoch(replica, std::move(missing));
 }
 
 }  // namespace epochstore::server

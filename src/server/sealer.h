@@ -20,7 +20,7 @@ class Sealer {
       : context_(context),
         catch_up_(catch_up),
         fetcher_(
-            context, fetches,
+            context, fetches, PeerClient::FailurePolicy::kFailFast,
             [this](ReplicaId replica, EpochNumber epoch) { return is_sealed(replica, epoch); }),
         on_report_(std::move(on_report)) {}
 
