@@ -1,4 +1,5 @@
 #include <set>
+#include <thread>
 
 #include "cli/data_access.h"
 #include "cli/output.h"
@@ -7,6 +8,7 @@ namespace epochstore::cli {
 namespace {
 
 constexpr size_t kMaxListedProblemCount = 100;
+constexpr auto kPollInterval = std::chrono::milliseconds(100);
 
 // Has every full member of each group read and checksum its view, and compares the digests.
 class Verifier {
@@ -129,18 +131,34 @@ class Verifier {
   Json problems_ = Json::array();
 };
 
+// A deferred member cannot be verified until it has fetched its copy.
+Status wait_for_replication(Session& session, const wire::ReadView& view) {
+  wire::Message request;
+  request.mutable_get_epoch()->set_container(view.container());
+  request.mutable_get_epoch()->set_epoch(view.epoch());
+  while (view.epoch() != 0) {
+    const auto response = session.call_leader(request);
+    RETURN_IF_ERROR(response);
+    if (!response->epoch_info().is_replication_under_way()) break;
+    RETURN_IF_ERROR(check_interrupt());
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
 Status run_verify(Session& session, const SnapshotSelector& selector) {
   return read_snapshot(session, selector, [&](const Snapshot& snapshot) -> Status {
     // The pin prevents deletion, so the name still refers to the pinned container.
     const auto container = session.get_container(selector.container);
     RETURN_IF_ERROR(container);
+    wire::ReadView view;
+    view.set_container(container->id());
+    view.set_epoch(snapshot.get_epoch());
+    RETURN_IF_ERROR(wait_for_replication(session, view));
     wire::Message request;
     request.mutable_get_cluster_map();
     const auto response = session.call_leader(std::move(request));
     RETURN_IF_ERROR(response);
-    wire::ReadView view;
-    view.set_container(container->id());
-    view.set_epoch(snapshot.get_epoch());
     Verifier verifier(**session.get_admin_client(), response->cluster_map(), view);
     RETURN_IF_ERROR(verifier.verify_groups());
     print_record(verifier.get_report(), session.use_json());

@@ -133,6 +133,16 @@ class DiskFailureTest(CliTestCase):
         snapshot = self.run_json("loss", "accept", "ocean")["snapshot"]
         self.assertEqual(self.read_array(0, 4, "--snapshot", snapshot), b"1111")
 
+    def test_verify_waits_for_the_third_copy_of_a_deferred_commit(self):
+        self.stop_cluster_on_cleanup("cluster")
+        options = ["--servers", 4, "--coordinators", 1, "--set", "lag_timeout_ms=60000"]
+        self.run_command("cluster", "up", "--directory", "cluster", *options)
+        self.run_command("container", "create", "ocean", "--replication", "deferred")
+        array = encode_bytes(random.Random(1).randbytes(64 << 20))
+        for _ in range(3):
+            self.run_command("put", "ocean", "state", stdin=array)
+            self.assertEqual(self.run_json("verify", "ocean")["unverified_replica_count"], 0)
+
     def test_rollback_replaces_lost_definitions(self):
         self.lose_whole_group()
         self.run_command("container", "rollback", "ocean", "--snapshot", "before-loss-1")

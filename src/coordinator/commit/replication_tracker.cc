@@ -64,12 +64,14 @@ const ReplicationTracker::Backlog& ReplicationTracker::get_backlog(
     const EpochNumber epoch = find_replicated_epoch(container, history);
     if (epoch == container.get_committed_epoch()) continue;
     backlog.replicated_epochs.push_back(epoch);
+    bool is_on_time = true;
     for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
-      backlog.has_late_member = backlog.has_late_member ||
-                                (!member.is_learner() && !monitor_.is_suspected(member.server()) &&
-                                 !monitor_.get_slow_server_detector().is_slow(member.server()) &&
-                                 !is_member_on_time(container, history, member));
+      if (member.is_learner() || is_member_on_time(container, history, member)) continue;
+      is_on_time = false;
+      backlog.has_late_member |= !monitor_.is_suspected(member.server()) &&
+                                 !monitor_.get_slow_server_detector().is_slow(member.server());
     }
+    if (is_on_time) backlog.min_on_time_epoch = std::min(backlog.min_on_time_epoch, epoch);
   }
   std::ranges::sort(backlog.replicated_epochs);
   return backlog;
@@ -123,7 +125,9 @@ void ReplicationTracker::describe_epoch(const Container& container, wire::EpochI
       info.epoch() <= *replicated_epoch) {
     return;
   }
-  const std::vector<EpochNumber>& epochs = get_backlog(container).replicated_epochs;
+  const Backlog& backlog = get_backlog(container);
+  const std::vector<EpochNumber>& epochs = backlog.replicated_epochs;
+  info.set_is_replication_under_way(backlog.min_on_time_epoch < info.epoch());
   info.set_unreplicated_group_count(
       static_cast<uint32_t>(std::ranges::lower_bound(epochs, info.epoch()) - epochs.begin()));
 }

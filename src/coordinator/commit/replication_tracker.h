@@ -20,7 +20,7 @@ class ReplicationTracker {
   std::optional<wire::Deferral> plan_deferral(const wire::JoinEpochRequest& request) const;
   void handle_tick();
 
-  // Sets unreplicated_group_count.
+  // Sets unreplicated_group_count and is_replication_under_way.
   void describe_epoch(const Container& container, wire::EpochInfo& info) const;
   // Moves groups from degraded_group_count to replicating_group_count.
   void describe_cluster(wire::ClusterStatus& status) const;
@@ -29,7 +29,8 @@ class ReplicationTracker {
   struct Backlog {
     // For each group that lacks a copy of some commit, the epoch up to which it lacks none. Sorted.
     std::vector<EpochNumber> replicated_epochs;
-    bool has_late_member = false;  // That is neither down, nor slow, nor a learner.
+    EpochNumber min_on_time_epoch = kMaxEpoch;  // The lowest of those whose members are on time.
+    bool has_late_member = false;               // That is neither down, nor slow, nor a learner.
   };
 
   const Backlog& get_backlog(const Container& container) const;

@@ -46,6 +46,7 @@ TEST_F(ReplicationTrackerTest, CommitsTwoCopiesWithoutARepairAndRetainsTheReplic
   EXPECT_THAT(get_container().retained_epochs(), ElementsAre(1, 2));
   EXPECT_EQ(get_epoch(2).unreplicated_group_count(), 1);
   EXPECT_EQ(get_epoch(1).unreplicated_group_count(), 0);
+  EXPECT_TRUE(get_epoch(2).is_replication_under_way());
   EXPECT_EQ(get_cluster_status().replicating_group_count(), 1);
   EXPECT_EQ(get_cluster_status().degraded_group_count(), 0);
 
@@ -54,6 +55,7 @@ TEST_F(ReplicationTrackerTest, CommitsTwoCopiesWithoutARepairAndRetainsTheReplic
   EXPECT_THAT(get_container().retained_epochs(), ElementsAre(2));
   EXPECT_FALSE(get_container().has_replicated_epoch());
   EXPECT_EQ(get_epoch(2).unreplicated_group_count(), 0);
+  EXPECT_FALSE(get_epoch(2).is_replication_under_way());
   EXPECT_EQ(get_cluster_status().replicating_group_count(), 0);
 }
 
@@ -72,6 +74,7 @@ TEST_F(ReplicationTrackerTest, LateCopyIsDegradedAndMakesTheNextEpochImmediate) 
   simulation_.run_for(2 * cluster_.settings.lag_timeout);
   EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
   EXPECT_EQ(get_cluster_status().replicating_group_count(), 0);
+  EXPECT_FALSE(get_epoch(2).is_replication_under_way());
   EXPECT_FALSE(join_epoch(3).has_deferral());
 }
 
@@ -90,6 +93,7 @@ TEST_F(ReplicationTrackerTest, DefersAServerThatIsDownAndKeepsTheEpochFromBefore
   simulation_.run_for(1s);
   EXPECT_THAT(join_epoch(2).deferral().avoided_servers(), ElementsAre(1));
   for (EpochNumber epoch = 2; epoch <= 20; ++epoch) EXPECT_EQ(commit_epoch(epoch), 2);
+  EXPECT_FALSE(get_epoch(20).is_replication_under_way());
   const uint32_t leader = find_leader();
   stop_coordinator(leader);
   start_coordinator(leader);
