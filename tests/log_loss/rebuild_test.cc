@@ -53,6 +53,34 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
 }
 
+TEST_F(RebuildTest, RetainsTheNewestEpochWithThreeCopiesWithoutItsSnapshot) {
+  wire::Message request;
+  wire::UpdateContainerRequest& update = *request.mutable_update_container();
+  update.set_container(1);
+  update.mutable_settings()->set_retain_count(1);
+  update.mutable_settings()->set_is_replication_deferred(true);
+  ASSERT_EQ(call_leader(request).status().to_string(), "ok");
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  simulation.run_for(2s);
+  for (const uint32_t source : {0, 1}) {
+    simulation.get_network().block_link(server_nodes[2]->get_host(),
+                                        server_nodes[source]->get_host());
+  }
+  stop_server(2);
+  ASSERT_TRUE(commit_epoch(3).is_ok());
+  start_server(2);
+  simulation.run_for(2s);
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  simulation.run_for(5s);
+  request.mutable_delete_named_snapshot()->set_container(1);
+  request.mutable_delete_named_snapshot()->set_name("recovered-2");
+  ASSERT_EQ(call_leader(request).status().to_string(), "ok");
+  EXPECT_EQ(check_snapshot({.epoch = 2}), "epoch 2");
+  simulation.get_network().unblock_all_links();
+  simulation.run_for(20s);
+  EXPECT_THAT(check_snapshot({.epoch = 2}), StartsWith("snapshot_released"));
+}
+
 TEST_F(RebuildTest, SnapshotNamesArePagedInEveryMessage) {
   constexpr int kSnapshotCount = 2500;
   ASSERT_TRUE(create_container("later").is_ok());

@@ -164,6 +164,8 @@ stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
   for (auto epoch = epochs.end() - newest_count; epoch != epochs.end(); ++epoch) {
     if (*epoch != 0 || newest.highest_committed_epoch() == 0) retention.add_newest_epochs(*epoch);
   }
+  // The leader raises it once the servers have reported which epochs have three copies.
+  if (newest.info().settings().is_replication_deferred()) retention.set_replicated_epoch(0);
   std::map<std::string, EpochNumber> named_epochs;
   for (const wire::PinInfo& snapshot : newest.named_snapshots().pins()) {
     // A list of several pages can be older than the rest of the record.
