@@ -25,4 +25,8 @@ With full links and compressed data, only fewer bytes before the commit can shor
 
 - **Overriding the table for an avoided server unbalanced it.** With one of 12 servers down, a simulated checkpoint took
   24% longer, where 9% is the minimum. Groups with an avoided server now stay out of the balancing.
+- **A source whose disk hung blocked its half of the fetch for a minute,** because it answered pings. In simulated time, with
+  three or five servers and epochs of 8 MiB, the next commit took 50 to 85 s, against 7 s with immediate replication. It now takes
+  at most 10.4 s: a catch-up stream fails after `lag_timeout`, and the other source sends that share.
+- **`verify` failed on a healthy cluster** directly after a commit, since the deferred members were incomplete. It now waits for them.
 - **A group could count as on time with one copy,** if a second member had lost only the newest epoch. It is now degraded.
