@@ -19,6 +19,13 @@ class ReadMemoryTest : public ServerFixture {
     ASSERT_TRUE(wait_for_install(0, 1));
   }
 
+  // A compressed reply would take no memory.
+  std::string generate_incompressible_bytes(size_t byte_count) {
+    std::string bytes(byte_count, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(get_node(0).generate_random());
+    return bytes;
+  }
+
   static wire::Message make_chunk_read(const std::string& region) {
     wire::Message request = make_get(1, "chunk");
     request.mutable_read()->mutable_items(0)->set_region(region);
@@ -54,8 +61,7 @@ class ReadMemoryTest : public ServerFixture {
 };
 
 TEST_F(ReadMemoryTest, UnsentChunksStayWithinTheBudget) {
-  std::string payload(30'000, '\0');  // Random, because a compressed reply would take no memory.
-  for (char& byte : payload) byte = static_cast<char>(get_node(0).generate_random());
+  const std::string payload = generate_incompressible_bytes(30'000);
   const std::string region = encode_region({{0, 30'000}});
   commit_chunk(region, payload);
   check_read_beside_stalled_readers(make_chunk_read(region), payload);
@@ -69,9 +75,14 @@ TEST_F(ReadMemoryTest, UnsentLargeValuesStayWithinTheBudget) {
 
 TEST_F(ReadMemoryTest, SmallReadDoesNotWaitForLargeOnes) {
   const std::string region = encode_region({{0, 100'000}});
-  commit_chunk(region, std::string(100'000, 'x'));
+  const std::string payload = generate_incompressible_bytes(100'000);
+  commit_chunk(region, payload);
   for (int index = 0; index < 20; ++index) add_stalled_reader(make_chunk_read(region), 1);
-  EXPECT_EQ(describe_value(call_server(0, make_chunk_read(encode_region({{5, 3}})))), "xxx");
+  simulation.run_for(10ms);
+  // The budget has no room for another large reply.
+  ASSERT_GT(get_metric(0, "client_read_bytes_total") + payload.size(), Limits(settings).read_bytes);
+  EXPECT_EQ(describe_value(call_server(0, make_chunk_read(encode_region({{5, 3}})))),
+            payload.substr(5, 3));
   EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
 }
 

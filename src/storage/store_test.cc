@@ -186,5 +186,20 @@ TEST_F(StoreTest, ImportRefusesCorruptPartAndDroppedReplica) {
   EXPECT_EQ(get_value(target, 1), "absent");
 }
 
+TEST_F(StoreTest, ImportFailsIfTheBatchesOfAnOmittedEpochAreGone) {
+  const std::vector batches{make_put_batch(kReplica, 1, 0, "key", "value")};
+  ASSERT_TRUE(store_.commit_batches(kReplica, 1, batches).is_ok());
+  TestStore target(simulation_, "target");
+  ASSERT_TRUE(target->append_batch(batches[0]).is_ok());
+  ASSERT_TRUE(simulation_.run_task(target->flush_epoch(kContainer, 1)).is_ok());
+  const auto source = store_->open_export(kReplica, 0, /*omittable_after_epoch=*/0);
+  const auto input =
+      target->open_import(kReplica, source->get_range(), {{1, compute_digest(batches)}});
+  ASSERT_TRUE(simulation_.run_task(source->read_part(1000))->empty());
+  target->discard_epoch(kReplica, 1);
+  EXPECT_EQ(simulation_.run_task(input->install()).code(), ErrorCode::kConflict);
+  EXPECT_EQ(target->get_replica_state(kReplica).installed_through, 0U);
+}
+
 }  // namespace
 }  // namespace epochstore::storage::testing

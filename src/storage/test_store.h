@@ -116,18 +116,23 @@ class TestStore {
     return make_error(ErrorCode::kConflict, "install_epoch() refused epoch {}", epoch);
   }
 
-  Result<std::map<BatchKey, Buffer>> export_batches(ReplicaId replica, EpochNumber epoch) {
+  // `duplicate_count` is the number of batches that two segments contain.
+  Result<std::map<BatchKey, Buffer>> export_batches(ReplicaId replica, EpochNumber epoch,
+                                                    size_t duplicate_count = 0) {
     const auto source = store_->open_batch_export(replica.container);
     source->select_batches({epoch, replica.group}, {});
     std::map<BatchKey, Buffer> encodings;
+    size_t batch_count = 0;
     while (!source->is_finished()) {
       const Result<BufferList> part = simulation_.run_task(source->read_part(30'000));
       RETURN_IF_ERROR(part);
+      batch_count += part->size();
       for (const Buffer& encoding : *part) {
         const auto entry = encodings.emplace(decode_batch(encoding)->header.key, encoding).first;
         EXPECT_TRUE(entry->second.view() == encoding.view());
       }
     }
+    EXPECT_EQ(batch_count, encodings.size() + duplicate_count);
     return encodings;
   }
 

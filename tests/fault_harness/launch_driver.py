@@ -179,11 +179,10 @@ class LaunchDriver:
             raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr}")
         return json.loads(result.stdout)
 
-    def create_container(self) -> None:
-        timeouts = [f"--{kind}-timeout-ms={TIMEOUT_MS}" for kind in ("writer", "stall")]
-        self.run_command(
-            "container", "create", CONTAINER, "--retain-count", RETAIN_COUNT, *timeouts
-        )
+    def create_container(self, replication: str) -> None:
+        settings = [f"--{kind}-timeout-ms={TIMEOUT_MS}" for kind in ("writer", "stall")]
+        settings += [f"--retain-count={RETAIN_COUNT}", f"--replication={replication}"]
+        self.run_command("container", "create", CONTAINER, *settings)
         self.connect_analyst()
 
     def connect_analyst(self) -> None:

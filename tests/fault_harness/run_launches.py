@@ -181,6 +181,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--episodes", type=int, default=0, help="random ones; 0: the fixed ones")
     parser.add_argument("--timeout-seconds", type=int, default=180, help="a longer wait is a hang")
+    parser.add_argument("--replication", choices=["immediate", "deferred"], default="immediate")
     default_directory = Path(__file__).resolve().parents[2] / "build/release/bin"
     parser.add_argument("--bin-directory", type=Path, default=default_directory)
     parser.set_defaults(hosts=3, servers_per_host=1, coordinators=3, separate_coordinators=False)
@@ -190,10 +191,10 @@ def parse_options() -> argparse.Namespace:
     return options
 
 
-def run_episodes(driver: LaunchDriver, episode_count: int) -> None:
+def run_episodes(driver: LaunchDriver, episode_count: int, replication: str) -> None:
     # With few groups, a lost epoch affects the names that later launches declare.
     driver.deployment.start_cluster("--group-count", 3)
-    driver.create_container()
+    driver.create_container(replication)
     episodes = Episodes(driver)
     episodes.run_launch("model")
     episodes.run_launch("put-files")
@@ -213,7 +214,7 @@ def main() -> int:
     driver = LaunchDriver(deployment)
     has_failed = False
     try:
-        run_episodes(driver, options.episodes)
+        run_episodes(driver, options.episodes, options.replication)
     except HarnessError as error:
         log_message(f"FAILURE: {error}")
         deployment.save_diagnostics()

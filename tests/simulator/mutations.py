@@ -169,6 +169,30 @@ MUTATIONS: dict[str, list[Edit]] = {
     "base_replication_at_commit": [
         Edit("src/coordinator/commit/certifier.cc", "tally_->is_base_replicated()", "true")
     ],
+    "deferral_rotation": [
+        Edit(
+            "src/coordinator/state/container_replication.cc",
+            "deferral.set_rotation(next_deferral_rotation_);",
+            "",
+        )
+    ],
+    "late_member_check": [
+        Edit(
+            "src/coordinator/commit/replication_tracker.cc",
+            "if (get_backlog(*container).has_late_member) return std::nullopt;",
+            "",
+        )
+    ],
+    "third_copy_before_release": [
+        Edit(
+            "src/coordinator/commit/replication_tracker.cc",
+            "epochs[kReplicaCount - 1];",
+            "epochs[kMinCopyCount - 1];",
+        )
+    ],
+    "repair_of_deferred_batches": [
+        Edit("src/coordinator/commit/certifier.cc", "|| tally_->get_sum() != expected_;", ";")
+    ],
     "dependency_check": [
         Edit("src/coordinator/state/container.cc", "} epoch.add_dependency(dependency);", "}")
     ],
@@ -198,6 +222,26 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "omitted_epochs_at_install": [
         Edit("src/storage/transfer.cc", "table_.add_segments(id_, *std::move(own_segments));", "")
+    ],
+    "digest_of_omitted_epochs": [
+        Edit("src/storage/transfer.cc", "if (!matching) {", "if (!matching) continue; if (false) {")
+    ],
+    "certified_epochs_above_a_gap": [
+        Edit(
+            "src/server/reconciler.cc",
+            "std::max(missing_epoch, initial_epochs_.at(replica.container));",
+            "missing_epoch;",
+        )
+    ],
+    "timeout_of_hung_source": [
+        Edit("src/server/commit_fetcher.cc", "kSkipIfLagging", "kFailFast"),
+    ],
+    "hold_release_without_space": [
+        Edit(
+            "src/storage/store.cc",
+            "if (status.code() == ErrorCode::kNoSpace) installed_.release_holds();",
+            "",
+        )
     ],
     "retained_set_before_transfer": [
         Edit(

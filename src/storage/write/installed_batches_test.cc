@@ -68,6 +68,21 @@ TEST_F(InstalledBatchesTest, HoldsEndWhenSpaceIsShort) {
   EXPECT_EQ(count_exported_batches(1), 0U);
 }
 
+// The server tells the writer to retry only while has_background_work is set.
+TEST_F(InstalledBatchesTest, HoldsEndAtOnceIfAWriteFindsNoSpace) {
+  commit_epoch(1, 0);
+  commit_epoch(2, 1);
+  store_.get_disk().get_options().capacity_bytes = store_.get_disk().get_used_bytes() + 2'000'000;
+  simulation_.run_for(3s);
+  ASSERT_EQ(count_exported_batches(1), kBatchCount);
+  const Batch batch = make_put_batch(kReplica, 3, 0, "key",
+                                     std::string(store_->get_usage().available_bytes + 1, 'x'));
+  EXPECT_EQ(store_->append_batch(batch).code(), ErrorCode::kNoSpace);
+  EXPECT_TRUE(store_->get_usage().has_background_work);
+  store_.wait_until_idle();
+  EXPECT_TRUE(store_->append_batch(batch).is_ok());
+}
+
 TEST_F(InstalledBatchesTest, SharesPartitionTheBatches) {
   commit_epoch(1, 0);
   std::set<BatchKey> keys;

@@ -46,9 +46,9 @@ class PendingBatchesTest : public ::testing::Test {
     store_.restart_node();
   }
 
-  void expect_durable_batches(const std::vector<Batch>& batches) {
+  void expect_durable_batches(const std::vector<Batch>& batches, size_t duplicate_count = 0) {
     EXPECT_EQ(store_->get_durable_digest(kReplica, kEpoch), compute_digest(batches));
-    const auto encodings = store_.export_batches(kReplica, kEpoch);
+    const auto encodings = store_.export_batches(kReplica, kEpoch, duplicate_count);
     ASSERT_TRUE(encodings.is_ok()) << encodings.status().to_string();
     ASSERT_EQ(encodings->size(), batches.size());
     for (const Batch& batch : batches) {
@@ -246,7 +246,7 @@ TEST_F(PendingBatchesTest, RestartCountsBatchInTwoSegmentsOnce) {
   std::ranges::move(append_batches(10, 1, 2, 300), std::back_inserter(batches));
   ASSERT_TRUE(flush_epoch().is_ok());
   crash_and_restart(CrashKind::kPowerLoss);
-  expect_durable_batches(batches);
+  expect_durable_batches(batches, /*duplicate_count=*/1);
 }
 
 TEST(PendingBatchesMemoryTest, DoesNotGrowWithBatchCount) {
