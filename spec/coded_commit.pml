@@ -99,17 +99,24 @@ bool is_loss_after_commit; /* Includes a loss that the commit could not know of.
 #define CAN_DROP_DIGEST HAS_TWO(install_reports & members)
 #endif
 
-/* A member that departs after the epoch opened stays until the decision. */
+/* A departing member stays until the decision of every epoch whose batches it may hold alone. */
 #ifdef WITHOUT_REMOVAL_AFTER_CODED_EPOCH
 #define CAN_REMOVE_BEFORE_COMMIT true
 #else
-#define CAN_REMOVE_BEFORE_COMMIT false
+#define CAN_REMOVE_BEFORE_COMMIT !is_released
 #endif
 
 #ifdef WITHOUT_CODED_RELEASE_RULE
 #define CAN_RELEASE IS_DECODABLE(members, 0)
 #else
 #define CAN_RELEASE SURVIVES_A_LOSS(0)
+#endif
+
+/* Otherwise a power loss leaves the fragment, as if the expansion had not started. */
+#ifdef WITHOUT_FRAGMENT_UNTIL_FLUSH
+#define CAN_LOSE_EXPANDED_FRAGMENT(server) (is_committed && !HAS_TWO(PIECE(server, 0)))
+#else
+#define CAN_LOSE_EXPANDED_FRAGMENT(server) false
 #endif
 
 #define SERVES_WHOLE_BATCHES(server) (!HAS(installed, server) || IS_WHOLE(server))
@@ -153,7 +160,7 @@ inline clear_proposed_commit() {
 active [SERVER_COUNT] proctype server() {
 end:
   do
-  /* Any piece can arrive before the decision, which covers resends under any map. */
+  /* Any piece can arrive at any member before the decision, which covers resends. */
 #define RECEIVE(batch, piece)                                                 \
   ACTION(IS_ACTIVE(_pid) && !is_committed && (batch != 0 || !is_released), \
          PIECE(_pid, batch) = ADD_PIECE(PIECE(_pid, batch), piece))
@@ -189,6 +196,8 @@ end:
   ACTION(!has_lost_disk, erase_batch(_pid, 0); erase_batch(_pid, 1); record_loss(_pid))
   ACTION(!has_lost_disk, erase_batch(_pid, 0); record_loss(_pid))
   ACTION(!has_lost_disk, erase_batch(_pid, 1); record_loss(_pid))
+  /* A power loss before an expanded batch is flushed. */
+  ACTION(CAN_LOSE_EXPANDED_FRAGMENT(_pid), erase_batch(_pid, 0))
   /* A restart, after that or after a power loss at any time. */
   ACTION(true, running = running | BIT(_pid); invalidate_reports(_pid))
 
