@@ -12,7 +12,7 @@ jobs. The leader detected a silent server by them, and a server detected a silen
 ## What each part gains
 
 Seconds that one fault adds to a checkpoint, median and maximum of seeds 1 to 15, in simulated time:
-`epochstore-scale-simulator --processes 60 --servers 12 --rank-bytes 2000 --fault pause --fault-target server`.
+`epochstore-scale-simulator --processes 60 --servers 12 --rank-bytes 2000 --fault pause --fault-target server`. The fault precedes the writes.
 
 | Variant | Server paused or isolated | Leader killed | Leader paused or isolated | Idle frames a second into the leader, 400 servers |
 |---|---|---|---|---|
@@ -55,6 +55,9 @@ leader just before its election, received the announcement first and the refusal
 | evenly spaced election timeouts | 0.34 | 0.84 | 0.91 |
 | the refusal is followed by an immediate retry | 0.37 | 0.47 | 0.50 |
 | **both** | 0.34 | 0.34 | 0.37 |
+
+With 20,000 processes, agents, 400 servers and `--rank-bytes 1000`, one run each, a checkpoint with a fault at the seal took 0.62 s
+(leader killed), 0.84 s (follower paused) and 0.80 s (server paused) in all.
 
 ## Real processes
 
