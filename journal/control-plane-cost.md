@@ -15,6 +15,17 @@ The second step waited for 400 directives that announce the commit to the server
 of directives fixed that, but the seal became slower: each iteration then polled and read a few reports, and the last
 server got its order later. The first and third columns run the same code in the first step, so 31 to 44 is the noise.
 
+The same command with nine epochs on an idle machine with 32 cores, three alternating runs each, medians of each run:
+
+| | Commit, ms | Checkpoint, ms | Leader's processor time in 8 s, ms | Whole machine's, s |
+|---|---|---|---|---|
+| all directives at once | 202, 210, 238 | 655, 602, 665 | 1,751, 1,675, 1,708 | 185, 150, 164 |
+| 16 per iteration after a decision | 175, 195, 178 | 673, 692, 682 | 1,777, 1,590, 1,610 | 179, 196, 190 |
+
+The commit gains 32 ms, but these checkpoints were not shorter, and the machine worked more. The cause was not found; all 400 servers
+share that machine's cores and disk. The leader's profile is flat: 37% kernel, about 13% memory allocation, and no function of the
+project above 2%.
+
 ## With agents, in the simulator
 
 `epochstore-scale-simulator`, 20,000 processes and 400 servers, one run each. Its processor costs are assumed.
