@@ -19,7 +19,8 @@ namespace {
 
 // Each thread has its own connections.
 constexpr int kCpusPerThread = 4;
-constexpr int kMaxDefaultThreadCount = 12;
+// A thread sends about 1.5 GB/s, so this many fill a link of 200 Gbit/s.
+constexpr int kMaxDefaultThreadCount = 20;
 
 // MPI binds the rank that starts the agent to one core, but the agent works for all ranks. The
 // job's cpuset still limits it. Returns the number of usable CPUs.

@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/error.h"
 
@@ -10,6 +11,33 @@ namespace epochstore::agent {
 namespace {
 
 constexpr size_t kMaxUnreportedBytes = size_t{2} << 20;
+
+// Returns the bytes of each batch; at least one.
+Result<BufferList> slice_batches(const wire::AgentMessage::Batches& batches,
+                                 const BufferList& buffers) {
+  const int count = batches.groups_size();
+  const auto& batch_counts = batches.batch_counts();
+  if (count == 0 || batches.offsets_size() != count || batches.byte_counts_size() != count ||
+      std::cmp_not_equal(batch_counts.size(), buffers.size()) ||
+      std::accumulate(batch_counts.begin(), batch_counts.end(), int64_t{0}) != count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the list of {} batches in {} buffers is malformed", count, buffers.size());
+  }
+  BufferList slices;
+  slices.reserve(static_cast<size_t>(count));
+  for (int buffer_index = 0, index = 0; const Buffer& buffer : buffers) {
+    for (const int end = index + static_cast<int>(batch_counts[buffer_index++]); index < end;
+         ++index) {
+      const size_t offset = batches.offsets(index);
+      if (offset + batches.byte_counts(index) > buffer.size()) {
+        return make_error(ErrorCode::kInvalidArgument, "batch {} exceeds its buffer of {} bytes",
+                          index, buffer.size());
+      }
+      slices.push_back(buffer.slice(offset, batches.byte_counts(index)));
+    }
+  }
+  return slices;
+}
 
 }  // namespace
 
@@ -23,8 +51,8 @@ ProcessSession::ProcessSession(SessionContext& shared, uint64_t id,
       channel_(std::move(channel)),
       coordinator_addresses_(context_.cluster.coordinator_addresses) {
   shared_.relay.add_processes(1);
-  const auto on_message = [this](wire::AgentMessage& message, BufferList buffers) {
-    Status status = handle_message(message, std::move(buffers));
+  const auto on_message = [this](wire::AgentMessage& message, const BufferList& buffers) {
+    Status status = handle_message(message, buffers);
     if (!status.is_ok()) channel_->close(std::move(status));
   };
   channel_->set_handlers({on_message, std::move(on_close)});
@@ -36,9 +64,9 @@ ProcessSession::~ProcessSession() {
   shared_.relay.add_processes(-1);
 }
 
-Status ProcessSession::handle_message(wire::AgentMessage& message, BufferList buffers) {
+Status ProcessSession::handle_message(wire::AgentMessage& message, const BufferList& buffers) {
   if (!is_authenticated_) return handle_hello(message);
-  if (message.has_batches()) return accept_batches(message.batches(), std::move(buffers));
+  if (message.has_batches()) return accept_batches(message.batches(), buffers);
   if (message.has_cluster_map()) {
     return context_.monitor.adopt_map(std::move(*message.mutable_cluster_map()));
   }
@@ -75,12 +103,12 @@ Status ProcessSession::handle_hello(const wire::AgentMessage& message) {
 }
 
 Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches,
-                                      BufferList buffers) {
+                                      const BufferList& buffers) {
+  Result<BufferList> slices = slice_batches(batches, buffers);
+  RETURN_IF_ERROR(slices);
   const uint32_t group_count = context_.monitor.get_group_count();
-  if (buffers.empty() || std::cmp_not_equal(buffers.size(), batches.groups_size()) ||
-      std::ranges::max(batches.groups()) >= group_count) {
-    return make_error(ErrorCode::kInvalidArgument, "{} batches need one group below {} each",
-                      buffers.size(), group_count);
+  if (std::ranges::max(batches.groups()) >= group_count) {
+    return make_error(ErrorCode::kInvalidArgument, "a batch's group is not below {}", group_count);
   }
   std::shared_ptr<client::BatchEpoch>& epoch = epochs_[{batches.container(), batches.epoch()}];
   if (!epoch) {
@@ -90,11 +118,11 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
     if (batches.has_deferral()) epoch->deferral = batches.deferral();
     context_.monitor.observe_map_version(batches.min_map_version());
   }
-  epoch->pending_batch_count += buffers.size();
+  epoch->pending_batch_count += slices->size();
   for (size_t index = 0; const uint32_t group : batches.groups()) {
     shared_.on_batch({.epoch = epoch,
                       .group = GroupId(group),
-                      .bytes = std::move(buffers[index]),
+                      .bytes = std::move((*slices)[index]),
                       .id = batches.first_id() + index});
     ++index;
   }

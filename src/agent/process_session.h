@@ -33,9 +33,9 @@ class ProcessSession {
   void set_bypassed_servers(const std::vector<uint32_t>& servers);
 
  private:
-  Status handle_message(wire::AgentMessage& message, BufferList buffers);
+  Status handle_message(wire::AgentMessage& message, const BufferList& buffers);
   Status handle_hello(const wire::AgentMessage& message);
-  Status accept_batches(const wire::AgentMessage::Batches& batches, BufferList buffers);
+  Status accept_batches(const wire::AgentMessage::Batches& batches, const BufferList& buffers);
   void send_batch_results();
   void relay_call(wire::AgentMessage::Call& call);
   void cancel_relayed_call(uint64_t id);

@@ -5,8 +5,9 @@
 namespace epochstore::client {
 namespace {
 
-// Keeps a message below the frame limit even if no batch is in shared memory.
-constexpr size_t kMaxMessageBytes = size_t{16} << 20;
+// A message is remembered until its last batch is done. It is also below the frame limit if no
+// batch is in shared memory.
+constexpr size_t kMaxMessageBytes = size_t{2} << 20;
 
 }  // namespace
 
@@ -42,27 +43,51 @@ void AgentTransport::send_batches(std::vector<OutgoingBatch> batches) {
   report_closed_epochs();
   runtime_.get_metrics().increment("client_agent_batches_total",
                                    static_cast<double>(batches.size()));
-  for (auto batch = batches.begin(); batch != batches.end();) {
-    const std::shared_ptr<BatchEpoch> epoch = batch->epoch;
-    if (std::ranges::count(epochs_, epoch) == 0) epochs_.push_back(epoch);
-    wire::AgentMessage message;
-    wire::AgentMessage::Batches& body = *message.mutable_batches();
-    body.set_container(epoch->container_id.value);
-    body.set_epoch(epoch->epoch);
-    body.set_min_map_version(epoch->min_map_version);
-    if (epoch->deferral) *body.mutable_deferral() = *epoch->deferral;
-    body.set_first_id(next_batch_id_);
-    BufferList buffers;
-    size_t byte_count = 0;
-    do {
-      body.add_groups(batch->group.value);
-      byte_count += buffers.emplace_back(batch->bytes).size();
-      batches_.emplace_hint(batches_.end(), next_batch_id_++, std::move(*batch));
-      ++batch;
-    } while (batch != batches.end() && batch->epoch == epoch &&
-             byte_count + batch->bytes.size() <= kMaxMessageBytes);
-    agent_.send_message(std::move(message), std::move(buffers));
+  for (std::span<OutgoingBatch> unsent = batches; !unsent.empty();)
+    unsent = unsent.subspan(send_message(unsent));
+}
+
+size_t AgentTransport::send_message(std::span<OutgoingBatch> batches) {
+  const std::shared_ptr<BatchEpoch> epoch = batches.front().epoch;
+  if (std::ranges::count(epochs_, epoch) == 0) epochs_.push_back(epoch);
+  wire::AgentMessage message;
+  wire::AgentMessage::Batches& body = *message.mutable_batches();
+  body.set_container(epoch->container_id.value);
+  body.set_epoch(epoch->epoch);
+  body.set_min_map_version(epoch->min_map_version);
+  body.set_first_id(next_batch_id_);
+  BufferList buffers;
+  size_t count = 0;
+  for (size_t byte_count = 0; count < batches.size() && batches[count].epoch == epoch;) {
+    const BatchAllocation* const allocation = batches[count].allocation.get();
+    byte_count += allocation->memory.size();
+    if (count != 0 && byte_count > kMaxMessageBytes) break;
+    buffers.push_back(allocation->memory);
+    const size_t first = count;
+    for (; count < batches.size() && batches[count].allocation.get() == allocation; ++count) {
+      body.add_groups(batches[count].group.value);
+      body.add_offsets(
+          static_cast<uint32_t>(batches[count].bytes.data() - allocation->memory.data()));
+      body.add_byte_counts(static_cast<uint32_t>(batches[count].bytes.size()));
+    }
+    body.add_batch_counts(static_cast<uint32_t>(count - first));
   }
+  const auto begin = std::make_move_iterator(batches.begin());
+  batches_[next_batch_id_] = {{begin, begin + static_cast<ptrdiff_t>(count)}, count};
+  next_batch_id_ += count;
+  agent_.send_message(std::move(message), std::move(buffers));
+  return count;
+}
+
+void AgentTransport::complete_batch(uint64_t id, const Status& status) {
+  const auto next = batches_.upper_bound(id);
+  if (next == batches_.begin()) return;
+  auto& [first_id, sent] = *std::prev(next);
+  if (id - first_id >= sent.batches.size()) return;
+  const OutgoingBatch batch = std::exchange(sent.batches[id - first_id], {});
+  if (!batch.epoch) return;
+  if (--sent.pending_count == 0) batches_.erase(std::prev(next));
+  on_batch_done_(batch, status);
 }
 
 void AgentTransport::call_server(ServerId server, wire::Message request,
@@ -133,9 +158,7 @@ void AgentTransport::handle_message(const wire::AgentMessage& message) {
   }
   const wire::AgentMessage::BatchResults& results = message.batch_results();
   const Status status = results.has_error() ? decode_error(results.error()) : Status();
-  for (const uint64_t id : results.ids()) {
-    if (const auto batch = batches_.extract(id)) on_batch_done_(batch.mapped(), status);
-  }
+  for (const uint64_t id : results.ids()) complete_batch(id, status);
   report_closed_epochs();
 }
 
@@ -157,7 +180,11 @@ void AgentTransport::handle_failure() {
   epochs_.clear();
   bypassed_servers_.clear();
   std::vector<OutgoingBatch> batches;
-  for (auto& [id, batch] : std::exchange(batches_, {})) batches.push_back(std::move(batch));
+  for (auto& [id, sent] : std::exchange(batches_, {})) {
+    for (OutgoingBatch& batch : sent.batches) {
+      if (batch.epoch) batches.push_back(std::move(batch));
+    }
+  }
   if (!batches.empty()) send_batches(std::move(batches));
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 
 #include "client/agent/agent_connection.h"
 #include "client/session/cluster_monitor.h"
@@ -25,6 +26,15 @@ class AgentTransport final : public ServerTransport {
   Task<Metrics::Values> collect_metrics() override;
 
  private:
+  // The batches of one message. Those that are done are empty.
+  struct SentBatches {
+    std::vector<OutgoingBatch> batches;
+    size_t pending_count = 0;
+  };
+
+  // Sends a prefix of `batches`, and returns its length.
+  size_t send_message(std::span<OutgoingBatch> batches);
+  void complete_batch(uint64_t id, const Status& status);
   // Returns whether the process has an agent, which then has a cluster map.
   bool try_use_agent();
   Task<AgentConnection::CallResult> call_agent(wire::AgentMessage::Call request);
@@ -41,7 +51,7 @@ class AgentTransport final : public ServerTransport {
   // These belong to the current agent.
   bool has_sent_map_ = false;
   uint64_t next_batch_id_ = 1;
-  std::map<uint64_t, OutgoingBatch> batches_;
+  std::map<uint64_t, SentBatches> batches_;          // By the id of the first.
   std::vector<std::shared_ptr<BatchEpoch>> epochs_;  // Those of `batches_` that are open.
   std::vector<uint32_t> bypassed_servers_;
 };

@@ -288,13 +288,13 @@ void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const Ra
 }
 
 void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
-  ++batch.charge->rank->pending_batch_count;
-  batch.charge->rank->stored_bytes += batch.bytes.size();
+  ++batch.allocation->rank->pending_batch_count;
+  batch.allocation->rank->stored_bytes += batch.bytes.size();
   ++batch.epoch->pending_batch_count;
 }
 
 void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& status) {
-  RankSession& rank = *batch.charge->rank;
+  RankSession& rank = *batch.allocation->rank;
   buffer_.release_batch(batch);
   rank.epoch->has_progress.store(true, std::memory_order_relaxed);
   --rank.epoch->pending_batch_count;

@@ -30,14 +30,22 @@ struct BatchEpoch {
   uint64_t process_id = 0;  // In an agent: the session that the batches came from.
 };
 
-struct BufferCharge;
+struct RankSession;
+
+// Memory of the write buffer that holds one or more batches of a rank.
+struct BatchAllocation {
+  std::shared_ptr<RankSession> rank;
+  Buffer memory;
+  size_t charged_bytes = 0;
+  size_t batch_count = 0;  // Those that are not yet done.
+};
 
 struct OutgoingBatch {
   std::shared_ptr<BatchEpoch> epoch;
   GroupId group;
   Buffer bytes;
-  // For the BatchHandler. A transport ignores them.
-  std::shared_ptr<BufferCharge> charge;
+  // Null in an agent. Batches that share one are passed to a transport together, side by side.
+  std::shared_ptr<BatchAllocation> allocation;
   uint64_t id = 0;  // In an agent: the number that the batch's process gave it.
 };
 

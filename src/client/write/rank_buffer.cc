@@ -70,16 +70,16 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
   record.order.sequence = record_count_;
   if (is_large) {
     // An incompressible payload is then already in its batch.
-    BatchBuilder builder(buffer_.allocate_batches(BatchBuilder::get_max_bytes(1, field_bytes)));
+    Buffer allocation = buffer_.allocate_batches(BatchBuilder::get_max_bytes(1, field_bytes));
+    BatchBuilder builder(allocation);
     char* const payload = builder.add_record_with_space(record, payload_bytes);
     fill_payload(payload);
     record.payload = {payload, payload_bytes};
     if (layout && try_add_compressed(group, record, *layout)) return;
     ++record_count_;
-    const size_t allocated_bytes = builder.get_capacity();
     const std::scoped_lock lock(mutex_);
     OutgoingBatch batch = finish_batch(group, builder);
-    buffer_.submit_batches(session_, {&batch, 1}, allocated_bytes);
+    buffer_.submit_batches(session_, {&batch, 1}, std::move(allocation));
     return;
   }
 
@@ -165,7 +165,7 @@ size_t RankBuffer::submit_staged(Entries entries) {
     for (const StagedEntry& entry : planned.entries) builder.add_record(entry.record->get_record());
     batches.push_back(finish_batch(planned.entries.front().group, builder));
   }
-  buffer_.submit_batches(session_, batches, allocated_bytes);
+  buffer_.submit_batches(session_, batches, allocation);
   return entry_count;
 }
 

@@ -43,12 +43,12 @@ Buffer WriteBuffer::allocate_batches(size_t size) {
 }
 
 void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
-                                 std::span<OutgoingBatch> batches, size_t allocated_bytes) {
+                                 std::span<OutgoingBatch> batches, Buffer memory) {
   const size_t charged_bytes =
-      BufferPool::get_padded_bytes(allocated_bytes) + batches.size() * kBatchOverheadBytes;
-  const auto charge =
-      std::make_shared<BufferCharge>(std::move(rank), charged_bytes, batches.size());
-  for (OutgoingBatch& batch : batches) batch.charge = charge;
+      BufferPool::get_padded_bytes(memory.size()) + batches.size() * kBatchOverheadBytes;
+  const auto allocation = std::make_shared<BatchAllocation>(std::move(rank), std::move(memory),
+                                                            charged_bytes, batches.size());
+  for (OutgoingBatch& batch : batches) batch.allocation = allocation;
   batch_bytes_ += charged_bytes;
 
   std::unique_lock lock(mutex_);
@@ -77,8 +77,8 @@ void WriteBuffer::forward_batches() {
 }
 
 void WriteBuffer::release_batch(const OutgoingBatch& batch) {
-  if (--batch.charge->batch_count != 0) return;
-  if ((batch_bytes_ -= batch.charge->byte_count) == 0) max_charge_bytes_ = 0;
+  if (--batch.allocation->batch_count != 0) return;
+  if ((batch_bytes_ -= batch.allocation->charged_bytes) == 0) max_charge_bytes_ = 0;
   // The margin lets a woken writer add many records before it waits again.
   const bool has_space = !is_full() && staged_bytes_ + batch_bytes_ <= get_capacity_bytes() / 8 * 7;
   if (has_space || batch_bytes_ == 0) wake_waiters();

@@ -17,13 +17,6 @@ namespace epochstore::client {
 class HostBudget;
 class RankBuffer;
 
-// The write buffer space of batches that share one allocation, and their rank.
-struct BufferCharge {
-  std::shared_ptr<RankSession> rank;
-  size_t byte_count = 0;
-  size_t batch_count = 0;  // Those that are not yet done.
-};
-
 // Bounds the memory of all ranks' records, and hands batches to the loop. Staged records may use
 // half of the capacity, so a caller that waits for space waits only for servers, never for another
 // rank.
@@ -49,9 +42,9 @@ class WriteBuffer {
 
   size_t get_capacity_bytes() const;
   Buffer allocate_batches(size_t size);
-  // `batches` share one allocation of `allocated_bytes`.
+  // `batches` are slices of `memory`, which allocate_batches() has returned.
   void submit_batches(std::shared_ptr<RankSession> rank, std::span<OutgoingBatch> batches,
-                      size_t allocated_bytes);
+                      Buffer memory);
   // Returns a ticket for remove_rank().
   uint64_t add_rank(std::weak_ptr<RankBuffer> rank);
   void remove_rank(uint64_t ticket);
