@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "client/agent/shared_memory.h"
 #include "common/error.h"
 
@@ -37,18 +39,16 @@ void SharedPool::start_idle_timer() {
   idle_timer_ = runtime_.start_timer(kMemoryRetention, [this] {
     idle_timer_.reset();
     if (std::exchange(was_used_, false)) return start_idle_timer();
-    pool_.release_shared_memory();
+    release_free_memory();
     if (pool_.get_allocated_bytes() != 0) start_idle_timer();
   });
 }
 
-void SharedPool::limit_free_memory(size_t max_free_bytes) {
+size_t SharedPool::get_free_bytes() const {
   struct stat file_status{};
-  if (::fstat(descriptor_.get(), &file_status) == 0 &&
-      static_cast<size_t>(file_status.st_blocks) * S_BLKSIZE >
-          pool_.get_allocated_bytes() + max_free_bytes) {
-    pool_.release_shared_memory();
-  }
+  ::fstat(descriptor_.get(), &file_status);
+  const size_t resident_bytes = static_cast<size_t>(file_status.st_blocks) * S_BLKSIZE;
+  return resident_bytes - std::min(resident_bytes, pool_.get_allocated_bytes());
 }
 
 }  // namespace epochstore::client

@@ -23,13 +23,14 @@ class SharedPool {
   size_t get_capacity_bytes() const { return memory_.size(); }
 
   int get_descriptor() const { return descriptor_.get(); }
-  // For a pool that no further process will map. Only limit_free_memory() needs the descriptor.
+  // For a pool that no further process will map. Only get_free_bytes() needs the descriptor.
   void close_descriptor() { descriptor_ = ScopedDescriptor(); }
 
   // The free pages return to the kernel some time after the last call.
   void record_use();
-  // Returns the free pages to the kernel if they exceed `max_free_bytes`.
-  void limit_free_memory(size_t max_free_bytes);
+  // Thread-safe. The pages that hold no buffer, and are not returned to the kernel.
+  size_t get_free_bytes() const;
+  void release_free_memory() { pool_.release_shared_memory(); }
 
  private:
   void start_idle_timer();

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kMaxPooledBytes = size_t{64} << 30;
 // Covers records that exceed the write buffer, and batches that a skipped server has yet to take.
 constexpr size_t kPoolMarginBytes = size_t{96} << 20;
+// In poll intervals: while batches drain, and while the process only keeps free pages.
+constexpr int kDrainingTrimIntervals = 2;
+constexpr int kIdleTrimIntervals = 10;
 
 }  // namespace
 
@@ -46,10 +49,52 @@ Result<std::shared_ptr<BatchMemory>> BatchMemory::create(Runtime& runtime,
   return memory;
 }
 
-void BatchMemory::trim_pool() {
+bool BatchMemory::is_budget_full(size_t used_bytes, size_t record_bytes) {
+  if (!budget_) return false;
+  const std::scoped_lock lock(mutex_);
+  // Small records are charged by the block, so most of them need no look at the other processes.
+  if (used_bytes == used_bytes_ && !is_full_) return false;
+  is_writing_ |= used_bytes > used_bytes_;
+  used_bytes_ = used_bytes;
+  record_bytes_ = record_bytes;
+  report_usage();
+  return is_full_;
+}
+
+size_t BatchMemory::report_usage() {
+  const SharedPool* const pool = get_pool();
+  const size_t free_bytes = pool != nullptr ? pool->get_free_bytes() : 0;
+  is_full_ = budget_->check_full(used_bytes_, free_bytes, record_bytes_);
+  return free_bytes;
+}
+
+void BatchMemory::handle_freed_batches() {
   if (!pool_) return;
   pool_->record_use();
-  if (budget_) pool_->limit_free_memory(budget_->get_reserved_bytes());
+  if (budget_ && !trim_timer_) start_trim_timer(kDrainingTrimIntervals);
+}
+
+// Free pages that the budget has no room to reuse only keep this process waiting.
+void BatchMemory::handle_wait() {
+  if (!budget_) return;
+  budget_->handle_wait();
+  const std::scoped_lock lock(mutex_);
+  is_writing_ = true;
+  if (report_usage() > record_bytes_ && is_full_) pool_->release_free_memory();
+}
+
+// A new page costs 15 times as much CPU as the copy into it, so a process that is writing keeps its
+// free pages. One that is not returns them as soon as another waits.
+void BatchMemory::start_trim_timer(int interval_count) {
+  trim_timer_ = runtime_.start_timer(interval_count * kBudgetPollInterval, [this] {
+    trim_timer_.reset();
+    const std::scoped_lock lock(mutex_);
+    const bool is_writing = std::exchange(is_writing_, false);
+    if (budget_->poll_waiters() && !is_writing) pool_->release_free_memory();
+    if (report_usage() != 0 || used_bytes_ != 0) {
+      start_trim_timer(used_bytes_ != 0 ? kDrainingTrimIntervals : kIdleTrimIntervals);
+    }
+  });
 }
 
 Result<std::shared_ptr<SharedPool>> BatchMemory::ensure_pool() {

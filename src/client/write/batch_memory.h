@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "client/agent/agent_options.h"
 #include "client/agent/shared_pool.h"
@@ -13,6 +14,9 @@ namespace epochstore::client {
 // map, and the host's budget. Both outlast any agent, so a new one copies no batch.
 class BatchMemory {
  public:
+  // Other processes free space in a host's budget without a notification.
+  static constexpr Duration kBudgetPollInterval = std::chrono::milliseconds(10);
+
   static Result<std::shared_ptr<BatchMemory>> create(Runtime& runtime, const AgentOptions& options,
                                                      size_t write_buffer_bytes);
 
@@ -20,8 +24,6 @@ class BatchMemory {
   Result<std::shared_ptr<SharedPool>> ensure_pool();
   // Thread-safe. Null until ensure_pool() succeeds.
   SharedPool* get_pool() const { return published_pool_; }
-  // Runs on the loop after batches were freed. Returns the pages that the budget does not cover.
-  void trim_pool();
   // Null without EPOCHSTORE_HOST_BUFFER_BYTES.
   HostBudget* get_budget() const { return budget_.get(); }
   // Thread-safe. What the process may buffer, whatever the budget allows.
@@ -29,8 +31,18 @@ class BatchMemory {
     return get_pool() != nullptr ? pooled_bytes_ : requested_bytes_;
   }
 
+  // Thread-safe; see HostBudget::check_full(). Without a budget it returns false.
+  bool is_budget_full(size_t used_bytes, size_t record_bytes);
+  // These two run on the loop.
+  void handle_freed_batches();
+  // Called when a writer starts to wait for space, and periodically while it does.
+  void handle_wait();
+
  private:
   BatchMemory(Runtime& runtime, size_t requested_bytes, size_t max_pool_bytes);
+  // Needs `mutex_`. Returns the pool's free bytes.
+  size_t report_usage();
+  void start_trim_timer(int interval_count);
 
   Runtime& runtime_;
   const size_t requested_bytes_;
@@ -39,6 +51,13 @@ class BatchMemory {
   std::shared_ptr<SharedPool> pool_;
   std::atomic<SharedPool*> published_pool_ = nullptr;
   std::unique_ptr<HostBudget> budget_;
+
+  std::mutex mutex_;  // Guards the next four fields: the state of the last is_budget_full().
+  size_t used_bytes_ = 0;
+  size_t record_bytes_ = 0;
+  bool is_full_ = false;
+  bool is_writing_ = false;  // A writer has added bytes or waited since the trim timer started.
+  std::unique_ptr<Timer> trim_timer_;
 };
 
 }  // namespace epochstore::client

@@ -61,6 +61,7 @@ struct BudgetTable::Counters {
   std::atomic<uint32_t> slot_end;  // No slot from this index on was ever used.
   std::atomic<uint32_t> rank_count;
   std::atomic<bool> has_warned;
+  std::atomic<uint64_t> wait_count;
   std::atomic<int64_t> reclaim_nanoseconds;
   std::array<std::atomic<bool>, kSlotCount> has_rank;
   // 0 if free, or else the process's bytes plus 1. Only the holder of a slot's lock changes it.
@@ -180,6 +181,10 @@ void BudgetTable::reclaim_slots() {
     set_lock(descriptor_.get(), F_UNLCK, slot, 1);
   }
 }
+
+void BudgetTable::record_wait() { ++get_counters().wait_count; }
+
+uint64_t BudgetTable::get_wait_count() const { return get_counters().wait_count; }
 
 bool BudgetTable::claim_warning() { return !get_counters().has_warned.exchange(true); }
 

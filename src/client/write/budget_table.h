@@ -37,6 +37,9 @@ class BudgetTable {
   uint32_t get_rank_count() const;
   // Frees the slots of processes that have exited, unless another process has just done so.
   void reclaim_slots_periodically();
+  // Counts the times that any process has waited for space.
+  void record_wait();
+  uint64_t get_wait_count() const;
   // Returns true to only one of the processes that call it.
   bool claim_warning();
 

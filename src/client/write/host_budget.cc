@@ -11,7 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Of the budget, one such part covers the processes' reserves and one their free memory.
+// Of the budget, one such part covers the processes' reserves, and one the fragmentation of reused
+// pages. A process may always use its reserve, so that a paused one cannot starve it.
 constexpr size_t kPartCount = 32;
 constexpr const char* kTableDirectory = "/dev/shm";
 // The inode number of the host's PID namespace: PROC_PID_INIT_INO in the kernel.
@@ -61,18 +62,17 @@ size_t HostBudget::compute_table_bytes() const {
                                            : budget_bytes_;
 }
 
-bool HostBudget::check_full(size_t used_bytes, size_t record_bytes) {
+bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes) {
   const std::scoped_lock lock(mutex_);
-  // Small records are charged by the block, so most of them need no look at the other processes.
-  if (std::exchange(reported_bytes_, used_bytes) == used_bytes && !was_full_) return false;
-  table_->set_used_bytes(used_bytes);
+  reported_bytes_ = used_bytes + free_bytes;
+  table_->set_used_bytes(reported_bytes_);
   const auto [host_bytes, process_count] = table_->get_usage();
   const size_t table_bytes = compute_table_bytes();
+  const size_t part_bytes = table_bytes / kPartCount;
   // Every process may be adding a record right now.
-  const size_t margin_bytes = 2 * (table_bytes / kPartCount) + process_count * record_bytes;
-  was_full_ = host_bytes + margin_bytes >= table_bytes &&
-              used_bytes >= table_bytes / process_count / kPartCount;
-  return was_full_;
+  const size_t margin_bytes =
+      (free_bytes > record_bytes ? 1 : 2) * part_bytes + process_count * record_bytes;
+  return host_bytes + margin_bytes >= table_bytes && reported_bytes_ >= part_bytes / process_count;
 }
 
 size_t HostBudget::get_share_bytes() const {
@@ -80,9 +80,13 @@ size_t HostBudget::get_share_bytes() const {
   return compute_table_bytes() / table_->get_usage().process_count;
 }
 
-size_t HostBudget::get_reserved_bytes() const { return get_share_bytes() / kPartCount; }
+bool HostBudget::poll_waiters() {
+  const uint64_t wait_count = table_->get_wait_count();
+  return std::exchange(last_wait_count_, wait_count) != wait_count;
+}
 
 void HostBudget::handle_wait() {
+  table_->record_wait();
   table_->reclaim_slots_periodically();
   const uint32_t rank_count = table_->get_rank_count();
   if (rank_count >= isolated_rank_count_ || !table_->claim_warning()) return;

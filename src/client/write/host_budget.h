@@ -21,18 +21,17 @@ class HostBudget {
   HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job, bool may_be_isolated,
              std::unique_ptr<BudgetTable> table);
 
-  // Records that this process buffers `used_bytes`, and returns whether it must wait. If not, it
-  // may add up to `record_bytes` before it asks again.
-  bool check_full(size_t used_bytes, size_t record_bytes);
+  // Records that this process buffers `used_bytes` and keeps `free_bytes` of pages for reuse.
+  // Returns whether it must wait. If not, it may add up to `record_bytes` before it asks again.
+  bool check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes);
   // Returns the budget divided by the number of processes.
   size_t get_share_bytes() const;
-  // A process may always use this much, so that a paused one cannot starve it, and may keep as much
-  // free memory.
-  size_t get_reserved_bytes() const;
 
-  // These three run on the loop.
-  // Called periodically while a writer waits for space.
+  // These four run on the loop.
+  // Called when a writer starts to wait for space, and periodically while it does.
   void handle_wait();
+  // Whether any process has waited for space since the last call.
+  bool poll_waiters();
   // Valid until the next move_to_table().
   int get_table_descriptor() const { return table_->get_descriptor(); }
   Status move_to_table(ScopedDescriptor descriptor);
@@ -48,7 +47,7 @@ class HostBudget {
   mutable std::mutex mutex_;
   std::unique_ptr<BudgetTable> table_;
   size_t reported_bytes_ = 0;
-  bool was_full_ = false;  // At `reported_bytes_`.
+  uint64_t last_wait_count_ = 0;
 };
 
 }  // namespace epochstore::client

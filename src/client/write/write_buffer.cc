@@ -13,8 +13,6 @@ constexpr size_t kBatchOverheadBytes = 256;
 // Batches wait for this many bytes or this long, so that small writes share frames and wake-ups.
 constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
-// Other processes free space in a host's budget without a notification.
-constexpr Duration kBudgetPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -33,7 +31,7 @@ size_t WriteBuffer::get_capacity_bytes() const {
 
 bool WriteBuffer::is_full() const {
   const size_t used_bytes = staged_bytes_ + batch_bytes_;
-  return (host_budget_ != nullptr && host_budget_->check_full(used_bytes, max_charge_bytes_)) ||
+  return (memory_ != nullptr && memory_->is_budget_full(used_bytes, max_charge_bytes_)) ||
          used_bytes >= get_capacity_bytes();
 }
 
@@ -79,15 +77,18 @@ void WriteBuffer::forward_batches() {
 void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   if (--batch.allocation->batch_count != 0) return;
   if ((batch_bytes_ -= batch.allocation->charged_bytes) == 0) max_charge_bytes_ = 0;
+  if (memory_ == nullptr) return handle_released_space();
+  // By then the caller has dropped the batch, and its pages count as free.
+  if (!release_timer_)
+    release_timer_ = runtime_.start_timer({}, [this] { handle_released_space(); });
+}
+
+void WriteBuffer::handle_released_space() {
+  release_timer_.reset();
+  if (memory_ != nullptr) memory_->handle_freed_batches();
   // The margin lets a woken writer add many records before it waits again.
   const bool has_space = !is_full() && staged_bytes_ + batch_bytes_ <= get_capacity_bytes() / 8 * 7;
   if (has_space || batch_bytes_ == 0) wake_waiters();
-  if (memory_ == nullptr || trim_timer_) return;
-  // By then the caller has dropped the batch's bytes.
-  trim_timer_ = runtime_.start_timer({}, [this] {
-    trim_timer_.reset();
-    memory_->trim_pool();
-  });
 }
 
 void WriteBuffer::wake_waiters() {
@@ -98,12 +99,12 @@ void WriteBuffer::wake_waiters() {
 Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
   runtime_.get_metrics().increment("client_write_buffer_waits_total");
   forward_batches();
-  while (is_full() && batch_bytes_ != 0 && !epoch.is_closed) {
+  while (true) {
+    if (memory_ != nullptr) memory_->handle_wait();
+    if (!is_full() || batch_bytes_ == 0 || epoch.is_closed) co_return;
     if (!std::exchange(has_waiters_, true) && host_budget_ != nullptr) {
-      budget_timer_ = runtime_.start_timer(kBudgetPollInterval, [this] {
-        host_budget_->handle_wait();
-        wake_waiters();
-      });
+      budget_timer_ =
+          runtime_.start_timer(BatchMemory::kBudgetPollInterval, [this] { wake_waiters(); });
     }
     co_await on_space_.wait();
   }

@@ -41,6 +41,7 @@ class WriteBuffer {
   friend class RankBuffer;
 
   size_t get_capacity_bytes() const;
+  void handle_released_space();
   Buffer allocate_batches(size_t size);
   // `batches` are slices of `memory`, which allocate_batches() has returned.
   void submit_batches(std::shared_ptr<RankSession> rank, std::span<OutgoingBatch> batches,
@@ -72,7 +73,7 @@ class WriteBuffer {
   std::unique_ptr<Timer> forward_timer_;
   std::unique_ptr<Timer> wake_timer_;
   std::unique_ptr<Timer> budget_timer_;
-  std::unique_ptr<Timer> trim_timer_;
+  std::unique_ptr<Timer> release_timer_;
 };
 
 }  // namespace epochstore::client
