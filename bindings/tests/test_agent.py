@@ -207,6 +207,25 @@ def test_live_agent_does_not_hide_a_paused_rank(container, writer_timeout):
         assert f"pid {paused.pid}" in error
 
 
+def test_stalled_launch_of_an_agent_stops_no_heartbeat(container, output_directory, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "on")
+    path = output_directory / "client.toml"
+    options = ["--access", "read-write", "--output", path]
+    run_command(EXECUTABLE, "credential", "issue", container.name, *options)
+    client = epochstore.connect(path)
+    epoch = client.open_container(container.name).open_epoch(1, writer_timeout=3)
+    # A new agent blocks when it opens its config, as on a stalled file system.
+    path.unlink()
+    os.mkfifo(path)
+    try:
+        os.kill(get_agent_pid(client), signal.SIGKILL)
+        time.sleep(4)
+    finally:
+        os.close(os.open(path, os.O_RDWR))
+        path.unlink()
+    epoch.commit()
+
+
 def test_client_connects_directly_without_the_executable(container, output_directory):
     shutil.copy(BUILD_DIRECTORY / "lib/libepochstore.so.0", output_directory)
     source = """

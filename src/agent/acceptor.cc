@@ -78,7 +78,8 @@ void Acceptor::handle_events(uint32_t /*epoll_events*/) {
 Result<WorkerThread*> Acceptor::choose_worker() {
   const client::AgentLimits& limits = options_.limits;
   if (count_processes() >= limits.get_max_process_count()) {
-    return make_error(ErrorCode::kLimitExceeded, "`ulimit -n` of {} allows only {} processes",
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the agent's `ulimit -n` of {} allows only {} processes",
                       limits.descriptor_count, limits.get_max_process_count());
   }
   if (workers_.size() < thread_count_) {

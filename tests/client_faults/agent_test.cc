@@ -229,6 +229,14 @@ TEST_F(AgentSessionTest, AllProcessesThatLackSpaceForAPinPruneThoseOfExitedHolde
     EXPECT_EQ(snapshot.status().to_string(), "ok");
 }
 
+TEST_F(AgentSessionTest, APausedAgentDoesNotExtendTheConnectTimeout) {
+  start_processes(1);
+  get_agent().pause();
+  SimulatedNode& node = simulation_.add_node("late-process");
+  ClientCore core(node, cluster_, {.agent_connector = host_.make_connector(node)});
+  EXPECT_LT(measure_duration([&] { EXPECT_TRUE(run(core.connect(2s)).is_ok()); }), 2s);
+}
+
 TEST_F(AgentSessionTest, ANewAgentServesReadsWhileTheCoordinatorsAreDown) {
   start_processes(1);
   ASSERT_TRUE(commit_array(1).is_ok());

@@ -26,6 +26,7 @@ AgentConnection::AgentConnection(Runtime& runtime, const Settings& settings,
                                  std::shared_ptr<AgentConnector> connector)
     : runtime_(runtime),
       connector_(std::move(connector)),
+      min_silence_(settings.suspect_timeout),
       max_silence_(Timeouts(settings).agent_silence) {}
 
 bool AgentConnection::try_attach() {
@@ -72,6 +73,7 @@ void AgentConnection::cancel_call(CallId id) {
 }
 
 void AgentConnection::limit_silence(Duration timeout) {
+  timeout = std::max(timeout, min_silence_);
   if (timeout >= max_silence_) return;
   max_silence_ = timeout;
   if (std::exchange(ping_timer_, nullptr)) start_ping_timer();

@@ -45,7 +45,7 @@ class AgentConnection {
   std::vector<std::string> take_coordinator_addresses() {
     return std::exchange(coordinator_addresses_, {});
   }
-  // Abandons any agent that is silent for `timeout`.
+  // Abandons any agent that is silent for `timeout`, or for suspect_timeout if that is longer.
   void limit_silence(Duration timeout);
 
  private:
@@ -58,6 +58,7 @@ class AgentConnection {
   Runtime& runtime_;
   const std::shared_ptr<AgentConnector> connector_;
   Handlers handlers_;
+  const Duration min_silence_;
   Duration max_silence_;
 
   std::unique_ptr<LocalChannel> channel_;  // Null without an agent.

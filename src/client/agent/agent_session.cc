@@ -23,6 +23,8 @@ AgentSession::CallId AgentSession::call(wire::Message request,
                                         std::optional<Duration> unreachable_timeout,
                                         Callback<Response> on_response) {
   record_writer_timeout(request);
+  // Half of a short timeout remains for a direct attempt.
+  if (unreachable_timeout) agent_.limit_silence(*unreachable_timeout / 2);
   const CallId id = next_call_id_++;
   const bool is_relayed = should_use_agent();
   Call& call = calls_[id] = {std::move(request), unreachable_timeout, std::move(on_response)};
@@ -124,8 +126,7 @@ void AgentSession::record_writer_timeout(const wire::Message& message) {
         message.take_over_response().writer_timeout_ms()}) {
     if (timeout_ms == 0 || std::cmp_greater_equal(timeout_ms, min_writer_timeout_ / 1ms)) continue;
     min_writer_timeout_ = std::chrono::milliseconds(timeout_ms);
-    agent_.limit_silence(std::max<Duration>(min_writer_timeout_ / kSilencesPerLease,
-                                            cluster_.settings.suspect_timeout));
+    agent_.limit_silence(min_writer_timeout_ / kSilencesPerLease);
     if (is_lease_too_short()) repeat_heartbeats_directly();
   }
 }

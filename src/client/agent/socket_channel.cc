@@ -73,8 +73,7 @@ std::unique_ptr<SocketChannel> SocketChannel::accept_process(SystemRuntime& runt
 
 void SocketChannel::send_refusal(int socket, const Status& reason) {
   wire::AgentMessage message;
-  *message.mutable_refusal() =
-      encode_error({reason.code(), "the agent refused this process: " + reason.message()});
+  *message.mutable_refusal() = encode_error(reason);
   const Buffer frame = encode_frame_head(message.SerializeAsString(), 0);
   ::send(socket, frame.data(), frame.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
@@ -198,7 +197,8 @@ Status SocketChannel::receive_frames() {
     return errno == EAGAIN ? Status() : make_system_error(errno, "receive from the local socket");
   }
   if (Status status = accept_descriptors(take_descriptors(header)); !status.is_ok()) {
-    if (agent_pool_bytes_) send_refusal(socket_.get(), status);
+    if (agent_pool_bytes_)
+      send_refusal(socket_.get(), make_error(status.code(), "in the agent, {}", status.message()));
     return status;
   }
 

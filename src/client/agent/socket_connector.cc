@@ -1,5 +1,7 @@
 #include "client/agent/socket_connector.h"
 
+#include <sys/socket.h>
+
 #include <thread>
 
 #include "client/agent/agent_launcher.h"
@@ -7,6 +9,7 @@
 #include "client/agent/socket_channel.h"
 #include "common/error.h"
 #include "runtime/process_limits.h"
+#include "runtime/thread.h"
 
 namespace epochstore::client {
 namespace {
@@ -68,18 +71,29 @@ bool SocketConnector::needs_agent(size_t server_count) {
   return !direct_slot_.is_open();
 }
 
+// The executable and the config may be on a stalled file system, which must not stop the loop and
+// its heartbeats. After a failure, the waiting processes get the reason in place of a hello.
+void SocketConnector::start_launch(ScopedDescriptor listener) const {
+  Thread([listener = std::move(listener), config_path = config_path_,
+          timeout = unreachable_timeout_, job_key = options_.job.job_key, name = identity_.name] {
+    const Status status = launch_agent(config_path, timeout, job_key, name, listener.get());
+    while (!status.is_ok()) {
+      const ScopedDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      if (!socket.is_open()) break;
+      if (authenticate_peer(socket.get()).is_ok())
+        SocketChannel::send_refusal(socket.get(), status);
+    }
+  }).detach();
+}
+
 // Binding the name elects the one client that starts the agent. The others' connections wait in the
 // socket's backlog, except between that client's bind() and listen().
 Result<ScopedDescriptor> SocketConnector::connect_or_launch(const std::string& socket_name) {
   for (Duration delay = 1ms;; delay *= 2) {
-    if (const Result<ScopedDescriptor> listener = listen_on_local_socket(socket_name);
-        listener.is_ok()) {
-      RETURN_IF_ERROR(launch_agent(config_path_, unreachable_timeout_, options_.job.job_key,
-                                   identity_.name, listener->get()));
-    } else if (listener.status().code() != ErrorCode::kAlreadyExists) {
-      return listener.status();
-    }
+    Result<ScopedDescriptor> listener = listen_on_local_socket(socket_name);
+    if (listener.status().code() != ErrorCode::kAlreadyExists) RETURN_IF_ERROR(listener);
     Result<ScopedDescriptor> socket = connect_to_local_socket(socket_name);
+    if (listener.is_ok() && socket.is_ok()) start_launch(*std::move(listener));
     if (socket.status().code() != ErrorCode::kNotFound || delay > kMaxListenDelay) return socket;
     std::this_thread::sleep_for(delay);
   }
