@@ -113,7 +113,6 @@ class BatchBuilder {
 
   bool is_empty() const { return size_ == 0; }
   size_t get_size() const { return size_; }
-  size_t get_capacity() const { return buffer_.size(); }
   // Avoids reallocation while the encoded records stay within `record_bytes`.
   void reserve(size_t record_bytes);
 
