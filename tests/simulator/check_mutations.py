@@ -2,7 +2,8 @@
 """Removes each safeguard in a scratch copy of the sources, and reports which check notices.
 
 Needs the dependencies that scripts/build.sh --tests installs. Prints a Markdown table, and exits
-with status 1 if a mutation passes both the simulator and the unit tests of the edited modules.
+with status 1 if a mutation passes the simulator, the unit tests of the edited modules and
+tests/client_faults.
 """
 
 import argparse
@@ -106,8 +107,8 @@ def run_simulator(directory: Path, seed_count: int, job_count: int) -> str | Non
 
 
 def run_unit_tests(directory: Path, edits: list[Edit], job_count: int) -> str | None:
-    """Returns the first failing test of the edited modules."""
-    for module in sorted({Path(edit.path).parts[1] for edit in edits}):
+    """Returns the first failing test of the edited modules, or of tests/client_faults."""
+    for module in [*sorted({Path(edit.path).parts[1] for edit in edits}), "client_faults"]:
         test = build_target(directory, f"{module}_test", job_count)
         result = run_command(directory, test, "--gtest_fail_fast")
         if result.returncode != 0:

@@ -10,6 +10,10 @@ class Edit:
     replacement: str
 
 
+_AGENT_SESSION = "src/client/agent/agent_session.cc"
+_COORDINATOR_RELAY = "src/agent/coordinator_relay.cc"
+_ROUTE_FENCE = "src/coordinator/state/route_fence.cc"
+_SERVER_PROBER = "src/coordinator/leader/server_prober.cc"
 _RECOVERY = "src/consensus/recovery.h"
 _REPLICATED_LOG = "src/consensus/replicated_log.cc"
 _ACCEPT_ANY_INCARNATION = Edit(
@@ -310,5 +314,41 @@ MUTATIONS: dict[str, list[Edit]] = {
             "request.epoch(); if (epoch <= get_committed_epoch()) {",
             "request.epoch(); if (false) {",
         )
+    ],
+    "route_fence": [
+        Edit(_ROUTE_FENCE, "!route.is_relayed() || route.attachment() == *highest", "true")
+    ],
+    "route_fence_per_credential": [
+        Edit(_ROUTE_FENCE, "append_fixed(client, credential);", "static_cast<void>(credential);")
+    ],
+    "late_call_needs_decision": [
+        Edit(_COORDINATOR_RELAY, "pending.is_late && !is_decision(response)", "false")
+    ],
+    "refused_finishes_sent_alone": [
+        Edit(_COORDINATOR_RELAY, "&& may_concern_one_rank(response)", "&& false")
+    ],
+    "merged_key_writes": [
+        Edit(
+            "src/agent/request_sharing.cc",
+            "*added.mutable_key_writes() = request.finish_epoch().key_writes();",
+            "",
+        )
+    ],
+    "merged_heartbeats": [
+        Edit(
+            "src/coordinator/leader.cc",
+            "std::ranges::for_each(heartbeat.merged(), record_heartbeat);",
+            "",
+        )
+    ],
+    "call_order_across_routes": [Edit(_AGENT_SESSION, "return !direct_ ||", "return true ||")],
+    "agent_silence_below_lease": [
+        Edit("src/client/agent/agent_connection.cc", "max_silence_ = timeout;", "")
+    ],
+    "probe_at_seal": [
+        Edit(_SERVER_PROBER, "seal_wait >= heartbeat_interval", "seal_wait < Duration::zero()")
+    ],
+    "probe_after_complaint": [
+        Edit(_SERVER_PROBER, "server >= monitor_.get_server_count() ||", "true ||")
     ],
 }
