@@ -35,7 +35,7 @@ reply waited for the link and none was compressed. Concurrent reads let the even
 ## Decisions
 
 - **A request states the largest backlog that it accepts:** an eighth above the average that the client has seen, plus its own
-  size. A declined item tries the other replicas with the decliner's backlog as its limit, and then takes the smallest. The
+  size and 512 KiB. A declined item tries the other replicas with the decliner's backlog as its limit, and then takes the smallest. The
   margin keeps most reads on the preferred replica, whose cache the neighbouring boxes share.
 - **A hedge is the same request with the limit "idle".** That removed the hedge budget and its three constants.
 - **The server compresses the whole reply again,** which also omits fill values. It does so only while its link is the limit, so
@@ -55,3 +55,5 @@ reply waited for the link and none was compressed. Concurrent reads let the even
 - **Retrying deferred reads by a timer alone.** Its delay doubled although other reads were being served, so 120 small reads
   from servers with little memory took 14.7 simulated seconds, and one simulator seed missed its progress limit. Each served item
   now releases a deferred one, and they take under a second.
+- **A margin of 64 KiB on 400 servers.** Their saturated event loops admitted requests in bursts, which looked like backlogs. A third of
+  all requests were declined (3.65 million), and for the first 6 s of a 15.7 s restart the servers sent 5 to 13 MB/s at full CPU.

@@ -28,6 +28,8 @@ constexpr size_t kItemOverheadBytes = 1024;
 constexpr int kHedgeLatencyFactor = 4;
 // A server with this backlog counts as idle.
 constexpr size_t kIdleBacklogBytes = size_t{64} << 10;
+// A busy event loop admits requests in bursts of about this size, which are no lasting backlog.
+constexpr size_t kBacklogMarginBytes = size_t{512} << 10;
 constexpr size_t kUnlimitedBacklog = std::numeric_limits<size_t>::max();
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
@@ -204,10 +206,10 @@ void ReadScheduler::dispatch_items(const Items& items, bool is_hedge) {
 // The margin keeps most reads on the preferred replica, whose cache their neighbours share.
 size_t ReadScheduler::get_max_backlog_bytes(const Item& item, ServerId server) const {
   if (!item.may_be_declined || !average_backlog_bytes_) return kUnlimitedBacklog;
-  if (item.fallback_server) return item.fallback_backlog_bytes;
+  if (item.fallback_server) return item.fallback_backlog_bytes + kBacklogMarginBytes;
   return std::max(*average_backlog_bytes_ / 8 * 9 + item.get_cost(),
                   selector_.get_outstanding_bytes(server)) +
-         kIdleBacklogBytes;
+         kBacklogMarginBytes;
 }
 
 std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
@@ -266,9 +268,11 @@ void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
     const Time progress_time = std::max(request.send_time, response_times_[request.server]);
     const bool is_stuck =
         transport_.is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout;
-    // While the servers are busy, a hedge would only be declined.
-    const bool should_hedge = now - request.send_time >= get_hedge_delay() && hedge_count_ == 0 &&
-                              average_backlog_bytes_.value_or(0) <= kIdleBacklogBytes;
+    // While all servers are busy, a hedge would only be declined. In a small cluster, one slow
+    // server raises the average by itself.
+    const bool should_hedge =
+        now - request.send_time >= get_hedge_delay() && hedge_count_ == 0 &&
+        std::min(average_backlog_bytes_.value_or(0), last_backlog_bytes_) <= kIdleBacklogBytes;
     Items items;
     for (const ItemPointer& item : request.items) {
       if (is_stuck || (should_hedge && item->outstanding_servers.size() == 1))
@@ -291,6 +295,7 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
   }
   if (response.is_ok()) {
     const size_t backlog_bytes = response->message.read_response().backlog_bytes();
+    last_backlog_bytes_ = backlog_bytes;
     average_backlog_bytes_ =
         average_backlog_bytes_.value_or(backlog_bytes) / 8 * 7 + backlog_bytes / 8;
   }

@@ -104,7 +104,8 @@ class ReadScheduler {
   Duration average_latency_{};
   std::map<ServerId, Time> response_times_;      // The last of each server.
   std::optional<size_t> average_backlog_bytes_;  // Of the servers that answered recently.
-  size_t hedge_count_ = 0;                       // Unanswered ones.
+  size_t last_backlog_bytes_ = 0;
+  size_t hedge_count_ = 0;  // Unanswered ones.
   std::deque<ItemPointer> retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.
   int retry_delay_factor_ = 1;
