@@ -17,8 +17,8 @@ for committed epochs, because peers forgot them at installation. But every segme
 | a transfer omits the newest commits that its target has | under 1 kB instead of 600 kB in `TransferOmitsTheCommitsThatTheReplicaHas`; it serves outages that outlast the batches |
 | fetched bytes count in a server's load | not measured alone |
 
-In simulated time, with epochs of 15 s and a pause of 3 s that starts after 2, 11 or 14 s, the server fetched 1.000 to
-1.004 times the missed bytes, and the next commit had three copies (`tests/flow_control/outage_test.cc`).
+In simulated time, with epochs of 15 s and a pause of 3 s that starts after 2 to 14 s, the server fetched 1.00 to 1.01
+times the missed bytes. The next commit had three copies, and its epoch took 17.8 to 18.1 s (`tests/flow_control/outage_test.cc`).
 
 ## Options
 
@@ -36,6 +36,9 @@ In simulated time, with epochs of 15 s and a pause of 3 s that starts after 2, 1
 
 - **A quarter-rate server delayed each commit by 1 s.** It now caught up in one of its 30 groups, so the commit waited for
   that group's short repair, which shared a stream with 29 long ones. The estimate now covers all groups of the server.
+- **A pause that spanned a commit cost two commits their third copy,** since the second epoch's repair exceeded
+  `third_copy_timeout`. A server that missed the previous commit now gets `lag_timeout`, unless it is slow. Back-to-back
+  epochs would spend that time on its catch-up anyway. A new leader does not know who missed the previous commit.
 - **A compacted record can hold data of earlier epochs,** so a source must not omit epochs that it has rewritten. The
   store's model test fails within a second without that rule.
 

@@ -16,22 +16,14 @@ TEST_P(OutageTest, FetchesOnlyTheMissedBytesBeforeTheNextCommit) {
   const Duration start_delay = GetParam() * 1s;
   const auto pause_timer =
       client_nodes_[0]->start_timer(start_delay, [this] { server_nodes_[0]->pause(); });
-  bool is_resumed = false;
-  const auto resume_timer = client_nodes_[0]->start_timer(start_delay + 3s, [&] {
-    server_nodes_[0]->resume();
-    is_resumed = true;
-  });
-  // An outage that spans a commit interrupts two epochs.
-  int interrupted_count = 0;
-  while (!is_resumed) {
-    run_checkpoint();
-    ++interrupted_count;
-  }
-  RecordProperty("interrupted_count", interrupted_count);
-  EXPECT_EQ(run_checkpoint().min_copy_count, 3);
+  const auto resume_timer =
+      client_nodes_[0]->start_timer(start_delay + 3s, [this] { server_nodes_[0]->resume(); });
+  run_checkpoint();
+  const CheckpointResult next = run_checkpoint();
+  RecordProperty("next_seconds", std::to_string(next.seconds));
+  EXPECT_EQ(next.min_copy_count, 3);
 
-  const double missed_bytes =
-      (interrupted_count + 2) * epoch_bytes - metrics.get_series("client_write_bytes_total");
+  const double missed_bytes = 3 * epoch_bytes - metrics.get_series("client_write_bytes_total");
   const double fetched_bytes =
       metrics.get_series("repaired_bytes_total") + metrics.get_series("transferred_bytes_total");
   RecordProperty("amplification", std::to_string(fetched_bytes / missed_bytes));

@@ -201,10 +201,13 @@ bool Certifier::can_deliver_in_time(uint32_t server) {
   const uint64_t missing_count = tally_->get_missing_batch_count(server);
   if (missing_count == 0 && !rates.is_slow(server)) return true;
   const Duration now = context_.get_time();
-  const bool is_feasible =
-      rates.estimate_transfer_time(server, missing_count) <= third_copy_timeout_;
-  return is_feasible &&
-         now < third_copy_deadlines_.try_emplace(server, now + third_copy_timeout_).first->second;
+  Duration timeout = third_copy_timeout_;
+  // An outage that spans a commit should not cost two commits their third copy.
+  if (!rates.is_slow(server) && monitor_.has_missed_commit(server, {id_.container, base_epoch_})) {
+    timeout = std::max<Duration>(timeout, context_.settings.lag_timeout);
+  }
+  return rates.estimate_transfer_time(server, missing_count) <= timeout &&
+         now < third_copy_deadlines_.try_emplace(server, now + timeout).first->second;
 }
 
 // Empty while a repair or a returning server can still supply the missing batches. A server is not

@@ -161,6 +161,13 @@ void ServerMonitor::record_container(
 void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
   const Duration now = context_.get_time();
   for (const auto& certificate : commit.certificates()) {
+    if (certificate.servers_size() < kReplicaCount) {
+      for (const wire::Member& member :
+           context_.get_membership().get_group(certificate.group()).members()) {
+        if (std::ranges::count(certificate.servers(), member.server()) != 0) continue;
+        servers_[member.server()].last_missed_commit = {commit.container(), commit.epoch()};
+      }
+    }
     for (int index = 0; index < certificate.servers_size(); ++index) {
       const uint32_t server = certificate.servers(index);
       std::optional<Session>& session = servers_[server].session;

@@ -35,6 +35,10 @@ class ServerMonitor {
   // The server was probed, so its next report is due now.
   void expect_report(uint32_t server);
   void record_commit(const stored::CommitEpoch& commit);
+  // Whether `id` is the last commit that this leader has seen without one of the server's copies.
+  bool has_missed_commit(uint32_t server, EpochId id) const {
+    return servers_[server].last_missed_commit == id;
+  }
 
   size_t get_server_count() const { return servers_.size(); }
   // According to its last report.
@@ -133,6 +137,7 @@ class ServerMonitor {
     Duration due_time{};  // Of its next report, or of the one that never came.
     Duration progress_time{};
     std::optional<Duration> disk_failure_time;
+    std::optional<EpochId> last_missed_commit;
   };
 
   // Zero if this leader has seen the server work, or an outage of most servers.
