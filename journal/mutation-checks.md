@@ -7,6 +7,9 @@ only removing safeguards tells them apart.
 
 ## Results
 
+These results predate 0.3.0, and cover the 27 mutations of that time. `tests/simulator/mutations.py` has grown since, and
+the whole list has not been run again.
+
 `tests/simulator/check_mutations.py` ran the 2,000 CI seeds on each mutation, and the unit tests of
 the edited modules if the seeds passed. The seed is the lowest that failed before the run stopped;
 it changes with the sources. Where the product checks a rule twice, the mutation removes both
