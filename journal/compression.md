@@ -23,7 +23,9 @@ the sign to the lowest bit, and a choice among up to 16 predictors per block. Th
 
 ## End to end
 
-Commit b467dc0 uses Blosc for numeric arrays; 528a09d returns to our codec. Medians (ranges) of three runs:
+Commit b467dc0 uses Blosc for numeric arrays; 528a09d returns to our codec. Medians (ranges) of three runs. Our runs with random
+bits in the first table were alone on the VM, with `epochstore-bench checkpoint --fields 100 --writers 96 --writer-processes 4 --readers 0 --epochs 9
+--epoch-bytes 1000000000`; the last column adds `--no-compression`.
 
 | Unlimited links, tmpfs, 4 writer processes | Ours | Blosc | No compression |
 |---|---|---|---|
@@ -80,4 +82,17 @@ The superseded times of 528a09d, as medians (ranges) of three seeds:
 | blocked time, ocean state, default buffer | 1.5 (1.1-1.5), or 36% (25-37%) | |
 
 At e9b5c9c, Ceph blocks a rank with ocean state for less time than our 0.16 s, unless it uses zstd: 0.03 s uncompressed,
-0.06 s with LZ4 and 0.70 s with zstd.
+0.06 s with LZ4 and 0.70 s with zstd. Ceph's fastest uncompressed checkpoint took 6.6 s, and the other three
+combinations of `compare_payloads.py` were not run.
+
+## Blocked time under a host budget
+
+Ocean state at commit 528a09d, with `EPOCHSTORE_HOST_BUFFER_BYTES`, while eight clusters shared the VM and competed for CPU:
+
+| Budget, of the host's state | Blocked time, s | Of the checkpoint |
+|---|---|---|
+| 4% | 3.8 (3.6-3.8) | 89% (82-93%) |
+| 25% | 3.2 (3.1-3.5) | 73% (65-78%) |
+| 75% | 1.5 (1.3-1.7) | 37% (32-37%) |
+
+Under that load the default buffer blocked as long as the budget of 75%, so that row overstates the budget's effect.

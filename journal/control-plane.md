@@ -91,6 +91,6 @@ the higher limit. The cause was not investigated.
 
 ## Limits
 
-With 40,000 processes and 1,200 servers, the launch takes 9.1 s. The busiest coordinator sends 880 MB, mostly maps, which is
+With 40,000 processes and 1,200 servers, the launch takes 9.1 s and the commit 0.65 s, without an election. The busiest coordinator sends 880 MB, mostly maps, which is
 7 s of its link. A relayed request can arrive after its client has repeated it elsewhere, as a delayed frame always could; a
 gateway therefore drops what it received during a stall of more than four `suspect_timeout`s.

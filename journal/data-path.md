@@ -43,7 +43,7 @@ kernel and the device.
 of several MiB the next preallocation then asked for less than had been written, and the resize truncated those blocks, on
 all replicas alike. The new unit tests had batches of at most 1.5 MB, the simulator passed, and the benchmark runs skipped
 the restart phase, which reads everything back. A separate check found it. Preallocation is now `Disk::allocate_file`,
-which cannot shrink a file. The figures on this page and in `docs/internals/data-path.md` predate that fix. After it, one run of five
+which cannot shrink a file. The figures on this page predate that fix. After it, one run of five
 epochs each, with the restart phase, had no violation: `tiles` 781 MB/s at 3.1 s/GB, `blocks` 753 at 2.1, `interleaved`
 689 at 2.3, and `blocks` from 50 ranks in 8 MiB chunks 684 at 2.3.
 
@@ -102,3 +102,18 @@ GB. Each of 12 servers on one disk is idle most of the time, and runs each wake-
 | epoll, io_uring, scheduling, interrupts | 0.43 |
 | the first touch of memory, once per process | 0.28 |
 | other user code, mostly per batch and per record: decoding, indexing, aggregation, `malloc` | 0.93 |
+
+## One server's ceiling
+
+`epochstore-server-benchmark` at a development build of 0.2.0, without compression, on an idle VM with 8 AMD EPYC cores and one
+thinly provisioned virtual disk (ext4). Each is the median (range) of three runs; equal runs differ by up to 30%.
+
+| Options | GB/s | CPU s/GB | CPU in use |
+|---|---|---|---|
+| none: 47,008-byte records, 16 connections | 4.6 (4.0-5.2) | 0.21 (0.19-0.24) | 98% |
+| `--record-bytes 1000000` | 4.4 (4.3-5.6) | 0.23 (0.18-0.23) | 98% |
+| `--senders 6 --connections 200`: 1,200 connections | 2.0 (1.8-2.2), with the senders' start | 0.32 (0.31-0.43) | 66% |
+| `--real-disk --bytes 6000000000`, on new blocks | 1.8 (1.4-2.1) | 0.33 (0.26-0.35) | 55% |
+
+In the first row, the kernel's copy takes 34% of the CPU, the rest of the kernel 28%, and the hashes 23%. A real disk and many
+connections each add about 0.11 s/GB, which extrapolates to 2.3 GB/s per core.

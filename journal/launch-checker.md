@@ -40,6 +40,11 @@ Three more faults came from reading the fixes, and the workload does not reach t
 for lost names let the later of two overlapping epochs erase an object that both created. A second loss, in the restart's
 copy, hid the intact epoch below the first. `put-files` committed a tree that had only an empty `lost+found`.
 
+## After all fixes
+
+At commit `1592a66`, on a shared VM with 32 cores, seeds 9501 to 9503 with `--episodes 60` had no violation in 719 epochs of
+304 model launches and 143 tool launches, with 55 rebuilt logs and 71 accepted losses. Seed 9503 had `EPOCHSTORE_AGENT=on`.
+
 ## Wrong guesses
 
 - **Restoring old disks on all three servers loses only the later epochs.** It also lost earlier ones in groups that those

@@ -7,8 +7,8 @@ written with knowledge of the protocol. The promises need a check that shares ne
 
 ## Design
 
-The harness was written from the promises, the manual and the public headers. Its author had read
-the design, the runtime and the channels, but no client, server, coordinator, storage or simulator
+The harness was written from the promises, the manual and the public headers. It drew on
+the design, the runtime and the channels, but on no client, server, coordinator, storage or simulator
 code. The alternatives below were reasoned about, not built.
 
 | Choice | Alternative | Reason |
@@ -40,12 +40,12 @@ moves were already urgent learners after a stall of the leader.
 
 The harness had one defect. Its initial kill of all nodes waited for each exit before it sent the
 next signal, which took minutes with 405 nodes and made it a rolling failure. It now signals all
-nodes first, as the episodes do. A second developer checked that the change alters no limit, seed or
+nodes first, as the episodes do. The change alters no limit, seed or
 workload.
 
 ## Second round
 
-A second checker, again before reading the product, compared the harness with the manual.
+The harness was compared with the manual, again without reading the product.
 
 | Documented, but never exercised on real processes | Added |
 |---|---|
@@ -91,7 +91,7 @@ landed. No limit, seed or workload was changed to make a run pass.
 
 ## Third round
 
-A third checker read every product change after `73dfcab` and found no fault that loses data or gives a
+A reading of every product change after `73dfcab` found no fault that loses data or gives a
 wrong answer. The manual had two new promises, and one change weakened an existing fault:
 
 | Change | Added to the harness |
@@ -107,7 +107,7 @@ The runs then found three faults of progress and one defect of the harness. No r
 | **A departure stopped the quorum relay.** A batch had its quorum, and then one acknowledging member began to depart. The batch kept its quorum time, so it was never relayed. | Seed 7129, 1 of 22 small runs before the fix: no commit for 180 s. The map changed 0.56 s after the cut. | Losing the quorum resets that time. `BatchIsRelayedAfterADepartureEndsItsQuorum` |
 | **A member that had once answered `unavailable` could not be the relay**, even after it acknowledged the batch. | The first guess for seed 7129. It fitted that run less well, but a scripted test aborted by `unreachable_timeout`. | An acknowledgement clears the mark. `MemberThatFirstDeclinedABatchRelaysIt` |
 | **A wait for buffer space counted as a stall** if another epoch's batches held the space, so a server outage aborted the epoch. | Simulator seed 335902, the only failure in more than 70,000 seeds at `1e31ebc`. | The wait counts as progress. `WaitForBufferSpaceOfAnotherEpochIsNotAStall` |
-| **The harness waited for a drain that only its next command could unblock.** The draining server held the third live copy of 13 groups whose other member was destroyed but not yet removed. | Seed 7107, with a `rebuild_delay` of 300 s and a timeout of 180 s. Keeping that copy is documented and correct. | With such a delay the destroyed server is removed first. A second developer checked that the test is as strict. |
+| **The harness waited for a drain that only its next command could unblock.** The draining server held the third live copy of 13 groups whose other member was destroyed but not yet removed. | Seed 7107, with a `rebuild_delay` of 300 s and a timeout of 180 s. Keeping that copy is documented and correct. | With such a delay the destroyed server is removed first. A separate review found the test as strict as before. |
 
 Each new test fails without its fix. All three kinds of run were repeated at `eb9b83a`, the failed seeds
 included. Simulator seeds 300,001 to 360,000, and 300,001 to 330,000 of the membership profile, pass there
@@ -145,7 +145,7 @@ the runs. Its findings were fixed before release:
 | The preallocation after a large epoch was too large. | `b52f391` |
 | A failed preallocation counted as spare space. | `b52f391` |
 
-A fourth checker then repeated all three kinds of run at `b52f391`, with fresh seeds and the harness
+All three kinds of run were then repeated at `b52f391`, with fresh seeds and the harness
 unchanged. Each passed at its first attempt; the next section has the
 counts. Simulator seeds 410,001 to 417,000, and 417,001 to 420,000 of the membership profile, passed too.
 The metrics of every run on real processes showed compactions and recycled segments. The workload's
@@ -216,8 +216,8 @@ only the simulator covers torn blocks.
 ## Fifth round
 
 Compression, the manifest log, the segment locator, the view cache, streamed repair, the disk queue, the agent, the catalog
-cache and slow-server skipping all arrived in one day. A checker who wrote none of them extended the harness, and
-read that code while it ran.
+cache and slow-server skipping all arrived in 0.3.0. The harness was extended independently of them, and
+that code was read while it ran.
 
 | Never exercised under faults | Added |
 |---|---|
@@ -236,11 +236,11 @@ missing permission check. Four runs failed:
 | **A pause during a salvage was multiplied by four.** The delay after a failed salvage came from the clock, and blocked plain transfers too. | Simulator seed 911746: a clock jump left a drain unfinished. | The duration is counted in ticks. `PauseDuringASalvageDoesNotPostponeTheNextOne` |
 | **No repair ended with a short `lag_timeout`.** A call to a peer failed before its first ping could be answered, and idle transfers expired after 120 ms. | Simulator seed 910804, with 20 ms: no commit for 200 s after disjoint corruption. | Both timeouts are at least `suspect_timeout`. `ShortLagTimeoutDoesNotFailTransfersFromSlowDisks` |
 | **Freed space was refused for over 2 s.** | Simulator seed 910463: `no_space` for a pin. | It is measured every second. `SpaceThatAnotherProgramFreesIsUsableWithinOneSecond` |
-| **The harness missed a replica that it was to corrupt.** A rebalance moved it during a search of 5 s. | Seed 9107. The third copy was intact, on a server that had been searched earlier. | It searches only that container's segments, twice. A second developer checked that the test is as strict. |
+| **The harness missed a replica that it was to corrupt.** A rebalance moved it during a search of 5 s. | Seed 9107. The third copy was intact, on a server that had been searched earlier. | It searches only that container's segments, twice. A separate review found the test as strict as before. |
 
 Each new test fails without its fix, and each simulator seed passes at `70f58d5` with its own fix alone. That check was
 needed: two of them already passed after an unrelated change to the simulator's workload.
-[guarantees.md](../docs/reference/guarantees.md#results) has the runs after the fixes, when the 3,000 simulator seeds passed too,
+[The next section](#counts-of-030) has the runs after the fixes, when the 3,000 simulator seeds passed too,
 at `10555ca` and at `b329db1`.
 
 Open points:
@@ -250,3 +250,37 @@ Open points:
   repetition without it waited 160 s in the same episode. The cause was not found.
 - The large run had 5 episodes instead of 28, and no run used separate machines.
 - After three agent failures in quick succession a client connects directly for a minute, so parts of the agent runs had no agent.
+
+### Counts of 0.3.0
+
+Commit `10555ca`, on one shared VM with 32 cores and 125 GiB. Every run met every progress requirement.
+
+| | Small clusters | The design scale | `check_model.py` |
+|---|---|---|---|
+| seeds | 9107, 9200 to 9204 | 9300 | 4 to 6 |
+| servers at the start, coordinators | 3 to 12, 3 or 5 | 400, 5 | 5, 3 |
+| ranks, readers | 64, 4 | 20,000, 300 | 1 to 6, 6 |
+| faults | 454 | 11 | 122 |
+| committed epochs (with two copies) | 2,756 (1,586) | 27 (0) | 2,835 |
+| aborted epochs, deliberate ones included | 417 | 65 | 259 |
+| write operations | 961,786 | 3,242,321 | 47,571 |
+| reads compared with the model | 193,181 | 119,507 | 78,612 |
+| observations of the highest committed epoch | 55,428 | 29,393 | |
+| stale writes, all refused | 35,112 | 2,385 | |
+| **violations** | **0** | **0** | **0** |
+
+The longest wait for health was 166 s: a server with all groups caught up under back-to-back epochs.
+All runs of `run_faults.py` had `--fields 300`, and:
+
+| Seed | Options |
+|---|---|
+| 9107 | `--agent on --writer-processes 16`, with `EPOCHSTORE_HOST_BUFFER_BYTES=4194304` |
+| 9200 | `--agent on --writer-processes 8 --slow-links --set slow_server_timeout_ms=1000` |
+| 9201 | `--agent on --writer-processes 8 --coordinators 5 --hosts 6 --separate-coordinators` |
+| 9202 | `--agent off --hosts 3 --servers-per-host 1 --pause-ms 5` |
+| 9203 | `--agent off --hosts 4 --servers-per-host 3 --max-value-bytes 200000 --set rebuild_delay_ms=300000 --set segment_bytes=268435456` |
+| 9204 | `--writer-processes 32` |
+| 9300 | `--episodes 5 --hosts 20 --servers-per-host 20 --coordinators 5 --ranks 20000 --writer-processes 50 --readers 300 --max-value-bytes 200 --pause-ms 2000 --writer-timeout-ms 20000 --max-fault-seconds 25 --timeout-seconds 240 --set rebuild_delay_ms=20000 --set segment_bytes=268435456 --set log_snapshot_entry_count=4096 --set scrub_interval_ms=600000` |
+
+Commit `b329db1` passed a shorter repetition with 265 faults, 2,505 commits and 131,217 reads: seeds 9400, 9401,
+9403 and 9404 with `--episodes 28` and the options of 9200, 9201, 9203 and 9204, and seeds 7 and 8 of `check_model.py`.

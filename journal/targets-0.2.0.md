@@ -1,6 +1,6 @@
 # Version 0.2.0 against its performance targets
 
-The measurements come from several development commits of 0.2.0 and several VMs.
+These figures do not describe later versions. The measurements come from several development commits of 0.2.0 and several VMs.
 [benchmark.md](../docs/reference/benchmark.md) defines the patterns and measures.
 
 **Hardware:** an otherwise idle VM with 32 AMD EPYC cores and one thinly provisioned virtual disk
