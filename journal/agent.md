@@ -4,6 +4,8 @@ With one process per rank, each server has 20,000 connections that carry small f
 
 ## The cut
 
+This section describes 0.3.0. [agent-sessions.md](agent-sessions.md) supersedes its first row.
+
 | Option | Verdict |
 |---|---|
 | the agent also holds the coordinator session | not built: it would have to prove each rank's liveness, and hand pins over when it dies. Followers already relay 20,000 sessions. |
@@ -56,3 +58,32 @@ back-pressure when a mapping fails. A fixed part per rank is simpler, and was ch
 
 Under real Slurm, 32 ranks with records of 1 MiB reached 1.84 times a budget of 16 MiB: each checked for space and then added
 a record. The limit now leaves one record per process free.
+
+## Costs
+
+Idle 32-core machine, medians of three alternating runs; writer CPU includes the agent and the payload's generation.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| batches are passed, tracked and released by allocation | `keys`, 2,000 ranks in 50 processes, 12 servers | 533 MB/s, 9.0 CPU s/GB | 549 MB/s, 7.8 CPU s/GB; direct connections have 551 and 6.5 |
+| a writing process keeps its free pages | `tiles`, 4 ranks, epochs of 1.2 GB, budget of 200 MB | 3.9 CPU s/GB | 2.6 |
+| the same | budget of 900 MB | 3.0 CPU s/GB | 2.6 |
+
+The rate of `keys` through the agent was already within 4% of the direct one before the first change, so the 20% that
+0.3.0 lost did not reproduce after the flow control was replaced. The hash table of sent extents and the tree of pending batches
+had been the largest part of the library thread's profile.
+
+A new page of shared memory costs 0.9 CPU s/GB and its return 0.35, against 0.06 for the copy into it. The first version of the
+second change polled every 100 ms, and raised the blocked time by 12 to 15%: a rank that had finished kept pages that a larger
+one waited for. With polls of 10 ms, the blocked times were equal within the noise of a busy machine (1.32 s against 1.33, and 0.55
+against 0.57); the idle machine was not used again. With a small budget, page faults only fell from 1.9 to 1.1 GB, because
+fragmentation still forces pages to be returned.
+
+| Not done | Why |
+|---|---|
+| `MADV_POPULATE_WRITE` | 0.86 against 0.93 s/GB: the allocation costs, not the trap |
+| huge pages | `shmem_enabled` was `never` |
+| compressing straight into the batch | It saves one copy of the compressed bytes: about 0.04 of 2.2 CPU s/GB, calculated from the copy rate above. It needs allocations that shrink, and a record header that is written backwards. |
+| `vmsplice` | not tried |
+
+The default thread count now reaches 20 instead of 12. That is calculated from 1.5 GB/s per thread and a link of 200 Gbit/s.

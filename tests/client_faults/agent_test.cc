@@ -146,6 +146,10 @@ TEST_F(AgentSessionTest, TheRequestOfAnAbandonedAgentDoesNotRestoreAReleasedPin)
   simulation_.schedule(50ms, [&] { agent.pause(); });
   EXPECT_TRUE(run(processes_[0]->container->acquire_snapshot({})).is_ok());
   simulation_.run_for(1s);
+  // The log remembers only the last 8,192 releases, fewer than one restart of a large job makes.
+  for (int count = 0; count < 8200; ++count)
+    ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok());
+  simulation_.run_for(1s);
   EXPECT_THAT(list_pin_holders(), IsEmpty());
 
   observe_requests();

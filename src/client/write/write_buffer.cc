@@ -76,7 +76,8 @@ void WriteBuffer::forward_batches() {
 
 void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   if (--batch.allocation->batch_count != 0) return;
-  if ((batch_bytes_ -= batch.allocation->charged_bytes) == 0) max_charge_bytes_ = 0;
+  batch_bytes_ -= batch.allocation->charged_bytes;
+  if (batch_bytes_ == 0) max_charge_bytes_ = 0;
   if (memory_ == nullptr) return handle_released_space();
   // By then the caller has dropped the batch, and its pages count as free.
   if (!release_timer_)
