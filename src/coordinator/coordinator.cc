@@ -4,6 +4,7 @@
 #include "consensus/replicated_log.h"
 #include "coordinator/connection_table.h"
 #include "coordinator/creation_guard.h"
+#include "coordinator/deferred_deleter.h"
 #include "coordinator/gateway/gateway.h"
 #include "coordinator/gateway/loopback_connection.h"
 #include "coordinator/leader.h"
@@ -174,7 +175,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
 
   void apply_command(uint64_t index, std::string_view command) override {
     if (has_failed_) return;
-    stored::LogEntry entry;
+    google::protobuf::Arena arena;
+    stored::LogEntry& entry = *google::protobuf::Arena::CreateMessage<stored::LogEntry>(&arena);
     if (!entry.ParseFromArray(command.data(), static_cast<int>(command.size())) ||
         !is_readable_format(entry.format_version())) {
       stop_with_error(
@@ -195,6 +197,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     state_.end_entry(entry.leadership(), changes);
     applied_index_ = index;
     if (leader_) leader_->handle_entry(std::move(replies), changes);
+    if (!changes.closed_epochs.empty()) deleter_.add_object(std::move(changes.closed_epochs));
   }
 
   // After a failure the state lacks entries, and an empty snapshot is refused when it is loaded.
@@ -237,6 +240,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   CreationGuard creation_{options_.cluster.initial_servers.size()};
   LogInstaller installer_;
   StateMachine state_;
+  DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;
   CoordinatorAddressTable address_table_;

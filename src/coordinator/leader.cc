@@ -170,13 +170,15 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
       std::move(command), [this, requester, id, writing_client](Reply reply) {
         if (reply.is_ok()) {
           if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
-          if (id.epoch != 0) leases_.record_progress(id);
+          std::optional<Duration> lease_timeout;
           if (reply->has_join_epoch_response()) {
             profiler_.record_join(id);
             wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
+            lease_timeout = std::chrono::milliseconds(join.writer_timeout_ms());
             join.set_catalog_epoch(
                 catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
           }
+          if (id.epoch != 0) leases_.record_progress(id, lease_timeout);
           if (reply->has_pin_info()) pins_.record_pin(id.container, reply->pin_info().pin());
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
           context_.increment_metric("no_space_refusals_total");

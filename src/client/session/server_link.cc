@@ -5,7 +5,7 @@
 namespace epochstore::client {
 
 ServerLink::ServerLink(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
-                       ServerId server)
+                       ServerId server, LinkPurpose purpose)
     : runtime_(runtime),
       monitor_(monitor),
       server_(server),
@@ -19,7 +19,9 @@ ServerLink::ServerLink(Runtime& runtime, const Settings& settings, ClusterMonito
                },
            .on_retry = [this] { send_probe(); },
            .on_silence =
-               [this](PeerHealth /*health*/) { monitor_.report_silent_server(server_); }}) {}
+               [this, purpose](PeerHealth /*health*/) {
+                 if (purpose == LinkPurpose::kWrite) monitor_.report_silent_server(server_);
+               }}) {}
 
 void ServerLink::call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
                       Callback<Response> on_response) {
@@ -58,7 +60,7 @@ void ServerLink::send_probe() {
 ServerLink& ServerPool::get_link(ServerId server) {
   if (server.value >= links_.size()) links_.resize(server.value + 1);
   std::unique_ptr<ServerLink>& link = links_[server.value];
-  if (!link) link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, server);
+  if (!link) link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, server, purpose_);
   return *link;
 }
 

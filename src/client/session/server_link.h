@@ -8,11 +8,15 @@
 
 namespace epochstore::client {
 
+// Only writers complain to the leader about a silent server. A reader turns to another replica.
+enum class LinkPurpose : uint8_t { kRead, kWrite };
+
 // Calls to one storage server, over a connection that is opened on demand, and this client's view
 // of that server's liveness. Every call is answered or fails; callbacks never run inside call().
 class ServerLink {
  public:
-  ServerLink(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor, ServerId server);
+  ServerLink(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor, ServerId server,
+             LinkPurpose purpose);
 
   // A response whose body is not `expected` is an error.
   void call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
@@ -40,8 +44,9 @@ class ServerLink {
 // write frames.
 class ServerPool {
  public:
-  ServerPool(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor)
-      : runtime_(runtime), settings_(settings), monitor_(monitor) {}
+  ServerPool(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
+             LinkPurpose purpose)
+      : runtime_(runtime), settings_(settings), monitor_(monitor), purpose_(purpose) {}
 
   // `server` is in the cluster map. The reference stays valid.
   ServerLink& get_link(ServerId server);
@@ -50,6 +55,7 @@ class ServerPool {
   Runtime& runtime_;
   const Settings& settings_;
   ClusterMonitor& monitor_;
+  const LinkPurpose purpose_;
   std::vector<std::unique_ptr<ServerLink>> links_;
 };
 

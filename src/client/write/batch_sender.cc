@@ -43,7 +43,7 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
       monitor_(monitor),
       on_done_(std::move(on_done)),
       outbound_link_(runtime, CreditWindow::kOutboundOptions),
-      links_(runtime, settings, monitor),
+      links_(runtime, settings, monitor, LinkPurpose::kWrite),
       frame_count_(runtime.get_metrics().get_series("client_write_frames_total")),
       sent_byte_count_(runtime.get_metrics().get_series("client_sent_bytes_total")) {}
 

@@ -26,7 +26,7 @@ void CommitDriver::anticipate_finish(const wire::FinishEpochRequest& request) {
 }
 
 void CommitDriver::handle_changes(const Changes& changes, bool has_map_changed) {
-  for (const EpochId& id : changes.decided_epochs) epochs_.erase(id);
+  for (const EpochId& id : changes.decided_epochs) deleter_.add_object(epochs_.extract(id));
   for (const EpochId& id : changes.sealed_epochs) {
     const EpochProgress* progress = find_or_null(epochs_, id);
     if (!progress || !progress->is_sealed_early) sessions_.publish_container(id.container);
@@ -44,7 +44,7 @@ void CommitDriver::select_epoch(uint64_t id) {
   const Container* container = find_or_null(context_.state.get_containers(), id);
   if (!container || container->get_open_epochs().empty() ||
       !container->get_open_epochs().begin()->second.is_sealed()) {
-    certifications_.erase(id);
+    if (certifications_.contains(id)) deleter_.add_object(certifications_.extract(id));
     return;
   }
   const EpochId lowest{id, container->get_open_epochs().begin()->first};

@@ -7,6 +7,7 @@
 
 #include "coordinator/commit/certifier.h"
 #include "coordinator/commit/replication_tracker.h"
+#include "coordinator/deferred_deleter.h"
 #include "coordinator/leader/server_sessions.h"
 
 namespace epochstore::coordinator {
@@ -63,6 +64,7 @@ class CommitDriver {
   std::set<uint64_t> pending_containers_;
   bool may_commit_ = true;
   std::unique_ptr<Timer> timer_;
+  DeferredDeleter deleter_{context_.runtime, context_.settings.heartbeat_interval};
   TaskScope tasks_;
 };
 

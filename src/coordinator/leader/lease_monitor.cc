@@ -36,11 +36,12 @@ bool LeaseMonitor::has_expired(Duration start_time, Duration timeout) const {
   return get_time() - start_time >= context_.extend_timeout(timeout, get_time());
 }
 
-void LeaseMonitor::record_progress(EpochId id) {
+void LeaseMonitor::record_progress(EpochId id, std::optional<Duration> lease_timeout) {
   if (!context_.state.find_open_epoch(id)) return;
   Watch& watch = get_watch(id);
   watch.progress_time = get_time();
-  watch.lease_check_time = {};  // A new process may have a shorter lease.
+  if (lease_timeout)
+    watch.lease_check_time = std::min(watch.lease_check_time, get_time() + *lease_timeout);
 }
 
 void LeaseMonitor::record_heartbeat(const Principal& principal,

@@ -16,7 +16,8 @@ class LeaseMonitor {
   LeaseMonitor(LeaderContext& context, const ContactTable& contacts)
       : context_(context), contacts_(contacts) {}
 
-  void record_progress(EpochId id);
+  // After a join or a finish. A join starts a lease of `lease_timeout`.
+  void record_progress(EpochId id, std::optional<Duration> lease_timeout);
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
   void handle_changes(const Changes& changes);
   void handle_tick();

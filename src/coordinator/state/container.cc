@@ -331,7 +331,8 @@ void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
   info.set_state(state);
   info.set_decision_unix_ms(context.unix_ms);
   record_profile(info, context);
-  open_epochs_.erase(info.epoch());
+  if (auto epoch = open_epochs_.extract(info.epoch()))
+    context.changes.closed_epochs.push_back(std::move(epoch.mapped()));
   context.changes.containers.insert(get_id());
   context.changes.decided_epochs.push_back({get_id(), info.epoch()});
   if (state == wire::EpochInfo::COMMITTED) {

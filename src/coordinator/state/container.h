@@ -30,6 +30,7 @@ struct Changes {
   std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
   std::vector<EpochId> sealed_epochs;
   std::vector<EpochId> decided_epochs;
+  std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
   std::vector<uint64_t> revoked_credentials;
 };
 

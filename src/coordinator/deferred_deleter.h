@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace epochstore::coordinator {
+
+// Destroys objects up to `delay` later. Freeing the records of 20,000 ranks takes longer than the
+// rest of a decision, which all of those ranks are waiting for (journal/control-plane-cost.md).
+class DeferredDeleter {
+ public:
+  DeferredDeleter(Runtime& runtime, Duration delay) : runtime_(runtime), delay_(delay) {}
+
+  template <typename T>
+  void add_object(T object) {
+    if (objects_.empty()) timer_ = runtime_.start_timer(delay_, [this] { objects_.clear(); });
+    objects_.push_back(std::make_shared<T>(std::move(object)));
+  }
+
+ private:
+  Runtime& runtime_;
+  const Duration delay_;
+  std::vector<std::shared_ptr<void>> objects_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace epochstore::coordinator
