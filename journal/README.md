@@ -82,7 +82,8 @@ entry, or a part of it.
 |---|---|---|
 | [client-structure](client-structure.md) | one client core for application threads and the simulator | |
 | [client-write-path](client-write-path.md) | buffering and batching with bounded memory | |
-| [agent](agent.md) | one agent per client host, and the host budget | a coordinator connection per process; the agent [relays sessions](../docs/reference/agent.md#sessions) |
+| [agent](agent.md) | one agent per client host, and the host budget | a coordinator connection per process, by [agent-sessions](agent-sessions.md) |
+| [agent-sessions](agent-sessions.md) | coordinator requests through the agent, and fencing a resumed one | |
 | [catalog](catalog.md) | avoiding a lookup and a declaration per field and process | |
 | [automatic-chunk-shape](automatic-chunk-shape.md) | the default chunk shape and `group_count` | |
 | [unseen-failures](unseen-failures.md) | outcomes that a program never observed | |
