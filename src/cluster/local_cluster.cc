@@ -51,6 +51,22 @@ Status check_default_failure_domain(const std::vector<NodeConfig>& servers,
   return {};
 }
 
+// A lock does not prove it: a backup program may lock the file too, and Lustre can report the pid
+// that the holder has on another host.
+Status check_runs_node(const ProcessHandle& process, NodeId node) {
+  const auto arguments = process.read_arguments();
+  RETURN_IF_ERROR(arguments);
+  const auto role = std::ranges::find(*arguments, get_role_name(node.role));
+  const auto is_id_option = [](const std::string& text) {
+    return text == "--id" || text.starts_with("--id=");
+  };
+  if (arguments->empty() || std::any_of(role, arguments->end(), is_id_option)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "the lock of {} names pid {}, which runs {:?}: another program or another host "
+                    "holds the lock",
+                    get_node_name(node), process.get_pid(), arguments->front());
+}
+
 class ProcessCluster final : public LocalCluster {
  public:
   ProcessCluster(LocalClusterOptions options, Config config, PortAllocator ports,
@@ -216,8 +232,12 @@ class ProcessCluster final : public LocalCluster {
   Result<ProcessHandle> open_process(NodeId node) const {
     if (!has_local_address(node)) return check_local_node(node);
     auto process = ProcessHandle::open_lock_holder({get_lock_file(config_, node)});
-    if (process.status().code() != ErrorCode::kNotFound) return process;
-    return ProcessHandle::open_lock_holder(get_identity_lock(config_, node));
+    if (process.status().code() == ErrorCode::kNotFound) {
+      process = ProcessHandle::open_lock_holder(get_identity_lock(config_, node));
+    }
+    RETURN_IF_ERROR(process);
+    RETURN_IF_ERROR(check_runs_node(*process, node));
+    return process;
   }
 
   Status check_local_node(NodeId node) const {

@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <sstream>
 
 #include "common/error.h"
 #include "common/system_calls.h"
@@ -137,6 +138,16 @@ Result<ProcessHandle> ProcessHandle::open_lock_holder(const LockLocation& locati
     return ProcessHandle(*pid, *std::move(status_file));
   }
   return make_error(ErrorCode::kNotFound, "no process holds {}", location.path.native());
+}
+
+Result<std::vector<std::string>> ProcessHandle::read_arguments() const {
+  const auto text = read_whole_file(fmt::format("/proc/{}/cmdline", pid_), kMaxStatusBytes);
+  std::vector<std::string> arguments;
+  if (has_exited()) return arguments;
+  if (!text.is_ok()) return Status(ErrorCode::kIoError, text.status().message());
+  std::istringstream stream(*text);
+  for (std::string argument; std::getline(stream, argument, '\0');) arguments.push_back(argument);
+  return arguments;
 }
 
 Status ProcessHandle::send_signal(int signal_number) const {

@@ -37,6 +37,9 @@ class ProcessHandle {
   // Fails with kNotFound if no process holds the lock.
   static Result<ProcessHandle> open_lock_holder(const LockLocation& location);
 
+  pid_t get_pid() const { return pid_; }
+  // Empty if the process is exiting or has exited.
+  Result<std::vector<std::string>> read_arguments() const;
   // Succeeds if the process has exited meanwhile.
   Status send_signal(int signal_number) const;
   bool wait_for_exit(std::chrono::steady_clock::time_point deadline) const;

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import unittest
 
 from cli_fixture import TIMEOUT_SECONDS, CliTestCase, wait_until
@@ -55,6 +56,21 @@ class HostsTest(CliTestCase):
         result = self.run_json("cluster", "down", "--config", "cluster/old.toml")
         self.assertEqual(result["stopped_node_count"], 0)
         self.assertEqual([process.poll() for process in processes], [None] * 4)
+
+    def test_down_does_not_signal_another_program_that_locks_a_file_of_a_node(self) -> None:
+        self.start_cluster()
+        self.run_command("cluster", "down")
+        source = (
+            "import fcntl, sys; fcntl.lockf(file := open(sys.argv[1]), fcntl.LOCK_SH); input('.')"
+        )
+        for name in "data/server-0/IDENTITY", "run/server-0.lock":
+            command = [sys.executable, "-c", source, str(self.directory / "cluster" / name)]
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+                assert holder.stdout is not None and holder.stdout.read(1) == b"."
+                error = self.run_command("cluster", "down", exit_code=None)
+                holder.communicate(b"\n")
+            self.assertEqual(holder.returncode, 0)
+            self.assertIn(f"names pid {holder.pid}", error)
 
     def test_add_and_remove_change_nothing_if_a_local_step_fails(self) -> None:
         self.start_cluster(4)
