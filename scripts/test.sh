@@ -82,7 +82,9 @@ done
 exit_code=0
 summary=()
 if (($# == 0)) && ! command -v micromamba mamba conda >/dev/null; then
-  summary+=("portable: SKIPPED, since its sysroot needs micromamba, mamba or conda")
+  outcome=SKIPPED
+  [[ ${CI:-} != true ]] || outcome=FAILED exit_code=1
+  summary+=("portable: $outcome, since its sysroot needs micromamba, mamba or conda")
   mapfile -t stages < <(printf '%s\n' "${stages[@]}" | grep -vx portable)
 fi
 

@@ -1,3 +1,4 @@
+import os
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -13,7 +14,8 @@ from site_commands import OPERATOR_ENVIRONMENT, query_cluster
 @pytest.fixture
 def directory() -> Iterator[Path]:
     if not can_create_hosts():
-        pytest.skip("needs root and namespaces")
+        end_test = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        end_test("needs root and namespaces")
     with tempfile.TemporaryDirectory(prefix="epochstore-portable-") as name:
         yield Path(name)
 
