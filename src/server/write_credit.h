@@ -6,14 +6,12 @@
 #include <optional>
 
 #include "server/inbound_connection.h"
+#include "server/piece_memory.h"
 
 namespace epochstore::server {
 
 // Grants write credit by the server's inbound link and its disk, and assembles the writes that
-// arrive in pieces.
-//
-// A grant holds no memory. Only a write in pieces reserves its size, and slow senders do so from a
-// budget of their own, so that they delay no others.
+// arrive in pieces. A grant holds no memory. Only a write in pieces reserves its size.
 class WriteCredit {
  public:
   explicit WriteCredit(ServerContext& context);
@@ -21,8 +19,9 @@ class WriteCredit {
   Task<Result<wire::WriteCreditResponse>> grant_credit(uint64_t connection_id,
                                                        const wire::WriteCreditRequest& request);
   void return_grant(uint64_t connection_id, uint64_t grant_id);
-  // Ends the grant of a frame. Returns whether it had one.
-  bool record_frame(uint64_t connection_id, const Envelope& frame);
+  // Ends the grant of a frame. Returns whether it had one, or kTimeout if the sender must repeat
+  // it.
+  Result<bool> record_frame(uint64_t connection_id, const Envelope& frame);
   // Returns the whole payload once `piece` completes it.
   Result<std::optional<Buffer>> add_piece(uint64_t connection_id, const wire::WriteRequest& request,
                                           Buffer piece);
@@ -37,43 +36,31 @@ class WriteCredit {
   void remove_connection(uint64_t connection_id);
 
  private:
-  struct Reservation {
-    Semaphore::Permit permit;
-    size_t byte_count = 0;
-    bool is_slow = false;
-  };
   struct Grant {
     uint64_t id = 0;
     LinkScheduler::Permit permit;
-    std::optional<Reservation> reservation;  // For the first piece of a write.
+    PieceMemory::ReservationPointer reservation;  // For the first piece of a write.
   };
   struct Sender {
     explicit Sender(Runtime& runtime) : admission(runtime, 1) {}
 
-    void drop_pieces();
-    bool has_reservation(bool is_slow) const;
+    // Called after a change of `link_waiter_count`, `grants` or `reservation`.
+    void update_rate(Time now);
 
+    SenderRate rate;
     LinkScheduler::Flow flow;
     Semaphore admission;  // Keeps the requests in order while one waits for memory.
     size_t link_waiter_count = 0;
     std::deque<Grant> grants;
-    std::optional<Reservation> reservation;  // Of `pieces`.
-    BufferList pieces;
-    size_t piece_bytes = 0;
-    Time activity_time;             // Of the last grant or frame.
-    std::optional<Time> late_time;  // Since then, every frame has taken kClientQueueDelay.
+    PieceMemory::ReservationPointer reservation;  // Of the write whose pieces are arriving.
     bool is_closed = false;
   };
 
   std::shared_ptr<Sender> get_sender(uint64_t connection_id);
-  Duration get_idle_duration(const Sender& sender) const;
-  bool is_slow(const Sender& sender) const;
-  void reclaim_reservations();
   void update_unflushed_limit();
 
   ServerContext& context_;
-  Semaphore piece_memory_;
-  Semaphore slow_piece_memory_;
+  PieceMemory piece_memory_;
   std::map<uint64_t, std::shared_ptr<Sender>> senders_;  // By connection id.
   uint64_t next_grant_id_ = 1;
   // Bounds the buffered bytes plus the grants in transit, and thereby the flush at seal.

@@ -6,7 +6,8 @@ namespace epochstore::server {
 
 Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, Envelope& frame) {
   const wire::WriteRequest& request = frame.message.write();
-  const bool had_credit = credit_.record_frame(connection.id, frame);
+  const Result<bool> had_credit = credit_.record_frame(connection.id, frame);
+  CO_RETURN_IF_ERROR(had_credit);
   Result<std::optional<Buffer>> payload = std::optional(std::move(frame.payload));
   if (request.write_bytes() != 0) payload = credit_.add_piece(connection.id, request, **payload);
   CO_RETURN_IF_ERROR(payload);
@@ -21,7 +22,7 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, En
   }
   if (connection.is_closed()) co_return make_closed_error();
   // A delayed acknowledgement is the only backpressure on writes without credit.
-  if (!had_credit) co_await credit_.wait_for_disk(connection.id);
+  if (!*had_credit) co_await credit_.wait_for_disk(connection.id);
   response.set_map_version(context_.cluster.get_map().version());
   response.set_max_uncredited_bytes(static_cast<uint32_t>(credit_.get_max_uncredited_bytes()));
   co_return reply;

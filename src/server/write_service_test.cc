@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "server/context.h"
 #include "server_fixture/server_fixture.h"
 
@@ -32,6 +34,24 @@ class WriteServiceTest : public ServerFixture {
     message.mutable_write()->set_write_bytes(bytes.size());
     message.mutable_write()->set_piece_offset(offset);
     return simulation.run_task(start_call(channel, message, {bytes.slice(offset, byte_count)}));
+  }
+
+  // Until a connection has sent a granted frame, it gets memory for pieces only if some is free.
+  void show_rate(Channel& channel) {
+    const Buffer bytes = make_put(1, "small", std::string(16'000, 'x')).bytes;
+    ASSERT_TRUE(send_whole_write(channel, request_grant(channel, bytes.size()), bytes).is_ok());
+  }
+
+  uint64_t request_grant(Channel& channel, size_t byte_count) {
+    const Response grant =
+        simulation.run_task(start_call(channel, make_credit_request(byte_count)));
+    return grant->message.write_credit_response().grant_id();
+  }
+
+  Response send_whole_write(Channel& channel, uint64_t grant_id, const Buffer& bytes) {
+    wire::Message message = make_write();
+    message.mutable_write()->set_grant_id(grant_id);
+    return simulation.run_task(start_call(channel, message, {bytes}));
   }
 
   size_t get_budget_bytes() const { return Limits(settings).write_bytes; }
@@ -171,6 +191,7 @@ TEST_F(WriteServiceTest, SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain) {
   const auto measure_fast_write = [&] {
     const Duration start_time = simulation.get_elapsed();
     const auto channel = connect_client(0);
+    show_rate(*channel);
     EXPECT_TRUE(send_piece(*channel, bytes, 0, 100).is_ok());
     EXPECT_TRUE(send_piece(*channel, bytes, 100, bytes.size() - 100).is_ok());
     return simulation.get_elapsed() - start_time;
@@ -187,6 +208,44 @@ TEST_F(WriteServiceTest, SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain) {
   ASSERT_TRUE(send_piece(*slow_channel, bytes, 0, 100).is_ok());
   EXPECT_LT(measure_fast_write(), 100ms);
   EXPECT_TRUE(send_piece(*slow_channel, bytes, 100, bytes.size() - 100).is_ok());
+}
+
+TEST_F(WriteServiceTest, PausedSendersDoNotHoldTheMemoryForPiecesInTurn) {
+  const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
+  std::vector<std::unique_ptr<Channel>> channels(20);
+  for (auto& channel : channels) {
+    channel = connect_client(0);
+    show_rate(*channel);
+  }
+  for (const auto& paused_channel : channels | std::views::drop(1)) {
+    std::ignore = start_call(*paused_channel, make_credit_request(100, bytes.size()));
+  }
+  simulation.run_for(10ms);
+  const Duration start_time = simulation.get_elapsed();
+  Channel& channel = *channels.front();
+  EXPECT_EQ(send_piece(channel, bytes, 0, 100).status().code(), ErrorCode::kTimeout);
+  EXPECT_TRUE(send_piece(channel, bytes, 0, 100).is_ok());
+  EXPECT_TRUE(send_piece(channel, bytes, 100, bytes.size() - 100).is_ok());
+  EXPECT_LT(simulation.get_elapsed() - start_time, 3 * settings.suspect_timeout);
+}
+
+TEST_F(WriteServiceTest, OverdueGrantsCannotExhaustTheMemory) {
+  const size_t value_bytes = get_budget_bytes() / 2;
+  std::vector<std::pair<std::unique_ptr<Channel>, uint64_t>> grants(100);
+  for (auto& [channel, grant_id] : grants) {
+    channel = connect_client(0);
+    grant_id = request_grant(*channel, 1);
+  }
+  simulation.run_for(1s);
+  get_node(0).get_disk().get_options().failure = simulation::DiskFailure::kHung;
+  for (const auto& [channel, grant_id] : grants) {
+    const Batch batch = make_put(1, std::to_string(grant_id), std::string(value_bytes, 'x'));
+    const Response response = send_whole_write(*channel, grant_id, batch.bytes);
+    EXPECT_TRUE(response.is_ok() || response.status().code() == ErrorCode::kTimeout);
+  }
+  EXPECT_GT(get_metric(0, "client_write_bytes_total"), get_budget_bytes());
+  // The store counts bytes as buffered only once they fill a disk request of 1 MiB.
+  EXPECT_LT(get_metric(0, "client_write_bytes_total"), 4 * get_budget_bytes() + (1 << 20));
 }
 
 TEST_F(WriteServiceTest, WritersShareTheBytesThatNeedNoCredit) {

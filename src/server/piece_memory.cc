@@ -1,0 +1,130 @@
+#include "server/piece_memory.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <vector>
+
+namespace epochstore::server {
+namespace {
+
+// Like senders differ by up to the number of frames that each may have in transit.
+constexpr double kMinSlowdown = LinkScheduler::kTransfersPerWindow + 2;
+
+}  // namespace
+
+Completion<PieceMemory::ReservationPointer> PieceMemory::reserve_memory(const SenderRate& sender,
+                                                                        size_t byte_count) {
+  Completion<ReservationPointer> completion;
+  waiters_.push_back({sender, byte_count, completion.make_callback()});
+  schedule_admission();
+  return completion;
+}
+
+void PieceMemory::schedule_admission() {
+  if (waiters_.empty() || admission_timer_) return;
+  admission_timer_ = context_.runtime.start_timer({}, [this] { admit_waiters(); });
+}
+
+void PieceMemory::release_memory(const Reservation& reservation) {
+  reservations_.remove_if([&](const Reservation& other) { return &other == &reservation; });
+  schedule_admission();
+}
+
+// Each budget serves its waiters in order.
+void PieceMemory::admit_waiters() {
+  admission_timer_.reset();
+  const double min_seconds_per_byte = find_min_seconds_per_byte();
+  std::array<bool, 2> is_full{};
+  bool has_stalled_sender = false;
+  std::vector<std::pair<Callback<ReservationPointer>, ReservationPointer>> answers;
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    const auto waiter = next++;
+    const bool is_slow_write = is_slow(waiter->sender, waiter->byte_count, min_seconds_per_byte);
+    bool& is_budget_full = is_full[is_slow_write ? 1 : 0];
+    if (!is_budget_full && !has_room(is_slow_write, waiter->byte_count)) {
+      has_stalled_sender |= reclaim_memory(is_slow_write, min_seconds_per_byte);
+      is_budget_full = !has_room(is_slow_write, waiter->byte_count);
+    }
+    // The waiters of a paused job would otherwise hold the memory in turn, for suspect_timeout
+    // each.
+    const bool needs_probe =
+        !is_slow_write && (has_stalled_sender || !waiter->sender.is_measured());
+    if (is_budget_full && !needs_probe) continue;
+    ReservationPointer reservation(nullptr, {this});
+    if (!is_budget_full) {
+      reservation.reset(
+          &reservations_.emplace_back(Reservation{.sender = waiter->sender,
+                                                  .byte_count = waiter->byte_count,
+                                                  .start_time = context_.runtime.get_time(),
+                                                  .is_slow = is_slow_write}));
+    }
+    answers.emplace_back(std::move(waiter->on_reservation), std::move(reservation));
+    waiters_.erase(waiter);
+  }
+  for (auto& [on_reservation, reservation] : answers) on_reservation(std::move(reservation));
+}
+
+double PieceMemory::find_min_seconds_per_byte() const {
+  const Time now = context_.runtime.get_time();
+  double minimum = std::numeric_limits<double>::max();
+  const auto add_sender = [&](const SenderRate& sender) {
+    if (sender.is_measured()) minimum = std::min(minimum, sender.get_seconds_per_byte(now));
+  };
+  for (const Waiter& waiter : waiters_) add_sender(waiter.sender);
+  for (const Reservation& reservation : reservations_) {
+    if (!reservation.is_revoked) add_sender(reservation.sender);
+  }
+  return minimum;
+}
+
+bool PieceMemory::is_slow(const SenderRate& sender, size_t byte_count,
+                          double min_seconds_per_byte) const {
+  if (is_stalled(sender)) return true;
+  if (!sender.is_measured()) return false;
+  const double seconds_per_byte = sender.get_seconds_per_byte(context_.runtime.get_time());
+  const std::chrono::duration<double> write_duration(seconds_per_byte *
+                                                     static_cast<double>(byte_count));
+  return write_duration >= context_.settings.suspect_timeout &&
+         seconds_per_byte / kMinSlowdown > min_seconds_per_byte;
+}
+
+bool PieceMemory::is_stalled(const SenderRate& sender) const {
+  return sender.get_idle_duration(context_.runtime.get_time()) >= context_.settings.suspect_timeout;
+}
+
+bool PieceMemory::has_room(bool is_slow, size_t byte_count) const {
+  size_t used_bytes = 0;
+  for (const Reservation& reservation : reservations_) {
+    if (!reservation.is_revoked && reservation.is_slow == is_slow) {
+      used_bytes += reservation.byte_count;
+    }
+  }
+  const size_t budget_bytes = (is_slow ? 2 : 4) * context_.limits.write_bytes;
+  return used_bytes == 0 || used_bytes + byte_count <= budget_bytes;
+}
+
+bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byte) {
+  const Time now = context_.runtime.get_time();
+  bool has_stalled_sender = false;
+  for (Reservation& reservation : reservations_) {
+    if (reservation.is_revoked || reservation.is_slow != for_slow_write) continue;
+    const SenderRate& sender = reservation.sender;
+    // The first frames of a connection are small, and understate its rate.
+    const bool is_rate_certain =
+        std::max(now - reservation.start_time, sender.get_wait_duration(now)) >=
+        context_.settings.suspect_timeout;
+    const bool should_revoke =
+        for_slow_write
+            ? sender.get_idle_duration(now) >= context_.settings.lag_timeout
+            : is_rate_certain && is_slow(sender, reservation.byte_count, min_seconds_per_byte);
+    if (!should_revoke) continue;
+    context_.increment_metric("write_reclaimed_reservations_total");
+    has_stalled_sender |= !for_slow_write && is_stalled(sender);
+    reservation.is_revoked = true;
+    reservation.pieces.clear();
+  }
+  return has_stalled_sender;
+}
+
+}  // namespace epochstore::server
