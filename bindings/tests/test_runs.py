@@ -227,9 +227,10 @@ def test_exception_gives_up_the_container_and_the_restart_pin(model):
 @pytest.mark.parametrize("language", ["c", "fortran"])
 def test_c_and_fortran(container, install_prefix, output_directory, language):
     source = next(Path(__file__).parent.glob(f"{language}_checkpointer_check.*"))
+    mpi_source = install_prefix / "include/epochstore/fortran/epochstore_mpi.f90"
     compiler, package, *options = {
         "c": ("mpicc.mpich", "epochstore", "-std=c99", "-Wall", "-Wextra", "-pedantic", "-Werror"),
-        "fortran": ("mpifort.mpich", "epochstore-fortran", *install_prefix.rglob("*_mpi.f90")),
+        "fortran": ("mpifort.mpich", "epochstore-fortran", mpi_source),
     }[language]
     program = compile_program(compiler, source, package, install_prefix, output_directory, *options)
     run_command("mpiexec.mpich", "-n", 2, program, container.name)

@@ -80,8 +80,8 @@ void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   if (batch_bytes_ == 0) max_charge_bytes_ = 0;
   if (memory_ == nullptr) return handle_released_space();
   // By then the caller has dropped the batch, and its pages count as free.
-  if (!release_timer_)
-    release_timer_ = runtime_.start_timer({}, [this] { handle_released_space(); });
+  if (release_timer_) return;
+  release_timer_ = runtime_.start_timer({}, [this] { handle_released_space(); });
 }
 
 void WriteBuffer::handle_released_space() {
