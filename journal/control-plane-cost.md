@@ -46,6 +46,26 @@ need about 0.3 s of the leader, which is far below the time in which 200 process
 decision. The finish is logged in parallel with the seal. The leader's floor is one send and one receive per server, which took about
 30 µs each, so 25 ms for 400 servers.
 
+## 20,000 distinct processes
+
+On 400 machines with 20,000 processes, the launch took 2.9 s without an election, and two commits took 252 and 303 ms, of which
+certification was 69 and 60 ms. The profiles above had missed a cost, because their 100 processes have few records. The same log
+lines in the scale simulator (`--agents --rank-bytes 1000`) showed it. They measure real processor time, but on a heap of 10 GB,
+so a real coordinator is probably faster. One run each:
+
+| Change | Processor time, ms | Before | After |
+|---|---|---|---|
+| a decided epoch's records and reports are freed later (`DeferredDeleter`), with the arena | the leader, from the commit entry until the decision can leave | 142 | 12 |
+| the same | a follower, whose gateway waits meanwhile | 56 to 79 | 10 to 13 |
+| entries are parsed into an arena | one coordinator, for all entries of the run | 336 | 239 |
+| a join or a finish no longer makes the next tick visit every lease | the leader's lease checks in the run | 122 | 40 |
+
+The leader received 1,079 packets a second while idle, and 2,000 to 3,100 during the second and third epoch. It received about 5,000
+during the first, in which 300 readers found no commit and so acquired and released a pin twice a second. Delaying log entries to
+batch those requests was only reasoned about: it would slow every sequence of small commits, and leave the gateways' packets. During
+the restart, readers' complaints about busy servers caused up to 6,000 packets a second, and five servers were suspected. A reader
+has other replicas, so now only writers complain.
+
 ## What direct sessions still need
 
 | Without | 20,000 direct sessions: launch, s | their commit with a paused follower, s | Launch at `--cost-factor 40`, s |
