@@ -67,7 +67,8 @@ void DeliveryWindow::record_retransmissions(Time now, const Delivery& delivery) 
   excess_retransmitted_bytes_ = std::max(
       0.0, excess_retransmitted_bytes_ + static_cast<double>(delivery.retransmitted_bytes) -
                kMaxRandomLossFraction * static_cast<double>(delivery.byte_count));
-  if (excess_retransmitted_bytes_ < 2 * kMinBytes) return;
+  // A single loss can repeat a whole transfer, which is less than this.
+  if (excess_retransmitted_bytes_ < static_cast<double>(byte_count_) / 3) return;
   excess_retransmitted_bytes_ = 0;
   const bool is_link_full = bytes_per_second_ > 0.75 * peak_bytes_per_second_;
   if (!is_link_full) return;

@@ -10,7 +10,7 @@ constexpr std::array<uint64_t, 3> kWeights = {6, 6, 1};  // By TrafficClass.
 // a host with a longer round trip or a lossy link falls behind, and finishes the checkpoint alone.
 // With strict priority, slow senders keep all others waiting.
 constexpr uint64_t kMaxDeficitBytes = uint64_t{4} << 20;
-constexpr uint64_t kMaxDeficitWeight = 4;
+constexpr uint64_t kMaxDeficitWeight = 2;
 // Limits how long a paused reader keeps its part of the window, to about 0.6 s.
 constexpr size_t kMaxTimeFactor = 12;
 
