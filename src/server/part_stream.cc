@@ -52,7 +52,8 @@ Task<> PartStream::receive_part(LinkScheduler::Permit permit, Completion<Respons
                                 Callback<Response> on_response) {
   Response response = co_await call;
   if (response.is_ok()) {
-    permit.record_delivery(response->payload.size(), response->message.retransmitted_bytes());
+    permit.record_delivery(response->payload.size());
+    context_.inbound_link.record_retransmissions(response->message.retransmitted_bytes());
   }
   on_response(std::move(response));
 }

@@ -34,7 +34,13 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
   auto connection = std::make_shared<InboundConnection>(context_, id, transport->get_principal());
   Channel::Handlers handlers;
   handlers.on_message = [this, id](Envelope request) {
-    if (request.message.request_id() == 0) return;  // No service has one-way messages.
+    // The only one-way message reports a writer's retransmissions.
+    if (request.message.request_id() == 0) {
+      if (check_permission(connections_.at(id)->principal, wire::Message::kWrite).is_ok()) {
+        context_.inbound_link.record_retransmissions(request.message.retransmitted_bytes());
+      }
+      return;
+    }
     tasks_.spawn(serve_request(connections_.at(id), std::move(request)));
   };
   handlers.on_close = [this, id](const Status& /*reason*/) { close_connection(id); };

@@ -73,8 +73,7 @@ Result<bool> WriteCredit::record_frame(uint64_t connection_id, const Envelope& f
   }
 
   Grant& grant = grants.front();
-  const Duration latency =
-      grant.permit.record_delivery(frame.payload.size(), frame.message.retransmitted_bytes());
+  const Duration latency = grant.permit.record_delivery(frame.payload.size());
   if (grant.reservation) sender.reservation = std::move(grant.reservation);
   grants.pop_front();
   const Time now = context_.runtime.get_time();

@@ -102,7 +102,6 @@ std::vector<Condition> list_conditions() {
     shape.server_mbit = 1000;
     shape.chunk_bytes = 4 * kMiB;
     condition.other_job_mbit = 50;
-    condition.min_link_share = 0.75;  // The epoch lasts 1.6 s, and starts with a small window.
   });
   return conditions;
 }

@@ -62,12 +62,19 @@ struct Channel::State : std::enable_shared_from_this<State> {
     if (connection) connection->send_frame(message.SerializeAsString(), std::move(payload));
   }
 
-  // The peer sizes its delivery window by them.
-  void report_retransmissions(wire::Message& message, const BufferList& payload) {
-    if (!connection || get_total_size(payload) < kMinReportingBytes) return;
+  // Returns the bytes that the peer, which sizes its delivery window by them, has not been told of.
+  uint64_t poll_retransmitted_bytes() {
+    if (!connection) return 0;
     const uint64_t total_bytes =
         std::max(retransmitted_bytes, connection->get_retransmitted_bytes());
-    message.set_retransmitted_bytes(total_bytes - std::exchange(retransmitted_bytes, total_bytes));
+    return total_bytes - std::exchange(retransmitted_bytes, total_bytes);
+  }
+
+  // At once, because the connection's next frame may wait for a second behind other senders.
+  void report_retransmissions() {
+    wire::Message report;
+    report.set_retransmitted_bytes(poll_retransmitted_bytes());
+    if (report.retransmitted_bytes() != 0) send_message(report, {});
   }
 
   void receive_frame(std::string_view header, Buffer payload) {
@@ -179,12 +186,17 @@ void Channel::call(wire::Message request, BufferList payload, Callback<Response>
   State& state = *state_;
   if (state.calls.empty()) state.silence = {};
   request.set_request_id(state.next_request_id++);
+  if (get_total_size(payload) >= kMinReportingBytes) {
+    on_response = [&state, on_response = std::move(on_response)](Response response) mutable {
+      state.report_retransmissions();
+      on_response(std::move(response));
+    };
+  }
   state.calls.emplace(request.request_id(), std::move(on_response));
   if (!state.connection) {
     state.close(state.close_reason);
     return;
   }
-  state.report_retransmissions(request, payload);
   state.send_message(request, std::move(payload));
   if (!state.ping_timer) {
     state.received_bytes = state.connection->get_received_bytes();
@@ -202,7 +214,9 @@ void Channel::respond(uint64_t request_id, wire::Message response, BufferList pa
   if (request_id == 0) return;
   response.set_request_id(request_id);
   response.set_is_response(true);
-  state_->report_retransmissions(response, payload);
+  if (get_total_size(payload) >= kMinReportingBytes) {
+    response.set_retransmitted_bytes(state_->poll_retransmitted_bytes());
+  }
   state_->send_message(response, std::move(payload));
 }
 

@@ -18,7 +18,7 @@ class DeliveryWindow {
   static constexpr size_t kMinBytes = size_t{64} << 10;
 
   struct Options {
-    Duration queue_delay{};  // The queue that a full link keeps, roughly.
+    Duration queue_delay{};  // A full link keeps a queue of two thirds of this, and rarely more.
     size_t initial_bytes = kMinBytes;
     size_t max_bytes = 0;
   };
@@ -26,19 +26,16 @@ class DeliveryWindow {
     Time start_time;  // When the transfer was permitted.
     Duration latency{};
     size_t byte_count = 0;
-    size_t retransmitted_bytes = 0;
   };
 
-  // Windows with different `seed`s probe at different times.
-  DeliveryWindow(Options options, uint64_t seed);
+  explicit DeliveryWindow(Options options);
 
   void record_delivery(Time now, const Delivery& delivery);
+  void record_retransmissions(Time now, size_t byte_count);
   // Bytes that took the link without a permit.
   void record_unscheduled_bytes(size_t byte_count) { round_bytes_ += byte_count; }
 
   size_t get_bytes() const { return byte_count_; }
-  // Less than get_bytes() during a probe.
-  size_t get_usable_bytes() const;
   // A transfer that takes longer is held up by its peer or by a retransmission timeout.
   Duration get_overdue_latency() const;
   // By how much every transfer of the last few rounds was later than the fastest one ever, up to
@@ -47,23 +44,20 @@ class DeliveryWindow {
 
  private:
   Duration get_target_latency() const;
-  void record_retransmissions(Time now, const Delivery& delivery);
   void finish_round(Time now);
   void resize(double byte_count);
 
   const Options options_;
-  const int rounds_per_probe_;
   size_t byte_count_ = 0;
   double loss_limit_bytes_;  // The window at which the link's queue does not overflow.
   double excess_retransmitted_bytes_ = 0;
-  Time loss_end_time_ = Time::min();  // Earlier transfers report losses that were already counted.
+  Time loss_end_time_ = Time::min();  // Earlier reports belong to the last overflow.
   double bytes_per_second_ = 0;       // Smoothed over a few rounds.
   double peak_bytes_per_second_ = 0;
   Duration base_latency_ = Duration::max();  // The part that this window does not cause.
   std::optional<Duration> min_latency_;
   Duration queue_delay_{};
   bool is_starting_ = true;  // Every round has had the largest growth, so rounds end early.
-  int rounds_until_probe_ = rounds_per_probe_ / 4;  // 0 during a probe.
 
   std::optional<Time> round_start_time_;
   size_t round_bytes_ = 0;

@@ -16,13 +16,12 @@ constexpr size_t kMaxTimeFactor = 12;
 
 }  // namespace
 
-Duration LinkScheduler::Permit::record_delivery(size_t byte_count, size_t retransmitted_bytes) {
+Duration LinkScheduler::Permit::record_delivery(size_t byte_count) {
   LinkScheduler& scheduler = *std::exchange(scheduler_, nullptr);
   transfer_->byte_count = std::max(transfer_->byte_count, byte_count);
   const Duration latency = scheduler.get_scaled_latency(*transfer_);
-  scheduler.window_.record_delivery(
-      scheduler.runtime_.get_time(),
-      {transfer_->start_time, latency, byte_count, retransmitted_bytes});
+  scheduler.window_.record_delivery(scheduler.runtime_.get_time(),
+                                    {transfer_->start_time, latency, byte_count});
   scheduler.end_transfer(transfer_);
   return latency;
 }
@@ -87,7 +86,7 @@ size_t LinkScheduler::count_transit_bytes() const {
 
 bool LinkScheduler::can_start(const ClassState& state) const {
   return state.transit_bytes < state.max_transit_bytes &&
-         count_transit_bytes() < window_.get_usable_bytes();
+         count_transit_bytes() < window_.get_bytes();
 }
 
 LinkScheduler::Permit LinkScheduler::start_transfer(size_t class_index, uint64_t tag,

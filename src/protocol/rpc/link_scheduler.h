@@ -38,7 +38,7 @@ class LinkScheduler {
   static constexpr size_t kMinTransferBytes = size_t{16} << 10;
   // Up to this size, a reply occupies the link about as long as its confirmation would.
   static constexpr size_t kMaxUnscheduledBytes = 1024;
-  // What heartbeats and small reads wait on a node's full link.
+  // What heartbeats and small reads wait on a node's full link, at most.
   static constexpr Duration kNodeQueueDelay = std::chrono::milliseconds(24);
   // The same for a client host. Its latencies include the servers' queues, so a lower value would
   // hold its frames back although its link is not the limit.
@@ -65,7 +65,7 @@ class LinkScheduler {
     }
 
     // Ends the permit. Returns the latency.
-    Duration record_delivery(size_t byte_count, size_t retransmitted_bytes = 0);
+    Duration record_delivery(size_t byte_count);
 
    private:
     LinkScheduler* scheduler_;
@@ -73,11 +73,15 @@ class LinkScheduler {
   };
 
   LinkScheduler(Runtime& runtime, DeliveryWindow::Options options)
-      : runtime_(runtime), window_(options, runtime.generate_random()) {}
+      : runtime_(runtime), window_(options) {}
 
   Completion<Permit> acquire_permit(Flow& flow, TrafficClass traffic_class, size_t byte_count);
   // Well below the link's rate, a transfer needs no permit, which saves its confirmation.
   bool try_bypass(size_t byte_count);
+  // What a sender on this link has reported.
+  void record_retransmissions(size_t byte_count) {
+    window_.record_retransmissions(runtime_.get_time(), byte_count);
+  }
   // TrafficClass::kClient gets permits only while it has less than `byte_count` in transit.
   void set_client_limit(size_t byte_count);
 

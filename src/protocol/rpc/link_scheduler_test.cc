@@ -60,8 +60,9 @@ class LinkSchedulerTest : public testing::Test {
       busy_until_ = std::max(busy_until_, now) + transfer_duration;
       co_await node_.sleep_for(busy_until_ - now);
       sender.link_share += 1.0 * transfer_duration / kMeasuredDuration;
-      permit.record_delivery(byte_count, static_cast<size_t>(sender.retransmitted_fraction *
-                                                             static_cast<double>(byte_count)));
+      permit.record_delivery(byte_count);
+      scheduler_.record_retransmissions(
+          static_cast<size_t>(sender.retransmitted_fraction * static_cast<double>(byte_count)));
     }
   }
 
