@@ -104,8 +104,10 @@ Task<Result<uint64_t>> write_on_all_connections(Runtime& runtime, const Config& 
     writers.emplace_back(runtime, config, options.record_bytes, options.first_rank + index);
     tasks.push_back(writers.back().write_records(options.connection_bytes));
   }
+  const std::vector<Result<uint64_t>> results = co_await wait_for_all(std::move(tasks));
+  co_await runtime.sleep_for({});  // Leaves the callback of a window, which `writers` own.
   uint64_t total_bytes = 0;
-  for (const Result<uint64_t>& byte_count : co_await wait_for_all(std::move(tasks))) {
+  for (const Result<uint64_t>& byte_count : results) {
     CO_RETURN_IF_ERROR(byte_count);
     total_bytes += *byte_count;
   }

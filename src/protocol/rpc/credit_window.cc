@@ -22,7 +22,9 @@ size_t CreditWindow::get_frame_bytes() const {
 }
 
 size_t CreditWindow::get_piece_bytes() const {
-  return std::min(grant_bytes_, options_.outbound_link.get_transfer_bytes());
+  // The sender's window can shrink for lack of CPU, which small frames would make worse.
+  return std::min(grant_bytes_,
+                  std::max(options_.outbound_link.get_transfer_bytes(), kWriteFrameBytes / 4));
 }
 
 void CreditWindow::request_credit() {

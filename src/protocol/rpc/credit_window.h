@@ -33,6 +33,7 @@ class CreditWindow {
 
   // `payload` is not empty. The response is that of its last frame, or the first error. If
   // `is_obsolete` holds when a frame's turn comes, the write ends with kEpochClosed.
+  // `on_response` must not destroy the window.
   void send_write(wire::WriteRequest request, BufferList payload, Callback<Response> on_response,
                   std::function<bool()> is_obsolete = nullptr);
 
@@ -75,7 +76,7 @@ class CreditWindow {
 
   Runtime& runtime_;
   const Options options_;
-  LinkScheduler::Flow flow_;
+  LinkScheduler::Flow flow_{.has_large_transfers = true};
   std::deque<WritePointer> writes_;  // They have bytes for which no credit is requested yet.
   size_t unsent_frame_count_ = 0;    // They wait for a grant, or for `outbound_link`.
   size_t unacknowledged_frame_count_ = 0;

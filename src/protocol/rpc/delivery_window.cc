@@ -40,9 +40,11 @@ void DeliveryWindow::record_delivery(Time now, const Delivery& delivery) {
   if (!round_start_time_) round_start_time_ = delivery.start_time;
   round_bytes_ += delivery.byte_count;
   min_latency_ = std::min(min_latency_.value_or(delivery.latency), delivery.latency);
-  excess_retransmitted_bytes_ =
-      std::max(0.0, excess_retransmitted_bytes_ -
-                        kMaxRandomLossFraction * static_cast<double>(delivery.byte_count));
+  // A link that holds a long queue evidently does not overflow, so more of its loss is random.
+  const double random_loss_fraction =
+      kMaxRandomLossFraction * std::clamp(2.0 * queue_delay_ / options_.queue_delay, 0.1, 1.0);
+  excess_retransmitted_bytes_ -= std::min(
+      excess_retransmitted_bytes_, random_loss_fraction * static_cast<double>(delivery.byte_count));
   base_latency_ = std::min(base_latency_, delivery.latency);
   if (delivery.start_time < *round_start_time_) return;
   round_latency_ = std::min(round_latency_, delivery.latency);
@@ -60,8 +62,7 @@ void DeliveryWindow::record_retransmissions(Time now, size_t byte_count) {
   if (excess_retransmitted_bytes_ < static_cast<double>(std::min(byte_count_ / 2, 2 * kMinBytes)))
     return;
   excess_retransmitted_bytes_ = 0;
-  const bool is_link_full = bytes_per_second_ > 0.75 * peak_bytes_per_second_;
-  if (!is_link_full) return;
+  if (!is_link_full()) return;
   loss_end_time_ = now + get_overdue_latency();
   const double used_bytes = std::min(static_cast<double>(byte_count_),
                                      bytes_per_second_ * convert_to_seconds(get_target_latency()));
@@ -82,28 +83,33 @@ void DeliveryWindow::finish_round(Time now) {
   queue_delay_ += (std::min(latency - *min_latency_, options_.queue_delay) - queue_delay_) /
                   kSmoothedRoundCount;
   bytes_per_second_ += (rate - bytes_per_second_) / kSmoothedRoundCount;
-  // A rate that the loss limit holds down says nothing about the link.
-  if (static_cast<double>(byte_count_ + 1) < loss_limit_bytes_) {
-    peak_bytes_per_second_ /= kRecoveryFactor;
-  }
+  // Only a queue shows that the link has become slower.
+  if (latency > get_target_latency()) peak_bytes_per_second_ /= kRecoveryFactor;
   peak_bytes_per_second_ = std::max(peak_bytes_per_second_, bytes_per_second_);
   if (excess_retransmitted_bytes_ == 0) {
+    const double growth = is_link_full() ? kRecoveryFactor : std::pow(kRecoveryFactor, 8);
     loss_limit_bytes_ =
-        std::min(loss_limit_bytes_ * kRecoveryFactor, static_cast<double>(options_.max_bytes));
+        std::min(loss_limit_bytes_ * growth, static_cast<double>(options_.max_bytes));
   }
 
   const Duration target = get_target_latency();
   // The square root damps the oscillation that the feedback's delay would cause.
   const double factor = std::clamp(std::sqrt(1.0 * target / latency), 1 / kMaxGain, kMaxGain);
+  const double usual_rate = is_starting_ ? rate : bytes_per_second_;
+  double needed_bytes = kMaxGain * usual_rate * convert_to_seconds(target);
   // Without any queue, slow peers may be holding the window, each transfer until it is overdue.
-  const double needed_bytes =
-      rate * convert_to_seconds(4 * latency < target ? get_overdue_latency() : target);
+  if (4 * latency < target) {
+    needed_bytes = usual_rate * convert_to_seconds(get_overdue_latency()) + kMinBytes;
+  }
   const auto byte_count = static_cast<double>(byte_count_);
-  resize(std::min(factor * byte_count, std::max(byte_count, kMaxGain * needed_bytes)));
+  resize(std::min(factor * byte_count, std::max(byte_count, needed_bytes)));
   is_starting_ &= static_cast<double>(byte_count_) >= kMaxGain * byte_count;
 }
 
 void DeliveryWindow::resize(double byte_count) {
+  // A node that is short of CPU has a high latency too, and smaller transfers would cost it more.
+  byte_count =
+      std::max(byte_count, peak_bytes_per_second_ * convert_to_seconds(options_.queue_delay));
   byte_count_ = std::max(kMinBytes, static_cast<size_t>(std::min(byte_count, loss_limit_bytes_)));
 }
 

@@ -44,6 +44,7 @@ class DeliveryWindow {
 
  private:
   Duration get_target_latency() const;
+  bool is_link_full() const { return bytes_per_second_ > 0.75 * peak_bytes_per_second_; }
   void finish_round(Time now);
   void resize(double byte_count);
 

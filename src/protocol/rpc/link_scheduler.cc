@@ -18,6 +18,10 @@ constexpr size_t kMaxTimeFactor = 12;
 
 Duration LinkScheduler::Permit::record_delivery(size_t byte_count) {
   LinkScheduler& scheduler = *std::exchange(scheduler_, nullptr);
+  // A fetch can return less than it asked for.
+  uint64_t& class_tag = scheduler.classes_[transfer_->class_index].class_tag;
+  const size_t unused_bytes = transfer_->byte_count - std::min(transfer_->byte_count, byte_count);
+  class_tag -= unused_bytes / kWeights[transfer_->class_index];
   transfer_->byte_count = std::max(transfer_->byte_count, byte_count);
   const Duration latency = scheduler.get_scaled_latency(*transfer_);
   scheduler.window_.record_delivery(scheduler.runtime_.get_time(),

@@ -33,7 +33,7 @@ class LinkScheduler {
  public:
   // This many transfers of get_transfer_bytes() fill the window. A flow that keeps as many requests
   // pending can use the whole link, and its later packets reveal a loss without a timeout.
-  static constexpr size_t kTransfersPerWindow = 6;
+  static constexpr size_t kTransfersPerWindow = 4;
   // Smaller frames cost more CPU per byte.
   static constexpr size_t kMinTransferBytes = size_t{16} << 10;
   // Up to this size, a reply occupies the link about as long as its confirmation would.

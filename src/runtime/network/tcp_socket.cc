@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cerrno>
+#include <cstring>
 
 #include "common/error.h"
 #include "runtime/network/refusal.h"
@@ -60,12 +61,19 @@ class TcpSocket::Handle final : public Connection {
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
   uint64_t get_retransmitted_bytes() const override {
+    // Older headers end before tcpi_dsack_dups, which Linux 4.19 added and older ones leave at 0.
+    constexpr size_t kDuplicateCountOffset = 216;
+    std::array<char, sizeof(tcp_info) + kDuplicateCountOffset> bytes{};
+    socklen_t size = bytes.size();
+    getsockopt(socket_->descriptor_.get(), IPPROTO_TCP, TCP_INFO, bytes.data(), &size);
     tcp_info info{};
-    socklen_t size = sizeof info;
-    getsockopt(socket_->descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    // Linux counts these bytes only since 4.19, so the mean segment size stands for theirs.
-    return info.tcpi_total_retrans *
-           (info.tcpi_bytes_acked / std::max(info.tcpi_data_segs_out, 1U));
+    std::memcpy(&info, bytes.data(), sizeof info);
+    uint32_t duplicate_count = 0;
+    std::memcpy(&duplicate_count, bytes.data() + kDuplicateCountOffset, sizeof duplicate_count);
+    // A receiver that is short of CPU causes retransmissions of segments that it already has.
+    const uint32_t lost_count =
+        info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, duplicate_count);
+    return lost_count * (info.tcpi_bytes_acked / std::max(info.tcpi_data_segs_out, 1U));
   }
   void set_bulk(bool is_bulk) override { socket_->has_bulk_input_ = is_bulk; }
   const Principal& get_principal() const override { return socket_->principal_; }
