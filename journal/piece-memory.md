@@ -4,7 +4,7 @@ A record that travels in pieces reserves its size until its last piece has arriv
 first-out budgets, and moved a sender to the second once its frames had been 72 ms late for `suspect_timeout`. That was
 enough for the table's slow job, whose 8 processes with 4 MiB records fit into the memory. A review tried more.
 
-All figures are simulated, with seed 1 (model-labelled): three servers at 1 Gbit/s, a checkpoint of 100 MB from three hosts, and
+All figures are simulated, with seed 1: three servers at 1 Gbit/s, a checkpoint of 100 MB from three hosts, and
 another job on one host, with one connection per process, which starts 1 s earlier.
 
 | Other job | Alone | By latency | By time without a pending request | By rate, with probes |
