@@ -19,7 +19,10 @@ Duration compute_third_copy_timeout(const LeaderContext& context, EpochId id) {
   const uint64_t open_ms = context.state.find_open_epoch(id)->describe_epoch().open_unix_ms();
   const std::chrono::milliseconds age(std::max(context.runtime.get_unix_milliseconds(), open_ms) -
                                       open_ms);
-  return std::max(context.settings.third_copy_timeout, age / kThirdCopyTimeDivisor);
+  // `age` includes any jump of the wall clock, and a deferred epoch's repairs wait for the result.
+  return std::max<Duration>(
+      context.settings.third_copy_timeout,
+      std::min<Duration>(age / kThirdCopyTimeDivisor, context.timeouts.max_third_copy_wait));
 }
 
 }  // namespace

@@ -131,6 +131,16 @@ TEST_F(ReplicationTrackerTest, FindsABatchThatOnlyTheDeferredMemberHas) {
   EXPECT_EQ(finish_and_wait(2, {1, 2, 3}).state(), wire::EpochInfo::COMMITTED);
 }
 
+TEST_F(ReplicationTrackerTest, WallClockJumpDoesNotPostponeARepair) {
+  join_epoch(2);
+  nodes_[find_leader()]->shift_wall_clock(24h);
+  servers_[0]->batches[{2, 0}] = servers_[1]->batches[{2, 0}] = {1, 2};
+  servers_[2]->batches[{2, 0}] = {3};
+  expect_success(make_finish(2, 0, {1, 2, 3}));
+  simulation_.run_for(Timeouts(cluster_.settings).max_third_copy_wait + 1s);
+  EXPECT_EQ(get_epoch(2).state(), wire::EpochInfo::COMMITTED);
+}
+
 TEST_F(ReplicationTrackerTest, ForecastReservesOneMoreCheckpoint) {
   const auto has_space_problem = [&] {
     simulation_.run_for(1s);
