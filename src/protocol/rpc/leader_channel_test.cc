@@ -62,6 +62,7 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
   void check_failover(absl::FunctionRef<void(SimulatedNode&)> inject_fault) {
     call_leader("before");
     ASSERT_TRUE(wait_for_results(1, 50ms));
+    const double reconnect_count = simulation_.sum_metrics()["leader_reconnects_total"];
     inject_fault(*last_accepting_node_);
     has_leader_ = false;
     call_leader("first");
@@ -72,6 +73,7 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
     has_leader_ = true;
     EXPECT_TRUE(wait_for_results(3, 1s - election_duration));
     EXPECT_THAT(results_, ElementsAre("before", "first", "second"));
+    EXPECT_GT(simulation_.sum_metrics()["leader_reconnects_total"], reconnect_count);
     EXPECT_LT(channels_.size(), 25);
   }
 

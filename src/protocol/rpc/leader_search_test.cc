@@ -35,15 +35,19 @@ class LeaderSearchTest : public ::testing::TestWithParam<int> {
           })};
     }
     elect_leader(0);
+    start_search();
+    ASSERT_TRUE(wait_for_registration(0, 50ms));
+    simulation_.run_for(10s);
+    registration_count_ = 0;
+  }
+
+  void start_search() {
     search_.emplace(
         server_node_, cluster_,
         LeaderSearch::Handlers{.on_move = [this] { register_server(); },
                                .on_message = [](const Envelope&) {},
                                .on_refusal = [this](const Status& error) { refusal_ = error; }});
     register_server();
-    ASSERT_TRUE(wait_for_registration(0, 50ms));
-    simulation_.run_for(10s);
-    registration_count_ = 0;
   }
 
   void accept_connection(uint32_t index, std::unique_ptr<Connection> connection) {
@@ -154,6 +158,14 @@ TEST_P(LeaderSearchTest, TreatsAMinorityWithAWrongKeyAsDown) {
   EXPECT_EQ(refusal_.code(), ErrorCode::kOk);
 }
 
+TEST_P(LeaderSearchTest, FailsAtOnceIfItStartsWithAWrongKey) {
+  server_node_.set_wrong_key(true);
+  start_search();
+  simulation_.run_for(50ms);
+  EXPECT_EQ(refusal_.code(), ErrorCode::kPermissionDenied);
+}
+
+// A server that has had a leader backs off between its attempts.
 TEST_P(LeaderSearchTest, ReportsThatItsOwnKeyIsWrong) {
   server_node_.set_wrong_key(true);
   simulation_.get_network().reset_connections(server_node_.get_host());
