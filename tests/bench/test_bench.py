@@ -112,6 +112,8 @@ class PatternTest(BenchTestCase):
         report = self.run_verified_checkpoint(replication="deferred", epoch_interval_seconds=0.5)
         self.assertGreater(report["deferred_epoch_count"], 0)
         self.assertEqual(report["unreplicated_epoch_count"], 0)
+        # Only the copies that the writers skip are fetched.
+        self.assertGreater(report["repaired_batch_count"], 0)
         self.assertGreater(report["replication_seconds"]["max"], 0)
         self.assertGreaterEqual(report["write_amplification"], 0.95)
 

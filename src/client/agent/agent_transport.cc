@@ -55,6 +55,7 @@ size_t AgentTransport::send_message(std::span<OutgoingBatch> batches) {
   body.set_container(epoch->container_id.value);
   body.set_epoch(epoch->epoch);
   body.set_min_map_version(epoch->min_map_version);
+  if (epoch->deferral) *body.mutable_deferral() = *epoch->deferral;
   body.set_first_id(next_batch_id_);
   BufferList buffers;
   size_t count = 0;
