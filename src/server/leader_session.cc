@@ -1,5 +1,7 @@
 #include "server/leader_session.h"
 
+#include <algorithm>
+
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
 #include "protocol/problem.h"
@@ -20,6 +22,14 @@ std::array<uint64_t, 6> get_counters(const wire::ServerReport& report) {
   const wire::InboundLoad& load = report.inbound_load();
   return {report.used_bytes(),       report.transferred_bytes(), report.remaining_transfer_bytes(),
           report.progress_counter(), load.byte_count(),          load.backlog_time_us()};
+}
+
+// The leader grants pins by a server's capacity. Other users of the file system change it slightly
+// all the time.
+bool is_significant_change(uint64_t previous_bytes, uint64_t current_bytes) {
+  constexpr uint64_t kToleranceDivisor = 64;
+  const auto [lower_bytes, higher_bytes] = std::minmax(previous_bytes, current_bytes);
+  return higher_bytes - lower_bytes > lower_bytes / kToleranceDivisor;
 }
 
 // Empty if the config does not list this server; the cluster map then keeps its entry.
@@ -184,10 +194,12 @@ void LeaderSession::send_report(bool is_tick) {
        get_counters(report) != sent_counters_);
   const bool has_news = !report.seals().empty() || !report.containers().empty() ||
                         report.map_version() != sent_map_version_ ||
-                        report.disk_error() != sent_disk_error_;
+                        report.disk_error() != sent_disk_error_ ||
+                        is_significant_change(sent_capacity_bytes_, report.capacity_bytes());
   if (!std::exchange(is_report_requested_, false) && !is_first && !is_periodic && !has_news) return;
   sent_map_version_ = report.map_version();
   sent_disk_error_ = report.disk_error();
+  sent_capacity_bytes_ = report.capacity_bytes();
   if (is_periodic) {
     periodic_report_time_ = now;
     sent_counters_ = get_counters(report);

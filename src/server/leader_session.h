@@ -54,6 +54,7 @@ class LeaderSession {
   bool is_report_requested_ = false;
   uint64_t sent_map_version_ = 0;
   std::string sent_disk_error_;
+  uint64_t sent_capacity_bytes_ = 0;
   Time heartbeat_time_;
   // Of the last heartbeat, or report of changed counters.
   Time periodic_report_time_;

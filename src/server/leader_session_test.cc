@@ -107,6 +107,16 @@ TEST_F(LeaderSessionTest, BusyServerReportsTwiceASecond) {
   EXPECT_NEAR(coordinator.records[0].report_count, 20, 2);
 }
 
+// The store measures its file system once a second.
+TEST_F(LeaderSessionTest, ReportsAChangeOfCapacityWithoutWaitingForAHeartbeat) {
+  for (int round = 0; round < 20; ++round) {
+    const uint64_t capacity_bytes = round % 2 == 0 ? 10 << 20 : 100 << 20;
+    get_node(0).get_disk().get_options().capacity_bytes = capacity_bytes;
+    simulation.run_for(1s + 2 * settings.heartbeat_interval + round * 1ms);
+    EXPECT_NEAR(coordinator.records[0].capacity_bytes, capacity_bytes, capacity_bytes / 4) << round;
+  }
+}
+
 TEST_F(LeaderSessionTest, AnswersAProbeAtOnce) {
   const auto& record = coordinator.records[0] = {};
   ASSERT_TRUE(simulation.run_until([&] { return record.heartbeat_count == 1; }, kTimeout));

@@ -56,6 +56,7 @@ void ScriptedCoordinator::handle_message(Session& session, const wire::Message& 
   const wire::ServerReport& report = message.server_report();
   for (const auto& seal : report.seals()) record.seals[seal.epoch()] = seal;
   for (const auto& container : report.containers()) record.container = container;
+  record.capacity_bytes = report.capacity_bytes();
   ++record.report_count;
   if (!report.is_heartbeat()) return;
   ++record.heartbeat_count;

@@ -21,6 +21,7 @@ class ScriptedCoordinator {
     std::optional<wire::ContainerReport> container;
     size_t report_count = 0;
     size_t heartbeat_count = 0;
+    uint64_t capacity_bytes = 0;
   };
 
   ScriptedCoordinator(Runtime& runtime, Settings settings);
