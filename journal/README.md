@@ -45,6 +45,7 @@ entry, or a part of it.
 | [network-roofline](network-roofline.md) | the write rate on separate machines in 0.2.0 | its figures, by [flow-control](flow-control.md) |
 | [flow-control](flow-control.md) | windows that follow the link | its window rules, by the [link scheduler](../docs/internals/replication.md#flow-control) |
 | [piece-memory](piece-memory.md) | the memory of writes that arrive in pieces | |
+| [link-scheduler](link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
 | [slow-servers](slow-servers.md) | the leader decides which server writers skip | |
 | [relayed-writes](relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone; clients [detect it](../docs/internals/replication.md#relayed-writes) |
 | [event-loop](event-loop.md) | the event loop, sockets and disk I/O | |

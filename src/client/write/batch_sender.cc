@@ -213,7 +213,7 @@ bool BatchSender::has_queued_bytes(ServerId server, size_t byte_count) {
 
 void BatchSender::send_write(ServerId server, size_t max_bytes) {
   ServerQueue& queue = queues_[server.value];
-  // No server keeps a longer queue on its own link, so this host's link is the limit.
+  // A queue towards all servers that is longer than their own means that this host is the limit.
   const bool should_relay =
       settings_.should_relay_writes ||
       outbound_link_.get_queue_delay() > LinkScheduler::kNodeQueueDelay * 5 / 4;

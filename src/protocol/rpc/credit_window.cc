@@ -63,8 +63,8 @@ Task<> CreditWindow::send_credited_frame(WritePointer write, size_t offset, size
   const wire::WriteCreditResponse& credit = grant->message.write_credit_response();
   grant_bytes_ = std::max<size_t>(credit.next_byte_count(), LinkScheduler::kMinTransferBytes);
 
-  LinkScheduler::Permit permit =
-      co_await options_.outbound_link.acquire_permit(flow_, TrafficClass::kClient, byte_count);
+  std::optional permit(
+      co_await options_.outbound_link.acquire_permit(flow_, TrafficClass::kClient, byte_count));
   if (!write->on_response || (write->is_obsolete && write->is_obsolete())) {
     return_grant(credit.grant_id());
     write->finish(Status(ErrorCode::kEpochClosed, "the write is no longer needed"));
@@ -72,11 +72,11 @@ Task<> CreditWindow::send_credited_frame(WritePointer write, size_t offset, size
   }
   const bool is_relayed = is_last && !write->request.relays().empty();
   Completion<Response> call = start_frame(*write, offset, byte_count, credit.grant_id());
-  if (is_relayed) tasks_.spawn(confirm_delivery(std::move(permit), byte_count));
+  if (is_relayed) tasks_.spawn(confirm_delivery(*std::exchange(permit, std::nullopt), byte_count));
   end_wait_for_credit();
 
   Response response = co_await call;
-  if (!is_relayed && response.is_ok()) permit.record_delivery(byte_count);
+  if (permit && response.is_ok()) permit->record_delivery(byte_count);
   record_response(response);
   if (is_last || !response.is_ok()) write->finish(std::move(response));
 }

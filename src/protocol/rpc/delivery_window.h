@@ -12,7 +12,7 @@ namespace epochstore {
 // the link has a short queue at any rate.
 //
 // The link's queue delays every transfer, while a slow or lossy peer delays only its own. The
-// window therefore follows the lowest latency of each round. See journal/flow-control.md.
+// window therefore follows the lowest latency of each round. See journal/link-scheduler.md.
 class DeliveryWindow {
  public:
   static constexpr size_t kMinBytes = size_t{64} << 10;
