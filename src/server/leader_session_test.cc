@@ -113,7 +113,8 @@ TEST_F(LeaderSessionTest, ReportsAChangeOfCapacityWithoutWaitingForAHeartbeat) {
     const uint64_t capacity_bytes = round % 2 == 0 ? 10 << 20 : 100 << 20;
     get_node(0).get_disk().get_options().capacity_bytes = capacity_bytes;
     simulation.run_for(1s + 2 * settings.heartbeat_interval + round * 1ms);
-    EXPECT_NEAR(coordinator.records[0].capacity_bytes, capacity_bytes, capacity_bytes / 4) << round;
+    EXPECT_NEAR(coordinator.records[0].capacity_bytes, capacity_bytes, 0.25 * capacity_bytes)
+        << round;
   }
 }
 
