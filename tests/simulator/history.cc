@@ -154,7 +154,12 @@ void History::apply_commit(EpochId id, const EpochRecord& record) {
   runtime_.get_metrics().increment("simulator_committed_epochs_total");
   auto& states = containers_[id.container].committed_states;
   for (const EpochNumber dependency : record.dependencies) {
-    if (states.contains(dependency)) continue;
+    // The commit of an independent epoch ends the dependencies on earlier ones.
+    const bool is_superseded =
+        std::any_of(states.upper_bound(dependency), states.end(), [&](const auto& state) {
+          return get_record({id.container, state.first}).plan.is_independent;
+        });
+    if (states.contains(dependency) || is_superseded) continue;
     report_violation("{} committed although its dependency {} aborted", id, dependency);
   }
   Result<ContainerState> state =
