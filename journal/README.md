@@ -43,11 +43,11 @@ entry, or a part of it.
 | [batch-catch-up](batch-catch-up.md) | fetching only the missed batches of commits | |
 | [rebuild-under-load](rebuild-under-load.md) | a rebuild beside checkpoints | the pauses, by [disk-queue](disk-queue.md); discarding later epochs, by [batch-catch-up](batch-catch-up.md) |
 | [network-roofline](network-roofline.md) | the write rate on separate machines in 0.2.0 | its figures, by [flow-control](flow-control.md) |
-| [flow-control](flow-control.md) | windows that follow the link | its window rules, by the [link scheduler](../docs/internals/replication.md#flow-control) |
+| [flow-control](flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](link-scheduler.md) |
 | [piece-memory](piece-memory.md) | the memory of writes that arrive in pieces | |
 | [link-scheduler](link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
 | [slow-servers](slow-servers.md) | the leader decides which server writers skip | |
-| [relayed-writes](relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone; clients [detect it](../docs/internals/replication.md#relayed-writes) |
+| [relayed-writes](relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](link-scheduler.md) |
 | [event-loop](event-loop.md) | the event loop, sockets and disk I/O | |
 | [data-path](data-path.md) | the server's CPU cost per written byte | recycled files, by [disk-queue](disk-queue.md) |
 | [compression](compression.md) | the numeric codec against Blosc | |
@@ -58,7 +58,7 @@ entry, or a part of it.
 |---|---|---|
 | [storage-layout](storage-layout.md) | segments per epoch | recycled files, by [disk-queue](disk-queue.md); the manifest, by [manifest-log](manifest-log.md) |
 | [spare-space](spare-space.md) | spare files and their tails | wholly, by [disk-queue](disk-queue.md) |
-| [disk-queue](disk-queue.md) | one weighted queue for the disk | the link's shares, by the [link scheduler](../docs/internals/replication.md#flow-control) |
+| [disk-queue](disk-queue.md) | one weighted queue for the disk | the link's shares, by [link-scheduler](link-scheduler.md) |
 | [manifest-log](manifest-log.md) | the manifest as a log of edits | |
 | [index-design](index-design.md) | an index per segment | |
 | [segment-locator](segment-locator.md) | finding a key among thousands of segments | |
