@@ -210,6 +210,19 @@ TEST_F(WriteServiceTest, SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain) {
   EXPECT_TRUE(send_piece(*slow_channel, bytes, 100, bytes.size() - 100).is_ok());
 }
 
+TEST_F(WriteServiceTest, SlowSenderDelaysANewConnectionOnlyBriefly) {
+  const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
+  const auto slow_channel = connect_client(0);
+  ASSERT_TRUE(send_piece(*slow_channel, bytes, 0, 100).is_ok());
+  const Duration start_time = simulation.get_elapsed();
+  const auto channel = connect_client(0);
+  // The first piece only measures the connection's rate.
+  EXPECT_EQ(send_piece(*channel, bytes, 0, 16'000).status().code(), ErrorCode::kTimeout);
+  EXPECT_TRUE(send_piece(*channel, bytes, 0, 100).is_ok());
+  EXPECT_TRUE(send_piece(*channel, bytes, 100, bytes.size() - 100).is_ok());
+  EXPECT_LT(simulation.get_elapsed() - start_time, 1s);
+}
+
 TEST_F(WriteServiceTest, PausedSendersDoNotHoldTheMemoryForPiecesInTurn) {
   const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
   std::vector<std::unique_ptr<Channel>> channels(20);

@@ -30,10 +30,10 @@ class LinkSchedulerTest : public testing::Test {
     return sender;
   }
 
-  // Measures for 20 s, after as long again.
+  // Measures for 60 s, after 20 s in which the window adapts.
   void run_link(uint64_t bytes_per_second) {
     bytes_per_second_ = bytes_per_second;
-    simulation_.run_for(kMeasuredDuration);
+    simulation_.run_for(20s);
     for (Sender& sender : senders_) sender.link_share = 0;
     max_queue_delay_ = {};
     simulation_.run_for(kMeasuredDuration);
@@ -46,7 +46,7 @@ class LinkSchedulerTest : public testing::Test {
   Duration max_queue_delay_{};
 
  private:
-  static constexpr Duration kMeasuredDuration = 20s;
+  static constexpr Duration kMeasuredDuration = 60s;
 
   Task<> send_repeatedly(Sender& sender) {
     while (true) {
