@@ -41,7 +41,7 @@ The parent of the commit "Schedule the disk by class" has the mechanism.
 
 `WorkSlicer` and the slices of bulk sockets stay, since they share the core and not the disk.
 
-The table measures each cause by itself. Checkpoints with pauses have not been measured.
+The table measures each cause by itself.
 
 ## The result
 
@@ -56,6 +56,55 @@ The commits also differ in flow control, compression and the agent, so the cause
 | `tiles`, worst checkpoint against the median | 1.8, 2.4, 3.2 | 1.9, 1.2, 1.35 | 1.3: **missed** |
 | `tiles`, read p99, ms | 167, 145, 207 | 66, 76, 75 | 50: **missed** |
 | `tiles`, restart, s | 0.68, 0.71, 0.71 | 0.99, 0.88, 0.71 | |
+
+## Why writes are slower than at b2f0ae5
+
+Back to back on one idle VM, 3e2729a wrote 19 to 28% slower than b2f0ae5. Throwaway builds of b2f0ae5 and dfc10af switched
+each suspect by an environment variable. The shape is the one above, on ext4 with `discard`. Cells list all runs in their
+order, and no run had a violation. The VM slowed by up to 30% during each series, so differences below 10% mean little.
+
+The first series ran in random order, `blocks` with four epochs of 1 GB and `tiles` with five:
+
+| Variant | `blocks`, MB/s | Read p99, ms | `tiles`, MB/s | Read p99, ms | Restart, s |
+|---|---|---|---|---|---|
+| b2f0ae5 | 1,179, 1,037 | 24, 24 | 1,094, 1,026 | 31, 34 | 0.52, 0.55 |
+| b2f0ae5 without spare files and tails | 1,122, 910, 911 | 58, 98, 121 | 999, 905 | 87, 74 | 0.52, 0.50 |
+| dfc10af | 971, 1,094, 946, 886 | 42, 26, 72, 89 | 960, 844 | 83, 86 | 0.65, 0.65 |
+| no limit on the disk's depth | 1,095, 850, 945 | 44, 131, 157 | 1,037, 894 | 98, 121 | 0.61, 0.68 |
+| no agent | 1,038, 836 | 31, 79 | 939, 866 | 90, 101 | 0.61, 0.62 |
+| `--no-compression` | 1,050, 903, 813 | 53, 93, 88 | 989, 745 | 76, 119 | 0.62, 0.65 |
+| unflushed bytes bounded by the write budget only | 1,021, 804, 827 | 36, 101, 70 | 807, 954 | 118, 121 | 0.68, 0.68 |
+| the last four together | 1,094, 906 | 54, 81 | 1,008, 853 | 85, 170 | 0.63, 0.78 |
+
+The second series ran on another VM, in alternating order. `keys` had five epochs of 200 MB, and `scatter` four of 500 MB:
+
+| Variant | `keys`, MB/s | Writer CPU, s/GB | `scatter`, MB/s | Writer CPU, s/GB | Restart, s |
+|---|---|---|---|---|---|
+| b2f0ae5 | 500, 432, 346 | 10.5, 9.5, 11.2 | 705, 582 | 7.3, 7.7 | 0.36, 0.38 |
+| b2f0ae5 without spare files and tails | 508, 403, 388 | 9.4, 9.7, 10.3 | 697, 550 | 7.2, 8.2 | 0.38, 0.41 |
+| dfc10af | 439, 396, 338 | 12.1, 12.2, 12.9 | 592, 482 | 9.4, 10.2 | 0.55, 0.52 |
+| no agent | 433, 399, 332 | 11.8, 12.1, 12.9 | 579, 519 | 9.6, 9.8 | 0.53, 0.53 |
+
+| Variant | MB/s | Read p99, ms | Fourth epoch, s | Fifth epoch, s |
+|---|---|---|---|---|
+| `tiles`, dfc10af | 1,021, 767, 713 | 70, 123, 97 | 1.07, 1.74, 1.56 | 1.15, 1.33, 1.51 |
+| the same, but segments are never deleted | 674, 663 | 39, 36 | 0.86, 0.89 | 3.59, 3.51 |
+| `blocks` with pauses of 4 s, b2f0ae5 | 1,047, 961 | 26, 27 | 0.87, 1.01 | |
+| the same, dfc10af | 992, 935 | 21, 21 | 0.98, 1.04 | |
+
+- **For `tiles` and `blocks`, the main cause is deleting segments during the next checkpoint**, where b2f0ae5 recycled
+  them. The first three epochs take about equally long in both commits. Deletions start with the fourth, which takes 20 to 60%
+  longer than the third. b2f0ae5 without spare files has the same step and the same read tail, and dfc10af without
+  deletions has neither. The discards are the likely cost; a mount without `discard` was not measured.
+- **With pauses the loss is 3 to 5%**, and the read p99 is lower than at b2f0ae5.
+- **Postponing deletions is no remedy on this disk**: the fifth epoch then takes 3.5 s, probably because 15 GB overflow its cache.
+- **Two guesses were wrong.** The adaptive depth was thought to cause half of the loss for `blocks`, and the agent most of
+  that for `keys`. Without the depth limit `blocks` is no faster, `tiles` gains 6 to 8%, and the read p99 rises.
+  The agent, compression and the bound on unflushed bytes make no difference beyond the noise for the patterns measured.
+- **Two causes remain open.** `keys` (2 to 12% slower here) and `scatter` (16%) take 15 to 33% more writer CPU, with or without
+  the agent. None of the switches restores the restart time; the benchmark's use of `read_many` had no switch.
+
+The code stays as it is. Only spare files would restore the rate of back-to-back epochs, with the costs listed above.
 
 ## The link
 
