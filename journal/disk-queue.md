@@ -103,6 +103,7 @@ The second series ran on another VM, in alternating order. `keys` had five epoch
   The agent, compression and the bound on unflushed bytes make no difference beyond the noise for the patterns measured.
 - **Two causes remain open.** `keys` (2 to 12% slower here) and `scatter` (16%) take 15 to 33% more writer CPU, with or without
   the agent. None of the switches restores the restart time; the benchmark's use of `read_many` had no switch.
+  dfc10af has the link scheduler, which had no switch either, but not its fix for nodes that are short of CPU (f448781).
 
 The code stays as it is. Only spare files would restore the rate of back-to-back epochs, with the costs listed above.
 
