@@ -10,7 +10,7 @@ readonly fuzz_seconds=${EPOCHSTORE_FUZZ_SECONDS:-15}
 # Many tests start a cluster of several processes.
 readonly test_job_count=$((($(nproc) + 3) / 4))
 # These long simulations start no thread, so ThreadSanitizer can find nothing in them.
-readonly single_threaded_tests='^(client_faults|consensus|flow_control|log_loss|scale|storage)_test$'
+readonly single_threaded_tests='^(client_faults|consensus|flow_control|log_loss|scale|storage)_test(_[0-9]+)?$'
 
 run_tests() {
   local preset=$1
