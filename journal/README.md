@@ -77,6 +77,7 @@ entry, or a part of it.
 | [read-path](read-path.md) | caches, shared reads and replica choice | the hedge budget, by [restart-reads](restart-reads.md) |
 | [read-memory](read-memory.md) | bounding a server's memory for reads | |
 | [restart-reads](restart-reads.md) | an even load and compressed replies in a restart | |
+| [customer-shape](customer-shape.md) | two runs of 20,000 processes on 400 servers, and what they left | |
 
 ## Clients and bindings
 

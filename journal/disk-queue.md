@@ -45,7 +45,7 @@ The table measures each cause by itself.
 
 ## The result
 
-b2f0ae5 and bf4820e alternated on one idle VM, with the commands of [performance](../docs/reference/performance.md#version-030).
+b2f0ae5 and bf4820e alternated on one idle VM, with the commands of [performance](../docs/reference/performance.md#rates).
 The commits also differ in flow control, compression and the agent, so the cause of each difference is not isolated.
 
 | All three runs | b2f0ae5 | bf4820e | Target |
