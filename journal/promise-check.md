@@ -284,3 +284,55 @@ All runs of `run_faults.py` had `--fields 300`, and:
 
 Commit `b329db1` passed a shorter repetition with 265 faults, 2,505 commits and 131,217 reads: seeds 9400, 9401,
 9403 and 9404 with `--episodes 28` and the options of 9200, 9201, 9203 and 9204, and seeds 7 and 8 of `check_model.py`.
+
+## Sixth round
+
+Version 0.4.0 added deferred replication, retention by age, coordinator sessions through the agent and the link scheduler. The
+checker of this round wrote none of that code.
+
+| Promise | Stated in | Check under faults |
+|---|---|---|
+| the five promises, dependencies between epochs, progress with one node down | [guarantees](../docs/reference/guarantees.md) | `run_faults.py`, simulator |
+| a paused writer, or a server that crashes during a commit, hangs no later epoch | the same | the same |
+| aggregation removes no version that a reader holds | the same | the same; `check_model.py` |
+| with deferred replication the five promises hold | [deferred replication](../docs/reference/deferred-replication.md) | `run_faults.py --replication deferred`, two simulator seeds in five |
+| the newest epoch with three copies stays retained, and serves a restart after two losses | the same | `run_launches.py --replication deferred`, `replication_tracker_test.cc` |
+| an age rule keeps the first epoch of each interval, also across outages and clock jumps | [retention](../docs/guides/retention.md) | simulator, for the first interval; `age_rules_test.cc`; one run of `run_faults.py` with a policy set by hand |
+| a restart after a loss uses the newest intact epoch, and keeps nothing of the abandoned ones | [disk failures](../docs/reference/disk-failures.md) | `run_launches.py`, `test_losses.py` |
+| lost data reads as an error; damage in different extents of all copies loses nothing | the same | `run_launches.py`; `run_faults.py`, simulator |
+| ranks and pins outlive an agent, and an agent hides no paused rank | [agent](../docs/reference/agent.md) | `run_faults.py --agent on --writer-timeout-ms 3000`, simulator, `agent_test.cc` |
+| no epoch mixes launches, and no launch takes another's commit for its own | [guarantees](../docs/reference/guarantees.md#launches-and-recovery-commands) | `run_launches.py`, `stale_launch_test.cc`, `test_relaunch.py` |
+| a full disk ends no pin, and deletions still commit | [space](../docs/reference/space.md) | `run_faults.py` for pins, simulator for both |
+| an upgrade keeps data, names, pins and credentials, also if it is interrupted | [changelog](../CHANGELOG.md) | `check_upgrade.py`, `test_released_formats.py` |
+| `put-files` and `export` report no incomplete copy as complete | [restart files](../docs/guides/restart-files.md), [archives](../docs/guides/archives.md) | only `test_restart_files.py` and `test_archives.py` |
+| a host stays within its write budget | [agent](../docs/reference/agent.md#the-host-budget) | only `test_agent_jobs.py` and the Slurm test |
+
+A rehearsal at `4a9e1a4` (seeds 19100 to 19111) found no violation with real processes. Of 5,200 simulator seeds at that commit and
+at `4a4c5aa`, four failed:
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A jump of the leader's wall clock stalled a deferred epoch that lacked a batch.** Its repairs waited for 5% of the epoch's age, which included the jump: up to 72 minutes. The immediate mode had a separate bound. | Seed 19100245: neither a commit nor an abort for 200 s. | That timeout is bounded by three `lag_timeout`s. `WallClockJumpDoesNotPostponeARepair` |
+| **Freed space was again refused for over 2 s.** The server measured it within a second, but an idle one reported it only with its next heartbeat. | Seeds 19102962 and 19104360: `no_space` for a pin. | A change of capacity by 1/64 is reported at once. `ReportsAChangeOfCapacityWithoutWaitingForAHeartbeat` |
+| **The simulator's model lacked a documented rule:** the commit of an independent epoch ends the dependency on an earlier abort. | Seed 19105961, which was first taken for a wrong result. | The model has the rule, and a separate review accepted it. The mutation `dependency_check` still fails 18 of 200 seeds. |
+
+Both new tests fail without their fixes. After the fixes, 7,500 fresh seeds passed at `b0f8e65`.
+
+The harness accepts any abort, so each was compared with the faults during its epoch. One of the rehearsal's was needless (seed 19106):
+two of five coordinators were cut from all clients, 2 s apart, and a direct session did not reach a third within a `writer_timeout` of 2 s.
+The likely cause is that a client may wait 2.4 s for a silent coordinator. The default `writer_timeout` is 30 s, and nothing was changed.
+
+### Review of changed tests
+
+| Change since 0.3.0 | Verdict |
+|---|---|
+| a server's wrong key reported within 1.2 s instead of 50 ms | Looser, for another case: an established session, which backs off on purpose. The old case and limit are back as `FailsAtOnceIfItStartsWithAWrongKey`. |
+| a client's failover no longer asserted a disconnection | Looser; restored. The servers' failover limit is stricter. |
+| the link's queue bounded over 20 s instead of 60 s | Looser; restored. |
+| `SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain` first measures the fast connection | Narrower. `SlowSenderDelaysANewConnectionOnlyBriefly` has the old case and limit, with one repeated piece. |
+| `OutageTest` | Had been loosened, and has its original expectation again. |
+| credit in order of arrival, partial grants, concurrent losses counted once, an export that fails after a discard, room for a checkpoint during a rebuild | Removed or reversed with their mechanisms. |
+| `HeartbeatsDoNotWaitForTheDisk`, `SealsWhileTheLastFinishIsBeingLogged`, the fixtures' new routes, catch-up tests that force a transfer, the Slurm test's job states | As strict. |
+| the simulator excuses an abort when it isolates a reader on an agent's host | Needed, since the agent of that host's writers is isolated too. |
+| the simulated TCP retransmits like Linux | The old tests keep their limits, but on another model of the network. |
+| the new table of network conditions accepts 65% and 80% of the links' rate in three rows | Lowered from 85% to what was measured. These are missed targets. |
