@@ -336,3 +336,61 @@ The likely cause is that a client may wait 2.4 s for a silent coordinator. The d
 | the simulator excuses an abort when it isolates a reader on an agent's host | Needed, since the agent of that host's writers is isolated too. |
 | the simulated TCP retransmits like Linux | The old tests keep their limits, but on another model of the network. |
 | the new table of network conditions accepts 65% and 80% of the links' rate in three rows | Lowered from 85% to what was measured. These are missed targets. |
+
+### Counts of 0.4.0
+
+Commit `2e82711`, on one VM with 32 cores that also ran the whole test suite (load averages up to 225). Every run passed at its
+first attempt, and met every progress requirement.
+
+| `run_faults.py` | Immediate | Deferred |
+|---|---|---|
+| seeds | 19200, 19202, 19204, 19206 | 19201, 19203, 19205, 19207, 19208 |
+| faults, of 40 kinds | 379 | 425 |
+| committed epochs (with two copies) | 1,372 (652) | 1,906 (1,827) |
+| aborted epochs, deliberate ones included | 214 | 253 |
+| write operations | 479,589 | 656,208 |
+| reads compared with the model | 85,288 | 128,915 |
+| observations of the highest committed epoch | 18,692 | 25,696 |
+| stale writes, all refused | 10,358 | 13,113 |
+| **violations** | **0** | **0** |
+
+All had `--fields 300`. "Agents" is `--agent on --writer-timeout-ms 3000 --writer-processes 8`, and the others had `--agent off`.
+"Five" is `--coordinators 5 --hosts 6 --separate-coordinators`.
+
+| Seed | Options |
+|---|---|
+| 19200, 19201 | agents, `--slow-links` |
+| 19202, 19203 | agents, five |
+| 19204 | `--separate-coordinators` |
+| 19205 | `--hosts 3 --servers-per-host 1` |
+| 19206 | five, `--slow-links` |
+| 19207 | five |
+| 19208 | agents; `container set --retain-by-age 2s:10s,30s:30min` after the setup |
+
+| Other check | Seeds | Counts, without a violation |
+|---|---|---|
+| `run_launches.py --episodes 60` | 19210; 19211, deferred | 523 epochs, 204 takeovers, 28 damaged values, 27 losses of epochs, 35 lost logs |
+| `check_model.py` | 19212 | 48 faults, 332 commits, 8,685 reads |
+| `check_upgrade.py` from `57d6a79` | | 2 upgrades under Veros, and 20 that were interrupted twice |
+| simulator | 19,200,001 to 19,205,000; 19,205,001 to 19,206,000 of the membership profile | 6,000 seeds |
+
+The same product code had passed seeds 19150 to 19153 just before (362 faults, 1,812 commits, 128,698 reads), with a host budget
+of 4 MiB, 32 MiB of server memory, forced relaying and large values among their options.
+
+- **Aborts.** Of the 421 that writers reported in seeds 19200 to 19207, 248 were deliberate, 86 were conflicts of the workload's own resizes,
+  and 42 followed a dependency. 21 followed a killed, paused or cut-off writer, 14 the loss of several servers' unflushed batches, and
+  9 full disks. One epoch was open when the job stopped. Those of seed 19208 were compared only up to its last episode, and
+  had such causes too. `check_model.py` had two aborts for lost batches, and records no times by which to match them with its crashes.
+- **Retention.** Seed 19208 kept its first epoch and 17 later unnamed ones, and the audit read them all. With intervals of 30 s, the longest
+  span was 50 s on the wall clock, which includes outages. The exact boundaries were not checked.
+- **Catch-up in three failure domains is still slow:** seed 19205 waited up to 77 s between two steps, and its rehearsal 94 s.
+- Three episodes of `run_launches.py` took 56 to 115 s, and all of them exported an archive. The likely cause is that `export` syncs the
+  whole file system, which the other runs kept busy; two of them, in different clusters, ended within 0.2 s.
+
+Not covered on this commit:
+
+- more than 12 initial servers or 64 ranks under the history checker, separate machines, and real power loss;
+- clock jumps with real processes, and packet loss or reordering together with other faults;
+- rollbacks and relaunches together with partitions or agent faults, since `run_launches.py` injects neither;
+- the upgrade from 0.2.0 under a running job, the full mutation run, and 200,000 simulator seeds. Four of the first 5,200 seeds failed,
+  so the 13,500 that passed afterwards do not rule out rarer faults.
