@@ -60,8 +60,10 @@ run_stage() {
         scripts/python.sh -m pytest --quiet --numprocesses "$test_job_count" --dist worksteal
       ;;
     portable)
+      # The lock keeps the background run of package.sh from replacing the packages under test.
       scripts/package.sh &&
-        "$(scripts/python.sh --print-executable)" -B -m pytest --quiet -rs tests/portable \
+        flock --close build/portable/build.lock \
+          "$(scripts/python.sh --print-executable)" -B -m pytest --quiet -rs tests/portable \
           --numprocesses "$((test_job_count < 3 ? test_job_count : 3))"
       ;;
     asan) run_tests asan --label-exclude release_only ;;
