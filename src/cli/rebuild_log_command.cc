@@ -4,8 +4,8 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "coordinator/rebuild/log_installer.h"
-#include "coordinator/rebuild/log_rebuild.h"
+#include "coordinator/log_restore/log_installer.h"
+#include "coordinator/log_restore/log_rebuild.h"
 
 namespace epochstore::cli {
 namespace {

@@ -9,8 +9,8 @@
 #include "coordinator/gateway/loopback_connection.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader_announcer.h"
+#include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
-#include "coordinator/rebuild/log_installer.h"
 
 namespace epochstore::coordinator {
 namespace {

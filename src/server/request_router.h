@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
-#include "server/read_service.h"
-#include "server/replication_service.h"
-#include "server/write_service.h"
+#include "server/read/read_service.h"
+#include "server/replication/replication_service.h"
+#include "server/write/write_service.h"
 
 namespace epochstore::server {
 

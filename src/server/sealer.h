@@ -6,8 +6,8 @@
 #include <set>
 #include <string>
 
-#include "server/batch_fetcher.h"
-#include "server/catch_up.h"
+#include "server/replication/batch_fetcher.h"
+#include "server/replication/catch_up.h"
 
 namespace epochstore::server {
 

@@ -7,7 +7,7 @@
 #include "protocol/problem.h"
 #include "server/disk_monitor.h"
 #include "server/leader_session.h"
-#include "server/reconciler.h"
+#include "server/replication/reconciler.h"
 #include "server/request_router.h"
 #include "server/sealer.h"
 

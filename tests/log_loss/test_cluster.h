@@ -4,8 +4,8 @@
 
 #include "client/client_core.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/rebuild/log_installer.h"
-#include "coordinator/rebuild/log_rebuild.h"
+#include "coordinator/log_restore/log_installer.h"
+#include "coordinator/log_restore/log_rebuild.h"
 #include "protocol/rpc/leader_channel.h"
 #include "server/server.h"
 #include "simulated_runtime/simulation.h"

@@ -109,7 +109,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "abort_filter": [
         Edit(
-            "src/server/reconciler.cc",
+            "src/server/replication/reconciler.cc",
             "context_.store.discard_epoch({id, group}, epoch);",
             "context_.store.install_epoch({id, group}, epoch,"
             " context_.store.get_durable_digest({id, group}, epoch));",
@@ -219,7 +219,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "omitted_epochs_of_newer_source": [
         Edit(
-            "src/server/replication_service.cc",
+            "src/server/replication/replication_service.cc",
             "state.installed_through <= request.own_through_epoch();",
             "request.own_through_epoch() != 0;",
         )
@@ -232,13 +232,13 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "certified_epochs_above_a_gap": [
         Edit(
-            "src/server/reconciler.cc",
+            "src/server/replication/reconciler.cc",
             "std::max(missing_epoch, initial_epochs_.at(replica.container));",
             "missing_epoch;",
         )
     ],
     "timeout_of_hung_source": [
-        Edit("src/server/commit_fetcher.cc", "kSkipIfLagging", "kFailFast"),
+        Edit("src/server/replication/commit_fetcher.cc", "kSkipIfLagging", "kFailFast"),
     ],
     "hold_release_without_space": [
         Edit(
@@ -249,17 +249,17 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "retained_set_before_transfer": [
         Edit(
-            "src/server/catch_up.cc",
+            "src/server/replication/catch_up.cc",
             "context_.cluster.get_log_index() >= transfer.log_index()",
             "true",
         )
     ],
     "retained_check_on_reads": [
-        Edit("src/server/read_service.cc", "!container->is_retained(epoch)", "false")
+        Edit("src/server/read/read_service.cc", "!container->is_retained(epoch)", "false")
     ],
     "completeness_check_on_reads": [
         Edit(
-            "src/server/read_service.cc",
+            "src/server/read/read_service.cc",
             "context_.is_replica_complete(*container, replica, epoch)",
             "context_.cluster.is_member(replica.group)",
         )

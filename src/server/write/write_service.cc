@@ -1,4 +1,4 @@
-#include "server/write_service.h"
+#include "server/write/write_service.h"
 
 #include <algorithm>
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "runtime/active_clock.h"
-#include "server/commit_fetcher.h"
-#include "server/salvager.h"
+#include "server/replication/commit_fetcher.h"
+#include "server/replication/salvager.h"
 
 namespace epochstore::server {
 

@@ -1,4 +1,4 @@
-#include "coordinator/rebuild/container_rebuild.h"
+#include "coordinator/log_restore/container_rebuild.h"
 
 #include <fmt/ranges.h>
 

@@ -1,4 +1,4 @@
-#include "server/reply_scheduler.h"
+#include "server/read/reply_scheduler.h"
 
 namespace epochstore::server {
 

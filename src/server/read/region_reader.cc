@@ -1,4 +1,4 @@
-#include "server/region_reader.h"
+#include "server/read/region_reader.h"
 
 #include "common/coding.h"
 #include "protocol/data/region_slice.h"

@@ -1,4 +1,4 @@
-#include "coordinator/rebuild/log_rebuild.h"
+#include "coordinator/log_restore/log_rebuild.h"
 
 #include <fmt/ranges.h>
 
@@ -7,7 +7,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
-#include "coordinator/rebuild/container_rebuild.h"
+#include "coordinator/log_restore/container_rebuild.h"
 #include "coordinator/state/state_machine.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"

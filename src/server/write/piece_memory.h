@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "server/context.h"
-#include "server/sender_rate.h"
+#include "server/write/sender_rate.h"
 
 namespace epochstore::server {
 

@@ -1,4 +1,4 @@
-#include "server/read_memory.h"
+#include "server/read/read_memory.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "server/read_memory.h"
+#include "server/read/read_memory.h"
 
 #include "protocol/data/region_slice.h"
 #include "server_fixture/server_fixture.h"

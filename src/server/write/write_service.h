@@ -3,9 +3,9 @@
 #include <vector>
 
 #include "server/inbound_connection.h"
-#include "server/space_wait.h"
-#include "server/write_credit.h"
-#include "server/write_relay.h"
+#include "server/write/space_wait.h"
+#include "server/write/write_credit.h"
+#include "server/write/write_relay.h"
 
 namespace epochstore::server {
 

@@ -1,4 +1,4 @@
-#include "server/read_service.h"
+#include "server/read/read_service.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -10,7 +10,7 @@
 #include "common/radix_sort.h"
 #include "epochstore/limits.h"
 #include "protocol/data/key_page.h"
-#include "server/region_reader.h"
+#include "server/read/region_reader.h"
 
 namespace epochstore::server {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "server/batch_fetcher.h"
+#include "server/replication/batch_fetcher.h"
 
 namespace epochstore::server {
 

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "server/read_memory.h"
-#include "server/reply_scheduler.h"
+#include "server/read/read_memory.h"
+#include "server/read/reply_scheduler.h"
 
 namespace epochstore::server {
 

@@ -1,4 +1,4 @@
-#include "coordinator/rebuild/log_installer.h"
+#include "coordinator/log_restore/log_installer.h"
 
 #include <limits>
 

@@ -1,4 +1,4 @@
-#include "server/piece_memory.h"
+#include "server/write/piece_memory.h"
 
 #include <algorithm>
 #include <array>

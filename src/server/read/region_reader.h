@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/read_memory.h"
+#include "server/read/read_memory.h"
 
 namespace epochstore::server {
 

@@ -1,9 +1,9 @@
-#include "server/catch_up.h"
+#include "server/replication/catch_up.h"
 
 #include <algorithm>
 #include <tuple>
 
-#include "server/transfer_requests.h"
+#include "server/replication/transfer_requests.h"
 
 namespace epochstore::server {
 namespace {

@@ -1,7 +1,7 @@
-#include "server/replication_service.h"
+#include "server/replication/replication_service.h"
 
-#include "server/salvager.h"
-#include "server/transfer_requests.h"
+#include "server/replication/salvager.h"
+#include "server/replication/transfer_requests.h"
 
 namespace epochstore::server {
 namespace {

@@ -1,10 +1,10 @@
-#include "server/salvager.h"
+#include "server/replication/salvager.h"
 
 #include <fmt/ranges.h>
 
 #include <algorithm>
 
-#include "server/transfer_requests.h"
+#include "server/replication/transfer_requests.h"
 
 namespace epochstore::server {
 namespace {

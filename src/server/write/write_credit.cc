@@ -1,4 +1,4 @@
-#include "server/write_credit.h"
+#include "server/write/write_credit.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "server/commit_fetcher.h"
+#include "server/replication/commit_fetcher.h"
 
 #include <algorithm>
 

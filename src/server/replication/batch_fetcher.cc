@@ -1,9 +1,9 @@
-#include "server/batch_fetcher.h"
+#include "server/replication/batch_fetcher.h"
 
 #include <algorithm>
 
 #include "common/lookup.h"
-#include "server/transfer_requests.h"
+#include "server/replication/transfer_requests.h"
 
 namespace epochstore::server {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "server/catch_up.h"
+#include "server/replication/catch_up.h"
 
 namespace epochstore::server {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "runtime/semaphore.h"
-#include "server/part_stream.h"
+#include "server/replication/part_stream.h"
 
 namespace epochstore::server {
 

@@ -1,4 +1,4 @@
-#include "server/write_relay.h"
+#include "server/write/write_relay.h"
 
 #include <algorithm>
 

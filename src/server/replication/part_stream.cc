@@ -1,4 +1,4 @@
-#include "server/part_stream.h"
+#include "server/replication/part_stream.h"
 
 namespace epochstore::server {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "server/inbound_connection.h"
-#include "server/piece_memory.h"
+#include "server/write/piece_memory.h"
 
 namespace epochstore::server {
 

@@ -1,4 +1,4 @@
-#include "server/reconciler.h"
+#include "server/replication/reconciler.h"
 
 #include <algorithm>
 
