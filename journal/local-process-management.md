@@ -38,5 +38,10 @@ coordinators. A host now counts as service-managed only if `cluster up` has neve
 Binding port 0 gives an ephemeral port, which any outgoing connection can take while the node is down.
 Ports come from outside that range instead, in random blocks of 16. Two concurrent commands could
 still probe the same block before either's nodes listen, so each binds the block's first *UDP* port as
-a reservation. A stopped cluster has no reservation: a new cluster can take its ports, and its next
-`cluster up` then fails with the node's bind error.
+a reservation.
+
+A stopped cluster has no process to hold one. Random blocks seemed enough, until a new cluster took a stopped one's block in
+CI: there are only 1,700 blocks, and a run creates hundreds of clusters. Each block now also gets a symbolic link to its config,
+in a directory of the user. Marked blocks come last instead of being refused, so abandoned configs cannot exhaust the ports.
+A random address in 127.0.0.0/8 per cluster would need no state, but the manual promises 127.0.0.1. Holding the reservation in
+the test fixture would not help users. Another user's cluster can still take the ports, and `cluster up` then names the bind error.

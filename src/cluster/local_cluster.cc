@@ -402,10 +402,10 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::create(LocalClusterOptions o
     return make_error(ErrorCode::kLimitExceeded, "server count is {}: the limit is {}",
                       shape.server_count, kMaxServerCount);
   }
-  PortAllocator allocator;
+  Config config = generate_config(options.directory);
+  PortAllocator allocator(config.path);
   const auto ports = allocator.allocate_ports(size_t{shape.server_count} + shape.coordinator_count);
   RETURN_IF_ERROR(ports);
-  Config config = generate_config(options.directory);
   config.settings = shape.settings;
   config.group_count =
       shape.group_count != 0 ? shape.group_count : get_default_group_count(shape.server_count);
@@ -428,7 +428,8 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::open(LocalClusterOptions opt
   auto config = load_config(options.directory / options.config_file_name);
   RETURN_IF_ERROR(config);
   RETURN_IF_ERROR(validate_topology(*config));
-  return open_cluster(std::move(options), *std::move(config), {});
+  PortAllocator allocator(config->path);
+  return open_cluster(std::move(options), *std::move(config), std::move(allocator));
 }
 
 }  // namespace epochstore::cluster

@@ -3,15 +3,20 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <optional>
 #include <random>
 
 #include "common/error.h"
 
 namespace epochstore::cluster {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr int kBlockPortCount = 16;
 constexpr int kFirstPort = 10'000;  // Most well-known services listen below this.
@@ -31,8 +36,41 @@ ScopedDescriptor bind_loopback(int socket_type, int port) {
   return socket;
 }
 
+// The links from a block's first port to its cluster's config. Ports belong to the host, so the
+// path does not depend on TMPDIR. If the directory is not the user's own, no block is marked.
+class BlockMarks {
+ public:
+  BlockMarks() {
+    const fs::path directory = fmt::format("/tmp/epochstore-ports-{}", ::geteuid());
+    ::mkdir(directory.c_str(), S_IRWXU);
+    struct stat status{};
+    if (::lstat(directory.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+        status.st_uid == ::geteuid()) {
+      directory_ = directory;
+    }
+  }
+
+  bool is_marked(int first_port) const {
+    std::error_code error;
+    return directory_ && fs::exists(*directory_ / std::to_string(first_port), error);
+  }
+
+  // The caller holds the block's UDP port, so no other process changes this link meanwhile.
+  void mark_block(int first_port, const fs::path& config_path) const {
+    if (!directory_) return;
+    const fs::path link = *directory_ / std::to_string(first_port);
+    std::error_code error;
+    fs::remove(link, error);
+    fs::create_symlink(config_path, link, error);
+  }
+
+ private:
+  std::optional<fs::path> directory_;
+};
+
 // Returns each block's first port. The random order makes it unlikely that a new cluster takes the
-// ports of a stopped one. Ephemeral blocks come last, for hosts whose range covers everything.
+// ports of another user's stopped one. Ephemeral blocks come last, for hosts whose range covers
+// everything.
 std::vector<int> list_candidate_blocks() {
   int first_ephemeral_port = 32768;
   int last_ephemeral_port = 60999;
@@ -62,13 +100,19 @@ bool is_block_free(int first_port, const std::set<uint16_t>& excluded_ports) {
 Result<std::vector<uint16_t>> PortAllocator::allocate_ports(
     size_t port_count, const std::set<uint16_t>& excluded_ports) {
   std::vector<uint16_t> ports;
-  for (const int first_port : list_candidate_blocks()) {
-    if (ports.size() >= port_count) break;
-    ScopedDescriptor reservation = bind_loopback(SOCK_DGRAM, first_port);
-    if (!reservation.is_open() || !is_block_free(first_port, excluded_ports)) continue;
-    reservations_.push_back(std::move(reservation));
-    for (int offset = 0; offset < kBlockPortCount; ++offset) {
-      ports.push_back(static_cast<uint16_t>(first_port + offset));
+  const BlockMarks marks;
+  const std::vector<int> blocks = list_candidate_blocks();
+  for (const bool accepts_marked_blocks : {false, true}) {
+    for (const int first_port : blocks) {
+      if (ports.size() >= port_count) break;
+      ScopedDescriptor reservation = bind_loopback(SOCK_DGRAM, first_port);
+      if (!reservation.is_open() || !is_block_free(first_port, excluded_ports)) continue;
+      if (!accepts_marked_blocks && marks.is_marked(first_port)) continue;
+      reservations_.push_back(std::move(reservation));
+      marks.mark_block(first_port, config_path_);
+      for (int offset = 0; offset < kBlockPortCount; ++offset) {
+        ports.push_back(static_cast<uint16_t>(first_port + offset));
+      }
     }
   }
   if (ports.size() < port_count) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/file.h"
@@ -11,14 +13,21 @@ namespace epochstore::cluster {
 
 // Finds free loopback TCP ports outside the ephemeral range, which outgoing connections could take
 // while a node is down. Ports are reserved in blocks by binding the block's first UDP port, which
-// excludes other allocators while this one exists, but not the nodes' TCP listeners.
+// excludes other allocators while this one exists, but not the nodes' TCP listeners. A stopped
+// cluster has no process, so a symbolic link to its config also marks each block: the same user's
+// allocators take such a block last while the config exists.
 class PortAllocator {
  public:
+  // `config_path` is absolute, and names the config that will list the ports.
+  explicit PortAllocator(std::filesystem::path config_path)
+      : config_path_(std::move(config_path)) {}
+
   // Never returns one of `excluded_ports`.
   Result<std::vector<uint16_t>> allocate_ports(size_t port_count,
                                                const std::set<uint16_t>& excluded_ports = {});
 
  private:
+  std::filesystem::path config_path_;
   std::vector<ScopedDescriptor> reservations_;
 };
 

@@ -63,10 +63,23 @@ TEST_F(ProcessTest, ReportsAMissingExecutable) {
 }
 
 TEST(PortAllocatorTest, LiveAllocatorsNeverShareAPort) {
-  std::vector<PortAllocator> allocators(4);
+  std::vector<PortAllocator> allocators;
   std::set<uint16_t> ports;
-  for (PortAllocator& allocator : allocators) {
-    const auto allocated = allocator.allocate_ports(1000);
+  for (int index = 0; index < 4; ++index) {
+    const auto allocated = allocators.emplace_back("/nonexistent").allocate_ports(1000);
+    ASSERT_TRUE(allocated.is_ok());
+    ports.insert(allocated->begin(), allocated->end());
+  }
+  EXPECT_EQ(ports.size(), 4000);
+}
+
+TEST(PortAllocatorTest, StoppedClusterKeepsItsPortsWhileItsConfigExists) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path config_path = directory.get_path() / "cluster.toml";
+  ASSERT_TRUE(replace_file(config_path, "", 0600).is_ok());
+  std::set<uint16_t> ports;
+  for (int index = 0; index < 4; ++index) {
+    const auto allocated = PortAllocator(config_path).allocate_ports(1000);
     ASSERT_TRUE(allocated.is_ok());
     ports.insert(allocated->begin(), allocated->end());
   }
