@@ -19,8 +19,8 @@ class CreationGuard {
 
   void record_registration(const wire::RegisterServerRequest& request) {
     if (request.server() >= kMaxServerCount) return;
-    (request.has_state() ? empty_servers_ : used_servers_).erase(request.server());
-    (request.has_state() ? used_servers_ : empty_servers_).insert(request.server());
+    (request.has_state() ? empty_servers_ : used_servers_).erase(ServerId(request.server()));
+    (request.has_state() ? used_servers_ : empty_servers_).insert(ServerId(request.server()));
   }
 
   bool may_create_log() const {
@@ -44,8 +44,8 @@ class CreationGuard {
 
  private:
   size_t required_count_;
-  std::set<uint32_t> empty_servers_;
-  std::set<uint32_t> used_servers_;
+  std::set<ServerId> empty_servers_;
+  std::set<ServerId> used_servers_;
 };
 
 }  // namespace epochstore::coordinator

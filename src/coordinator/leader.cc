@@ -35,7 +35,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
       monitor_(context_),
       sessions_(
           context_, monitor_,
-          [this](uint32_t server, const Container& container, wire::ContainerDirective& directive) {
+          [this](ServerId server, const Container& container, wire::ContainerDirective& directive) {
             commits_.add_seal_orders(server, container, directive);
           }),
       commits_(context_, monitor_, sessions_),
@@ -194,15 +194,16 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   };
   record_heartbeat(heartbeat);
   std::ranges::for_each(heartbeat.merged(), record_heartbeat);
-  for (const uint32_t server : heartbeat.silent_servers()) prober_.handle_complaint(server);
+  for (const ServerId server : view_as_ids<ServerId>(heartbeat.silent_servers()))
+    prober_.handle_complaint(server);
   wire::Message message;
   wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();
   response.set_map_version(map_version_);
-  for (const uint32_t server : monitor_.get_suspected_servers()) {
-    response.add_suspected_servers(server);
+  for (const ServerId server : monitor_.get_suspected_servers()) {
+    response.add_suspected_servers(server.value);
   }
-  for (const uint32_t server : monitor_.get_slow_server_detector().get_slow_servers()) {
-    response.add_slow_servers(server);
+  for (const ServerId server : monitor_.get_slow_server_detector().get_slow_servers()) {
+    response.add_slow_servers(server.value);
   }
   context_.connections.send_response(requester, message);
 }
@@ -212,7 +213,7 @@ void Leader::register_server(const Requester& requester,
   stored::Command command;
   stored::RegisterServer& registration = *command.mutable_register_server();
   *registration.mutable_request() = request;
-  registration.set_allow_takeover(!monitor_.has_reported_incarnation(request.server()));
+  registration.set_allow_takeover(!monitor_.has_reported_incarnation(ServerId(request.server())));
   context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
     verifier_.record_registration(request, reply.status());
     if (reply.is_ok()) {
@@ -224,7 +225,7 @@ void Leader::register_server(const Requester& requester,
 }
 
 void Leader::open_session(const Requester& requester, const wire::RegisterServerRequest& request) {
-  const uint32_t server = request.server();
+  const ServerId server(request.server());
   const std::optional<ConnectionId> previous = sessions_.find_connection(server);
   // A later command of the same entry may have replaced this process already.
   const bool is_usable =
@@ -250,20 +251,20 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
   }
 }
 
-void Leader::end_session(uint32_t server) {
+void Leader::end_session(ServerId server) {
   sessions_.erase_session(server);
   monitor_.end_session(server);
   commits_.handle_session_end(server);
 }
 
 void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) {
-  const std::optional<uint32_t> server = sessions_.find_server(connection);
+  const std::optional<ServerId> server = sessions_.find_server(connection);
   if (!server) {
     context_.connections.close_connection(connection);
     return;
   }
   profiler_.record_report(*server, report);
-  monitor_.record_report(*server, report, [this](uint64_t container, uint32_t group) {
+  monitor_.record_report(*server, report, [this](uint64_t container, GroupId group) {
     pruner_.note_progress(container, group);
   });
   for (wire::SealReport& seal : *report.mutable_seals()) {
@@ -277,7 +278,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
 
 void Leader::handle_close(ConnectionId connection) {
   queries_.handle_close(connection);
-  if (const std::optional<uint32_t> server = sessions_.find_server(connection)) {
+  if (const std::optional<ServerId> server = sessions_.find_server(connection)) {
     context_.runtime.log(LogLevel::kInfo, "the session of server {} closed", *server);
     end_session(*server);
   }

@@ -56,7 +56,7 @@ class Leader {
   void answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat);
   void register_server(const Requester& requester, const wire::RegisterServerRequest& request);
   void open_session(const Requester& requester, const wire::RegisterServerRequest& request);
-  void end_session(uint32_t server);
+  void end_session(ServerId server);
   void handle_report(ConnectionId connection, wire::ServerReport& report);
   void record_decision(EpochId id);
   void handle_tick();

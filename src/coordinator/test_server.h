@@ -152,7 +152,7 @@ class TestServer {
                                                          container.highest_committed_epoch());
     }
     for (int group = 0; group < map.groups_size(); ++group) {
-      const wire::Member* member = find_member(map.groups(group), id_);
+      const wire::Member* member = find_member(map.groups(group), ServerId(id_));
       if (!member) {
         installed.erase(group);
         continue;

@@ -79,7 +79,7 @@ class SnapshotReader {
     if (workload_.generate_below(4) == 0) record_attributes();
   }
 
-  void read_everything() {
+  void read_all_objects() {
     std::vector<std::string> array_names(kArrayNames.begin(), kArrayNames.end());
     for (uint32_t number = 0; number < workload_.options.field_count; ++number) {
       array_names.push_back(make_field_name(number));
@@ -218,7 +218,7 @@ void run_reader(Workload& workload) {
     if (workload.generate_below(8) == 0) wait_for_epoch(workload, committed_epoch + 1);
     workload.pause();
   }
-  if (old_snapshot) SnapshotReader(workload, *old_snapshot).read_everything();
+  if (old_snapshot) SnapshotReader(workload, *old_snapshot).read_all_objects();
 }
 
 void run_audit(Workload& workload) {
@@ -227,7 +227,7 @@ void run_audit(Workload& workload) {
   for (EpochNumber epoch = committed_epoch; epoch >= kEpochStep; epoch -= kEpochStep) {
     const Result<Snapshot> snapshot = acquire_epoch(workload, epoch);
     if (!snapshot.is_ok()) continue;
-    SnapshotReader(workload, *snapshot).read_everything();
+    SnapshotReader(workload, *snapshot).read_all_objects();
     retained_epochs.push_back(epoch);
   }
   workload.history.record_event("audit",

@@ -103,8 +103,8 @@ MUTATIONS: dict[str, list[Edit]] = {
         _ACCEPT_ANY_INCARNATION,
         Edit(
             "src/coordinator/commit/commit_driver.cc",
-            "void CommitDriver::handle_session_end(uint32_t server) {",
-            "void CommitDriver::handle_session_end(uint32_t server) { return;",
+            "void CommitDriver::handle_session_end(ServerId server) {",
+            "void CommitDriver::handle_session_end(ServerId server) { return;",
         ),
     ],
     "abort_filter": [
@@ -349,6 +349,6 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit(_SERVER_PROBER, "seal_wait >= heartbeat_interval", "seal_wait < Duration::zero()")
     ],
     "probe_after_complaint": [
-        Edit(_SERVER_PROBER, "server >= monitor_.get_server_count() ||", "true ||")
+        Edit(_SERVER_PROBER, "server.value >= monitor_.get_server_count() ||", "true ||")
     ],
 }

@@ -57,24 +57,24 @@ void Certifier::reset_reports() {
   incarnations_.assign(context_.get_membership().get_server_count(), 0);
 }
 
-void Certifier::set_report(uint32_t server, const wire::SealReport* report) {
+void Certifier::set_report(ServerId server, const wire::SealReport* report) {
   if (std::exchange(incarnations_[server], 0) != 0) tally_->remove_report(server);
   changed_servers_.insert(server);
   if (!report || report->base_epoch() != base_epoch_) return;
   incarnations_[server] = context_.get_membership().get_process(server).incarnation();
   tally_->add_report(
-      server, *report, [this](uint32_t group, const wire::Member& member, bool is_complete) {
+      server, *report, [this](GroupId group, const wire::Member& member, bool is_complete) {
         // A member that joined during the epoch has missed its first batches.
         return member.assignment() > open_map_version_ ||
                (!is_complete && !monitor_.is_caught_up(get_container(), group, member));
       });
 }
 
-std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
-  const std::set<uint32_t> changed_servers = std::exchange(changed_servers_, {});
-  const std::set<uint32_t>& differing_groups = tally_->get_differing_groups();
-  std::set<uint32_t> ordered_servers;
-  const auto plan_group = [&](uint32_t id) {
+std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
+  const std::set<ServerId> changed_servers = std::exchange(changed_servers_, {});
+  const std::set<GroupId>& differing_groups = tally_->get_differing_groups();
+  std::set<ServerId> ordered_servers;
+  const auto plan_group = [&](GroupId id) {
     const SealTally::Group& group = tally_->get_group(id);
     if (!should_repair(group)) return;
     for (const SealTally::Replica& replica : group.replicas) {
@@ -84,10 +84,10 @@ std::set<uint32_t> Certifier::plan_repairs(bool include_unchanged) {
     }
   };
   if (include_unchanged) {
-    for (const uint32_t group : differing_groups) plan_group(group);
+    for (const GroupId group : differing_groups) plan_group(group);
   } else if (!differing_groups.empty()) {
-    for (const uint32_t server : changed_servers) {
-      for (const uint32_t group : context_.get_membership().get_groups_of(server)) {
+    for (const ServerId server : changed_servers) {
+      for (const GroupId group : context_.get_membership().get_groups_of(server)) {
         if (differing_groups.contains(group)) plan_group(group);
       }
     }
@@ -118,8 +118,8 @@ bool Certifier::add_sources(const SealTally::Group& group, const SealTally::Repl
   const int previous_count = order.sources_size();
   for (const SealTally::Replica& source : group.replicas) {
     if (source.digest != target.digest && is_usable_source(source) &&
-        std::ranges::count(order.sources(), source.server) == 0) {
-      order.add_sources(source.server);
+        std::ranges::count(order.sources(), source.server.value) == 0) {
+      order.add_sources(source.server.value);
     }
   }
   return order.sources_size() != previous_count;
@@ -127,7 +127,7 @@ bool Certifier::add_sources(const SealTally::Group& group, const SealTally::Repl
 
 // A target that held batches the candidate lacks ends with the union and becomes the candidate,
 // so replicas converge in two rounds.
-bool Certifier::plan_repair(uint32_t id, const SealTally::Replica& target) {
+bool Certifier::plan_repair(GroupId id, const SealTally::Replica& target) {
   const SealTally::Group& group = tally_->get_group(id);
   Repair* previous = find_or_null(repairs_[target.server], id);
   if (previous && is_repair_current(*previous, target)) {
@@ -136,7 +136,7 @@ bool Certifier::plan_repair(uint32_t id, const SealTally::Replica& target) {
   }
   Repair repair{.candidate = group.candidate, .issue_time = context_.get_time()};
   if (!add_sources(group, target, repair.order)) return false;
-  repair.order.set_group(id);
+  repair.order.set_group(id.value);
   repair.order.set_attempt(next_attempt_++);
   repairs_[target.server][id] = std::move(repair);
   context_.increment_metric("repair_orders_total");
@@ -144,7 +144,7 @@ bool Certifier::plan_repair(uint32_t id, const SealTally::Replica& target) {
 }
 
 bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica& target) const {
-  const SealTally::Group& group = tally_->get_group(repair.order.group());
+  const SealTally::Group& group = tally_->get_group(GroupId(repair.order.group()));
   if (repair.candidate != group.candidate) return false;
   const Duration now = context_.get_time();
   if (target.finished_repair_attempt == repair.order.attempt()) {
@@ -154,15 +154,15 @@ bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica
       std::max(repair.issue_time, monitor_.get_progress_time(target.server));
   return now - progress_time < context_.settings.lag_timeout &&
          std::ranges::all_of(
-             repair.order.sources(),
-             [&](uint32_t server) {
+             view_as_ids<ServerId>(repair.order.sources()),
+             [&](ServerId server) {
                const auto source =
                    std::ranges::find(group.replicas, server, &SealTally::Replica::server);
                return source != group.replicas.end() && is_usable_source(*source);
              });
 }
 
-void Certifier::add_repair_orders(uint32_t server, wire::SealOrder& order) const {
+void Certifier::add_repair_orders(ServerId server, wire::SealOrder& order) const {
   const auto* repairs = find_or_null(repairs_, server);
   if (!repairs) return;
   for (const auto& [group, repair] : *repairs) *order.add_repairs() = repair.order;
@@ -189,7 +189,7 @@ bool Certifier::is_third_copy_awaited() {
   if (!quorum_time_) quorum_time_ = now;
   if (now - *quorum_time_ >= context_.timeouts.max_third_copy_wait) return false;
   bool is_awaited = false;
-  for (uint32_t server = 0; server < incarnations_.size(); ++server) {
+  for (const ServerId server : incarnations_.get_ids()) {
     if (tally_->is_awaited(server) && !monitor_.is_suspected(server) &&
         now - std::max(*quorum_time_, monitor_.get_progress_time(server)) < lag_timeout) {
       is_awaited |= can_deliver_in_time(server);
@@ -199,7 +199,7 @@ bool Certifier::is_third_copy_awaited() {
 }
 
 // A healthy server that only has to flush gets no deadline here, so that it keeps its copy.
-bool Certifier::can_deliver_in_time(uint32_t server) {
+bool Certifier::can_deliver_in_time(ServerId server) {
   const SlowServerDetector& rates = monitor_.get_slow_server_detector();
   const uint64_t missing_count = tally_->get_missing_batch_count(server);
   if (missing_count == 0 && !rates.is_slow(server)) return true;
@@ -219,8 +219,8 @@ bool Certifier::can_deliver_in_time(uint32_t server) {
 std::optional<std::string> Certifier::describe_batch_loss() const {
   const std::chrono::milliseconds timeout(get_container().get_settings().stall_timeout_ms());
   const Membership& membership = context_.get_membership();
-  std::set<uint32_t> abandoned_servers;
-  for (const uint32_t server : monitor_.get_suspected_servers()) {
+  std::set<ServerId> abandoned_servers;
+  for (const ServerId server : monitor_.get_suspected_servers()) {
     if (membership.get_groups_of(server).empty()) continue;
     if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
         monitor_.get_down_duration_excluding_outages(server) >= timeout) {
@@ -233,7 +233,7 @@ std::optional<std::string> Certifier::describe_batch_loss() const {
       "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
       expected_.batch_count, sum->batch_count);
   if (abandoned_servers.empty()) return reason;
-  std::vector<uint32_t> servers(abandoned_servers.begin(), abandoned_servers.end());
+  std::vector<ServerId> servers(abandoned_servers.begin(), abandoned_servers.end());
   servers.resize(std::min(servers.size(), kMaxListedServerCount));
   return fmt::format(
       "{}, without unreachable servers {}, which are removed or down for stall_timeout of {} ms",
@@ -286,8 +286,8 @@ stored::Command Certifier::make_commit() const {
 }
 
 std::string Certifier::describe_wait() const {
-  std::vector<uint32_t> servers;
-  for (uint32_t server = 0; server < incarnations_.size(); ++server) {
+  std::vector<ServerId> servers;
+  for (const ServerId server : incarnations_.get_ids()) {
     const bool has_groups = !context_.get_membership().get_groups_of(server).empty();
     if (tally_->is_awaited(server) || (has_groups && incarnations_[server] == 0)) {
       servers.push_back(server);

@@ -17,14 +17,14 @@ class Certifier {
   Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id);
 
   // Replaces the server's report; null withdraws it.
-  void set_report(uint32_t server, const wire::SealReport* report);
+  void set_report(ServerId server, const wire::SealReport* report);
   // Withdraws all reports, and adopts the current cluster map.
   void reset_reports();
 
   // Orders repairs in the groups that changed or, if `include_unchanged`, in all. Returns the
   // servers that have a new order.
-  std::set<uint32_t> plan_repairs(bool include_unchanged);
-  void add_repair_orders(uint32_t server, wire::SealOrder& order) const;
+  std::set<ServerId> plan_repairs(bool include_unchanged);
+  void add_repair_orders(ServerId server, wire::SealOrder& order) const;
   // Empty while the epoch has to wait.
   std::optional<stored::Command> decide_epoch(bool may_commit);
   std::string describe_wait() const;
@@ -43,14 +43,14 @@ class Certifier {
 
   const Container& get_container() const;
   bool should_repair(const SealTally::Group& group) const;
-  bool plan_repair(uint32_t group, const SealTally::Replica& target);
+  bool plan_repair(GroupId group, const SealTally::Replica& target);
   // Returns whether `order` lacked a usable source.
   bool add_sources(const SealTally::Group& group, const SealTally::Replica& target,
                    wire::RepairOrder& order) const;
   bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
   bool is_usable_source(const SealTally::Replica& replica) const;
   bool is_third_copy_awaited();
-  bool can_deliver_in_time(uint32_t server);
+  bool can_deliver_in_time(ServerId server);
   std::optional<std::string> describe_batch_loss() const;
   std::optional<std::string> find_abort_reason();
   stored::Command make_commit() const;
@@ -65,12 +65,12 @@ class Certifier {
   const Duration start_time_;
   const Duration third_copy_timeout_;
   std::optional<SealTally> tally_;
-  std::vector<uint64_t> incarnations_;  // By server; 0 without a report.
-  std::set<uint32_t> changed_servers_;
-  std::map<uint32_t, std::map<uint32_t, Repair>> repairs_;  // By server, then group.
+  IdVector<ServerId, uint64_t> incarnations_;  // 0 without a report.
+  std::set<ServerId> changed_servers_;
+  std::map<ServerId, std::map<GroupId, Repair>> repairs_;
   uint64_t next_attempt_;
   std::optional<Duration> quorum_time_;
-  std::map<uint32_t, Duration> third_copy_deadlines_;  // By server.
+  std::map<ServerId, Duration> third_copy_deadlines_;
   std::optional<Duration> loss_time_;
 };
 

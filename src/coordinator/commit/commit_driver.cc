@@ -66,7 +66,7 @@ Certifier* CommitDriver::find_certifier(EpochId id) const {
   return certification->certifier.get();
 }
 
-void CommitDriver::handle_report(uint32_t server, wire::SealReport report) {
+void CommitDriver::handle_report(ServerId server, wire::SealReport report) {
   const EpochId id{report.container(), report.epoch()};
   if (!context_.state.find_open_epoch(id)) return;
   const wire::SealReport& kept = epochs_[id].reports[server] = std::move(report);
@@ -76,7 +76,7 @@ void CommitDriver::handle_report(uint32_t server, wire::SealReport report) {
   }
 }
 
-void CommitDriver::handle_session_end(uint32_t server) {
+void CommitDriver::handle_session_end(ServerId server) {
   for (auto& [id, progress] : epochs_) progress.reports.erase(server);
   for (auto& [container, certification] : certifications_) {
     certification.certifier->set_report(server, nullptr);
@@ -119,7 +119,7 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
   Certification* certification = find_or_null(certifications_, container);
   if (!certification || certification->is_decision_proposed) return;
   Certifier& certifier = *certification->certifier;
-  for (const uint32_t server : certifier.plan_repairs(is_tick)) {
+  for (const ServerId server : certifier.plan_repairs(is_tick)) {
     sessions_.publish_container(container, server);
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
@@ -156,7 +156,7 @@ Task<> CommitDriver::record_commit(stored::CommitEpoch commit) {
   if (context_.state.get_containers().contains(commit.container())) monitor_.record_commit(commit);
 }
 
-void CommitDriver::add_seal_orders(uint32_t server, const Container& container,
+void CommitDriver::add_seal_orders(ServerId server, const Container& container,
                                    wire::ContainerDirective& directive) const {
   for (const auto& [number, epoch] : container.get_open_epochs()) {
     const EpochId id{container.get_id(), number};

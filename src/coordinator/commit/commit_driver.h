@@ -21,14 +21,14 @@ class CommitDriver {
   // last finish is being logged.
   void anticipate_finish(const wire::FinishEpochRequest& request);
   void handle_changes(const Changes& changes, bool has_map_changed);
-  void handle_report(uint32_t server, wire::SealReport report);
-  void handle_session_end(uint32_t server);
+  void handle_report(ServerId server, wire::SealReport report);
+  void handle_session_end(ServerId server);
   void handle_tick(bool may_commit);
   // The longest time for which this leader has been certifying an undecided epoch.
   Duration get_longest_wait() const;
   void collect_timers(TimerSet& timers) const;
 
-  void add_seal_orders(uint32_t server, const Container& container,
+  void add_seal_orders(ServerId server, const Container& container,
                        wire::ContainerDirective& directive) const;
   // Empty unless the epoch is being certified.
   std::string describe_wait(EpochId id) const;
@@ -39,7 +39,7 @@ class CommitDriver {
     std::unordered_set<uint32_t> finishing_ranks;  // Finished, in the log or not; never iterated.
     Digest finishing_digest;                       // The sum over `finishing_ranks`.
     bool is_sealed_early = false;
-    std::map<uint32_t, wire::SealReport> reports;  // By server, from its current session.
+    std::map<ServerId, wire::SealReport> reports;  // From each server's current session.
   };
   struct Certification {
     std::unique_ptr<Certifier> certifier;

@@ -14,10 +14,10 @@ void DigestPruner::propose_drops() {
     stored::DropDigests& drop = *command.mutable_drop_digests();
     drop.set_container(id);
     EpochNumber lowest_epoch = kMaxEpoch;
-    for (const uint32_t group : groups) {
+    for (const GroupId group : groups) {
       const wire::GroupHistory* history = find_or_null(container->get_histories(), group);
       if (const EpochNumber epoch = history ? find_droppable_epoch(id, *history) : 0; epoch != 0) {
-        drop.add_groups(group);
+        drop.add_groups(group.value);
         drop.add_through_epochs(epoch);
         lowest_epoch = std::min(lowest_epoch, history->digests(0).epoch());
       }
@@ -37,9 +37,10 @@ EpochNumber DigestPruner::find_droppable_epoch(uint64_t container,
   if (history.digests().empty()) return 0;
   std::vector<EpochNumber> installed;
   int max_count = kMaxLiveDigestCount;
-  for (const auto& member : context_.get_membership().get_group(history.group()).members()) {
-    installed.push_back(monitor_.get_durable_through(container, history.group(), member));
-    if (!monitor_.is_up(member.server())) max_count = kMaxDigestCount;
+  for (const auto& member :
+       context_.get_membership().get_group(GroupId(history.group())).members()) {
+    installed.push_back(monitor_.get_durable_through(container, GroupId(history.group()), member));
+    if (!monitor_.is_up(ServerId(member.server()))) max_count = kMaxDigestCount;
   }
   std::ranges::sort(installed, std::greater());
   EpochNumber epoch = installed.back();

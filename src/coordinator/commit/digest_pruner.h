@@ -19,7 +19,7 @@ class DigestPruner {
   DigestPruner(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
-  void note_progress(uint64_t container, uint32_t group) { groups_[container].insert(group); }
+  void note_progress(uint64_t container, GroupId group) { groups_[container].insert(group); }
   void propose_drops();
 
  private:
@@ -29,7 +29,7 @@ class DigestPruner {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
-  std::map<uint64_t, std::set<uint32_t>> groups_;  // With progress since the last proposal.
+  std::map<uint64_t, std::set<GroupId>> groups_;  // With progress since the last proposal.
 };
 
 }  // namespace epochstore::coordinator

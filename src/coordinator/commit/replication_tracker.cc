@@ -18,13 +18,14 @@ constexpr uint64_t kLateDurationFactor = 2;
 bool ReplicationTracker::is_member_on_time(const Container& container,
                                            const wire::GroupHistory& history,
                                            const wire::Member& member) const {
-  if (!monitor_.is_up(member.server())) return false;
-  if (monitor_.is_caught_up(container, history.group(), member)) return true;
+  if (!monitor_.is_up(ServerId(member.server()))) return false;
+  if (monitor_.is_caught_up(container, GroupId(history.group()), member)) return true;
   const auto& commits = history.digests();
   if (commits.empty()) return false;
   const EpochNumber previous_epoch =
       commits.size() == 1 ? history.digest_floor() : commits[commits.size() - 2].epoch();
-  if (monitor_.get_durable_through(container.get_id(), history.group(), member) < previous_epoch) {
+  if (monitor_.get_durable_through(container.get_id(), GroupId(history.group()), member) <
+      previous_epoch) {
     return false;
   }
   const wire::EpochInfo info = container.describe_epoch(commits.rbegin()->epoch());
@@ -40,8 +41,9 @@ EpochNumber ReplicationTracker::find_replicated_epoch(const Container& container
                                                       const wire::GroupHistory& history) const {
   absl::InlinedVector<EpochNumber, kMaxMemberCount> epochs;
   for (const wire::Member& member :
-       context_.get_membership().get_group(history.group()).members()) {
-    epochs.push_back(monitor_.get_durable_through(container.get_id(), history.group(), member));
+       context_.get_membership().get_group(GroupId(history.group())).members()) {
+    epochs.push_back(
+        monitor_.get_durable_through(container.get_id(), GroupId(history.group()), member));
   }
   std::ranges::sort(epochs, std::greater());
   const EpochNumber third_epoch = epochs.size() < kReplicaCount ? 0 : epochs[kReplicaCount - 1];
@@ -68,8 +70,9 @@ const ReplicationTracker::Backlog& ReplicationTracker::get_backlog(
     for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
       if (member.is_learner() || is_member_on_time(container, history, member)) continue;
       is_on_time = false;
-      backlog.has_late_member |= !monitor_.is_suspected(member.server()) &&
-                                 !monitor_.get_slow_server_detector().is_slow(member.server());
+      backlog.has_late_member |=
+          !monitor_.is_suspected(ServerId(member.server())) &&
+          !monitor_.get_slow_server_detector().is_slow(ServerId(member.server()));
     }
     if (is_on_time) backlog.min_on_time_epoch = std::min(backlog.min_on_time_epoch, epoch);
   }
@@ -87,15 +90,15 @@ std::optional<wire::Deferral> ReplicationTracker::plan_deferral(
   // The commit would wait for a late member in the groups that defer another one.
   if (get_backlog(*container).has_late_member) return std::nullopt;
   wire::Deferral deferral;
-  for (const uint32_t server : monitor_.get_suspected_servers()) {
+  for (const ServerId server : monitor_.get_suspected_servers()) {
     if (!context_.get_membership().get_groups_of(server).empty()) {
-      deferral.add_avoided_servers(server);
+      deferral.add_avoided_servers(server.value);
     }
   }
   // Of two slow members, writers skip the one with the higher id.
-  std::vector<uint32_t> slow_servers = monitor_.get_slow_server_detector().get_slow_servers();
+  std::vector<ServerId> slow_servers = monitor_.get_slow_server_detector().get_slow_servers();
   std::ranges::sort(slow_servers, std::greater());
-  deferral.mutable_avoided_servers()->Add(slow_servers.begin(), slow_servers.end());
+  for (const ServerId server : slow_servers) deferral.add_avoided_servers(server.value);
   if (deferral.avoided_servers_size() > kMaxAvoidedServerCount) return std::nullopt;
   return deferral;
 }
@@ -144,7 +147,7 @@ void ReplicationTracker::describe_cluster(wire::ClusterStatus& status) const {
              const wire::Member& member) { return is_member_on_time(container, history, member); });
   const auto lagging_members = monitor_.find_lagging_members();
   uint32_t degraded_count = 0;
-  for (uint32_t group = 0; group < late_members.size(); ++group) {
+  for (const GroupId group : late_members.get_ids()) {
     const int member_count = membership.get_group(group).members_size();
     degraded_count +=
         member_count - static_cast<int>(late_members[group].count()) < kReplicaCount ||

@@ -21,58 +21,58 @@ SealTally::SealTally(const Membership& membership)
       groups_(membership.get_group_count()),
       awaited_counts_(membership.get_server_count()),
       missing_batch_counts_(membership.get_server_count()) {
-  for (uint32_t group = 0; group < groups_.size(); ++group) {
+  for (const GroupId group : groups_.get_ids()) {
     for (const wire::Member& member : membership.get_group(group).members()) {
-      groups_[group].replicas.push_back({member.server(), member.assignment()});
+      groups_[group].replicas.push_back({ServerId(member.server()), member.assignment()});
     }
   }
 }
 
-void SealTally::add_report(uint32_t server, const wire::SealReport& report,
+void SealTally::add_report(ServerId server, const wire::SealReport& report,
                            BehindPredicate is_behind) {
   for (const auto& entry : report.groups()) {
     if (entry.group() >= groups_.size()) continue;
-    const wire::Member* member = find_member(membership_.get_group(entry.group()), server);
+    const wire::Member* member = find_member(membership_.get_group(GroupId(entry.group())), server);
     if (!member || member->assignment() != entry.assignment()) continue;
     replace_replica(
-        entry.group(),
+        GroupId(entry.group()),
         {.server = server,
          .assignment = entry.assignment(),
          .has_report = true,
          .is_complete = entry.is_complete(),
          .has_no_space = entry.error().code() == static_cast<uint32_t>(ErrorCode::kNoSpace),
          .is_excluded_from_wait =
-             entry.has_error() || is_behind(entry.group(), *member, entry.is_complete()),
+             entry.has_error() || is_behind(GroupId(entry.group()), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
          .catalog_conflict = entry.catalog_conflict()});
   }
 }
 
-void SealTally::remove_report(uint32_t server) {
-  for (const uint32_t group : membership_.get_groups_of(server)) {
+void SealTally::remove_report(ServerId server) {
+  for (const GroupId group : membership_.get_groups_of(server)) {
     const wire::Member* member = find_member(membership_.get_group(group), server);
     replace_replica(group, {server, member->assignment()});
   }
 }
 
-void SealTally::replace_replica(uint32_t id, Replica replica) {
+void SealTally::replace_replica(GroupId id, Replica replica) {
   Group& group = groups_[id];
   update_totals(id, -1);
-  const uint32_t server = replica.server;
+  const ServerId server = replica.server;
   *std::ranges::find(group.replicas, server, &Replica::server) = std::move(replica);
   group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
   update_totals(id, 1);
 }
 
-void SealTally::update_totals(uint32_t id, int sign) {
+void SealTally::update_totals(GroupId id, int sign) {
   const Group& group = groups_[id];
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
   const int copy_count = group.count_copies();
   if (copy_count < kMinCopyCount) under_replicated_group_count_ += sign;
 
-  const auto update_set = [&](std::set<uint32_t>& groups) {
+  const auto update_set = [&](std::set<GroupId>& groups) {
     if (sign > 0) {
       groups.insert(id);
     } else {
@@ -97,7 +97,7 @@ void SealTally::update_totals(uint32_t id, int sign) {
 }
 
 std::optional<Digest> SealTally::sum_agreed_digests(
-    const std::set<uint32_t>& abandoned_servers) const {
+    const std::set<ServerId>& abandoned_servers) const {
   Digest sum;
   for (const Group& group : groups_) {
     std::optional<Digest> digest;
@@ -119,15 +119,15 @@ bool SealTally::is_base_replicated() const {
 }
 
 void SealTally::add_certificates(stored::CommitEpoch& command) const {
-  for (uint32_t id = 0; id < groups_.size(); ++id) {
+  for (const GroupId id : groups_.get_ids()) {
     const Group& group = groups_[id];
     if (group.is_empty()) continue;
     auto& certificate = *command.add_certificates();
-    certificate.set_group(id);
+    certificate.set_group(id.value);
     *certificate.mutable_digest() = encode_digest(group.candidate);
     for (const Replica& replica : group.replicas) {
       if (!group.is_copy(replica)) continue;
-      certificate.add_servers(replica.server);
+      certificate.add_servers(replica.server.value);
       certificate.add_assignments(replica.assignment);
     }
   }

@@ -16,7 +16,7 @@ namespace epochstore::coordinator {
 class SealTally {
  public:
   struct Replica {
-    uint32_t server = 0;
+    ServerId server;
     uint64_t assignment = 0;
     bool has_report = false;
     bool is_complete = false;
@@ -40,50 +40,50 @@ class SealTally {
     int count_copies() const;
   };
   using BehindPredicate =
-      absl::FunctionRef<bool(uint32_t group, const wire::Member&, bool is_complete)>;
+      absl::FunctionRef<bool(GroupId group, const wire::Member&, bool is_complete)>;
 
   explicit SealTally(const Membership& membership);
 
   // The server must have no report in the tally. Entries of other assignments are ignored.
-  void add_report(uint32_t server, const wire::SealReport& report, BehindPredicate is_behind);
-  void remove_report(uint32_t server);
+  void add_report(ServerId server, const wire::SealReport& report, BehindPredicate is_behind);
+  void remove_report(ServerId server);
 
-  const Group& get_group(uint32_t group) const { return groups_[group]; }
+  const Group& get_group(GroupId group) const { return groups_[group]; }
   const Digest& get_sum() const { return sum_; }
   // Written groups with fewer than kMinCopyCount copies.
   size_t get_under_replicated_group_count() const { return under_replicated_group_count_; }
   // The sum over the replicas of the servers that are not abandoned. Empty unless each group has
   // such a replica, and all of them have reported the same digest, so that no repair can change it.
-  std::optional<Digest> sum_agreed_digests(const std::set<uint32_t>& abandoned_servers) const;
+  std::optional<Digest> sum_agreed_digests(const std::set<ServerId>& abandoned_servers) const;
   // Whether the server could add a copy to a written group with fewer than kReplicaCount.
-  bool is_awaited(uint32_t server) const { return awaited_counts_[server] != 0; }
+  bool is_awaited(ServerId server) const { return awaited_counts_[server] != 0; }
   // In all of its groups, since their repairs share streams; 0 until it has reported.
-  uint64_t get_missing_batch_count(uint32_t server) const { return missing_batch_counts_[server]; }
+  uint64_t get_missing_batch_count(ServerId server) const { return missing_batch_counts_[server]; }
   // Groups in which a reported digest is not the candidate.
-  const std::set<uint32_t>& get_differing_groups() const { return differing_groups_; }
+  const std::set<GroupId>& get_differing_groups() const { return differing_groups_; }
   // Groups in which a copy reports a catalog conflict.
-  const std::set<uint32_t>& get_conflicting_groups() const { return conflicting_groups_; }
+  const std::set<GroupId>& get_conflicting_groups() const { return conflicting_groups_; }
   // Groups in which too few members have space for the candidate.
-  const std::set<uint32_t>& get_full_groups() const { return full_groups_; }
+  const std::set<GroupId>& get_full_groups() const { return full_groups_; }
 
   // Whether kReplicaCount members of every group are complete through the base epoch.
   bool is_base_replicated() const;
   void add_certificates(stored::CommitEpoch& command) const;
 
  private:
-  void replace_replica(uint32_t group, Replica replica);
+  void replace_replica(GroupId group, Replica replica);
   // Adds the group's share to the totals if `sign` is 1, and removes it if -1.
-  void update_totals(uint32_t group, int sign);
+  void update_totals(GroupId group, int sign);
 
   const Membership& membership_;
-  std::vector<Group> groups_;
+  IdVector<GroupId, Group> groups_;
   Digest sum_;
   size_t under_replicated_group_count_ = 0;
-  std::vector<int> awaited_counts_;             // By server.
-  std::vector<uint64_t> missing_batch_counts_;  // By server.
-  std::set<uint32_t> differing_groups_;
-  std::set<uint32_t> conflicting_groups_;
-  std::set<uint32_t> full_groups_;
+  IdVector<ServerId, int> awaited_counts_;
+  IdVector<ServerId, uint64_t> missing_batch_counts_;
+  std::set<GroupId> differing_groups_;
+  std::set<GroupId> conflicting_groups_;
+  std::set<GroupId> full_groups_;
 };
 
 }  // namespace epochstore::coordinator

@@ -12,7 +12,7 @@ void LogVerifier::record_registration(const wire::RegisterServerRequest& request
   const uint64_t log_id = context_.state.get_revision().log_id();
   if (result.code() == ErrorCode::kVersionMismatch ||
       (result.is_ok() && log_id != 0 && request.refused_log_id() == log_id)) {
-    refusal_times_[request.server()] = context_.get_time();
+    refusal_times_[ServerId(request.server())] = context_.get_time();
   }
   // At its first start after the upgrade from 0.2.0, a server knows only its own groups' commits.
   if (request.has_state() && request.revision().log_id() == 0 &&
@@ -21,7 +21,7 @@ void LogVerifier::record_registration(const wire::RegisterServerRequest& request
   }
 }
 
-void LogVerifier::record_report(uint32_t server) {
+void LogVerifier::record_report(ServerId server) {
   refusal_times_.erase(server);
   if (!is_confirmed_ && confirming_servers_.insert(server).second) update_confirmation();
 }
@@ -44,7 +44,7 @@ bool LogVerifier::has_replica_majority() const {
   const Membership& membership = context_.get_membership();
   size_t replica_count = 0;
   size_t confirming_count = 0;
-  for (uint32_t server = 0; server < membership.get_server_count(); ++server) {
+  for (const ServerId server : membership.get_server_ids()) {
     if (membership.get_server(server).state() == wire::ServerEntry::REMOVED) continue;
     const size_t group_count = membership.get_groups_of(server).size();
     replica_count += group_count;
@@ -55,7 +55,7 @@ bool LogVerifier::has_replica_majority() const {
 
 bool LogVerifier::has_quorum_in_every_group() const {
   const auto is_confirming = [this](const wire::Member& member) {
-    return confirming_servers_.contains(member.server());
+    return confirming_servers_.contains(ServerId(member.server()));
   };
   return std::ranges::all_of(context_.get_membership().get_map().groups(), [&](const auto& group) {
     return std::ranges::count_if(group.members(), is_confirming) >= kMinCopyCount;

@@ -17,7 +17,7 @@ class LogVerifier {
 
   void record_registration(const wire::RegisterServerRequest& request, const Status& result);
   // A server reports only after it has checked the log against its own record and data.
-  void record_report(uint32_t server);
+  void record_report(ServerId server);
   void handle_tick();
 
   // One server that refuses the log may have a foreign disk, but two can hold a commit. The leader
@@ -35,8 +35,8 @@ class LogVerifier {
 
   const LeaderContext& context_;
   bool is_confirmed_;
-  std::set<uint32_t> confirming_servers_;
-  std::map<uint32_t, Duration> refusal_times_;
+  std::set<ServerId> confirming_servers_;
+  std::map<ServerId, Duration> refusal_times_;
   Duration min_majority_time_{};  // Before it, a majority of the replicas does not suffice.
 };
 

@@ -14,20 +14,21 @@ namespace {
 
 constexpr size_t kMaxListedIdCount = 8;
 
-std::string format_ids(const std::set<uint32_t>& ids) {
-  std::vector<uint32_t> listed(ids.begin(), ids.end());
+template <typename Id>
+std::string format_ids(const std::set<Id>& ids) {
+  std::vector<Id> listed(ids.begin(), ids.end());
   listed.resize(std::min(ids.size(), kMaxListedIdCount));
   if (listed.size() == ids.size()) return fmt::format("{}", listed);
   return fmt::format("{} and {} more", listed, ids.size() - listed.size());
 }
 
 struct AffectedReplicas {
-  std::set<uint32_t> groups;
-  std::set<uint32_t> servers;
+  std::set<GroupId> groups;
+  std::set<ServerId> servers;
   std::set<EpochNumber> epochs;
 
   void add_missing_data(const wire::ContainerReport::Group& replica) {
-    groups.insert(replica.group());
+    groups.insert(GroupId(replica.group()));
     servers.insert(replica.awaited_servers().begin(), replica.awaited_servers().end());
     epochs.insert({replica.missing_epochs().first(), replica.missing_epochs().last()});
   }
@@ -47,21 +48,21 @@ std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
   AffectedReplicas damaged;
   AffectedReplicas failed;
   std::string repair_error;
-  const auto is_up = [&](uint32_t server) {
-    return server >= monitor.get_server_count() || monitor.is_up(server);
+  const auto is_up = [&](ServerId server) {
+    return server.value >= monitor.get_server_count() || monitor.is_up(server);
   };
-  for (uint32_t server = 0; server < monitor.get_server_count(); ++server) {
+  for (const ServerId server : monitor.get_server_ids()) {
     for (const auto& replica : monitor.list_impaired_replicas(server, container.get_id())) {
       if (!replica.repair_error().empty()) {
-        failed.groups.insert(replica.group());
+        failed.groups.insert(GroupId(replica.group()));
         failed.servers.insert(server);
         repair_error = fmt::format("server {}: {}", server, replica.repair_error());
       } else if (!replica.has_missing_epochs()) {
-        damaged.groups.insert(replica.group());
+        damaged.groups.insert(GroupId(replica.group()));
         damaged.servers.insert(server);
       } else if (replica.awaited_servers().empty()) {
         lost.add_missing_data(replica);
-      } else if (std::ranges::none_of(replica.awaited_servers(), is_up)) {
+      } else if (std::ranges::none_of(view_as_ids<ServerId>(replica.awaited_servers()), is_up)) {
         unreachable.add_missing_data(replica);
       }
     }
@@ -108,9 +109,9 @@ std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
 std::string describe_replica_problems(const LeaderContext& context, const ServerMonitor& monitor,
                                       const Container& container) {
   std::vector<wire::Problem> problems = find_replica_problems(monitor, container);
-  std::set<uint32_t> failed_servers;
-  std::set<uint32_t> down_servers;
-  for (const uint32_t server : monitor.get_suspected_servers()) {
+  std::set<ServerId> failed_servers;
+  std::set<ServerId> down_servers;
+  for (const ServerId server : monitor.get_suspected_servers()) {
     if (context.get_membership().get_groups_of(server).empty()) continue;
     (monitor.has_failed_disk(server) ? failed_servers : down_servers).insert(server);
   }

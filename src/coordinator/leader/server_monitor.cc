@@ -30,10 +30,10 @@ void ServerMonitor::handle_container_deletion(uint64_t container) {
 }
 
 void ServerMonitor::handle_tick() {
-  const std::vector<uint32_t> previous_servers = std::exchange(suspected_servers_, {});
+  const std::vector<ServerId> previous_servers = std::exchange(suspected_servers_, {});
   size_t active_count = 0;
   size_t down_count = 0;
-  for (uint32_t server = 0; server < servers_.size(); ++server) {
+  for (const ServerId server : servers_.get_ids()) {
     const Membership& membership = context_.get_membership();
     if (membership.is_retired(server)) continue;
     if (is_suspected(server)) {
@@ -60,14 +60,14 @@ void ServerMonitor::handle_tick() {
 }
 
 // A closed session and a failed disk have log lines of their own.
-void ServerMonitor::record_suspicion(uint32_t server) const {
+void ServerMonitor::record_suspicion(ServerId server) const {
   if (!servers_[server].session || has_failed_disk(server)) return;
   context_.increment_metric("overdue_servers_total");
   context_.runtime.log(LogLevel::kInfo, "server {} is suspected: its report is overdue by {} ms",
                        server, get_report_delay(server) / std::chrono::milliseconds(1));
 }
 
-void ServerMonitor::start_session(uint32_t id) {
+void ServerMonitor::start_session(ServerId id) {
   Server& server = servers_[id];
   slow_server_detector_.end_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
@@ -77,14 +77,14 @@ void ServerMonitor::start_session(uint32_t id) {
   if (!server.disk_failure_time) std::erase(suspected_servers_, id);
 }
 
-void ServerMonitor::end_session(uint32_t server) {
+void ServerMonitor::end_session(ServerId server) {
   servers_[server].session.reset();
   expect_report(server);
   slow_server_detector_.end_session(server);
 }
 
-void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
-                                  absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) {
+void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
+                                  absl::FunctionRef<void(uint64_t, GroupId)> on_progress) {
   Server& server = servers_[id];
   Session& session = *server.session;
   report_time_ = context_.get_time();
@@ -128,13 +128,12 @@ void ServerMonitor::record_report(uint32_t id, const wire::ServerReport& report,
   }
 }
 
-void ServerMonitor::expect_report(uint32_t server) {
+void ServerMonitor::expect_report(ServerId server) {
   servers_[server].due_time = std::min(servers_[server].due_time, context_.get_time());
 }
 
-void ServerMonitor::record_container(
-    Session& session, const wire::ContainerReport& report,
-    absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const {
+void ServerMonitor::record_container(Session& session, const wire::ContainerReport& report,
+                                     absl::FunctionRef<void(uint64_t, GroupId)> on_progress) const {
   ContainerProgress& progress = session.containers[report.container()];
   const auto previous_replicas = std::exchange(progress.replicas, {});
   progress.impaired_replicas.clear();
@@ -142,9 +141,9 @@ void ServerMonitor::record_container(
     if (group.group() >= context_.get_membership().get_group_count()) continue;
     if (group.is_damaged() || group.has_missing_epochs() || !group.repair_error().empty())
       progress.impaired_replicas.push_back(group);
-    const Replica* previous = find_or_null(previous_replicas, group.group());
+    const Replica* previous = find_or_null(previous_replicas, GroupId(group.group()));
     if (!previous && group.durable_through() == 0) continue;
-    Replica& replica = progress.replicas[group.group()];
+    Replica& replica = progress.replicas[GroupId(group.group())];
     // A lower durable_through means damage, which voids an earlier certificate.
     if (previous && previous->assignment == group.assignment() &&
         previous->durable_through <= group.durable_through()) {
@@ -153,7 +152,7 @@ void ServerMonitor::record_container(
     replica.assignment = group.assignment();
     if (std::exchange(replica.durable_through, group.durable_through()) !=
         group.durable_through()) {
-      on_progress(report.container(), group.group());
+      on_progress(report.container(), GroupId(group.group()));
     }
   }
 }
@@ -163,16 +162,18 @@ void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
   for (const auto& certificate : commit.certificates()) {
     if (certificate.servers_size() < kReplicaCount) {
       for (const wire::Member& member :
-           context_.get_membership().get_group(certificate.group()).members()) {
+           context_.get_membership().get_group(GroupId(certificate.group())).members()) {
         if (std::ranges::count(certificate.servers(), member.server()) != 0) continue;
-        servers_[member.server()].last_missed_commit = {commit.container(), commit.epoch()};
+        servers_[ServerId(member.server())].last_missed_commit = {commit.container(),
+                                                                  commit.epoch()};
       }
     }
     for (int index = 0; index < certificate.servers_size(); ++index) {
-      const uint32_t server = certificate.servers(index);
+      const ServerId server(certificate.servers(index));
       std::optional<Session>& session = servers_[server].session;
-      if (!session || session->incarnation != commit.incarnations(server)) continue;
-      Replica& replica = session->containers[commit.container()].replicas[certificate.group()];
+      if (!session || session->incarnation != commit.incarnations(server.value)) continue;
+      Replica& replica =
+          session->containers[commit.container()].replicas[GroupId(certificate.group())];
       if (replica.assignment != certificate.assignments(index)) {
         replica = {certificate.assignments(index)};
       }
@@ -182,7 +183,7 @@ void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
   }
 }
 
-bool ServerMonitor::is_suspected(uint32_t id) const {
+bool ServerMonitor::is_suspected(ServerId id) const {
   const Server& server = servers_[id];
   if (server.disk_failure_time) return true;
   const Duration delay = get_report_delay(id);
@@ -191,12 +192,12 @@ bool ServerMonitor::is_suspected(uint32_t id) const {
   return server.was_seen || delay >= context_.timeouts.server_registration;
 }
 
-bool ServerMonitor::is_up(uint32_t server) const {
+bool ServerMonitor::is_up(ServerId server) const {
   const std::optional<Session>& session = servers_[server].session;
   return session && session->has_report && !is_suspected(server);
 }
 
-Duration ServerMonitor::get_down_duration(uint32_t server) const {
+Duration ServerMonitor::get_down_duration(ServerId server) const {
   const Duration now = context_.get_time();
   const bool may_be_starting =
       !servers_[server].was_seen && now - first_contact_time_ < context_.settings.lag_timeout;
@@ -207,51 +208,51 @@ Duration ServerMonitor::get_down_duration(uint32_t server) const {
   return now - servers_[server].disk_failure_time.value_or(silence_start_time);
 }
 
-Duration ServerMonitor::get_down_duration_excluding_outages(uint32_t server) const {
+Duration ServerMonitor::get_down_duration_excluding_outages(ServerId server) const {
   if (is_majority_down_) return {};
   const Duration inherited =
       is_suspected(server) ? get_inherited_down_duration(server) : Duration::zero();
   return inherited + std::min(get_down_duration(server), context_.get_time() - outage_end_time_);
 }
 
-Duration ServerMonitor::get_inherited_down_duration(uint32_t server) const {
+Duration ServerMonitor::get_inherited_down_duration(ServerId server) const {
   if (servers_[server].was_working || outage_end_time_ != Duration::zero()) return {};
-  return context_.inherited_timers.get_elapsed({stored::Timers::SERVER_DOWN, 0, server});
+  return context_.inherited_timers.get_elapsed({stored::Timers::SERVER_DOWN, 0, server.value});
 }
 
 void ServerMonitor::collect_timers(TimerSet& timers) const {
-  for (uint32_t id = 0; id < servers_.size(); ++id) {
+  for (const ServerId id : servers_.get_ids()) {
     if (context_.get_membership().get_groups_of(id).empty()) continue;
     // The time in which a server may still be starting counts too, or short terms would add none.
     const Duration silence = context_.get_time() - outage_end_time_;
-    timers.set_elapsed({stored::Timers::SERVER_DOWN, 0, id},
+    timers.set_elapsed({stored::Timers::SERVER_DOWN, 0, id.value},
                        servers_[id].was_working || is_majority_down_
                            ? get_down_duration_excluding_outages(id)
                            : get_inherited_down_duration(id) + silence);
   }
 }
 
-bool ServerMonitor::has_reported_incarnation(uint32_t server) const {
-  return server < servers_.size() &&
+bool ServerMonitor::has_reported_incarnation(ServerId server) const {
+  return servers_.contains(server) &&
          servers_[server].reported_incarnation ==
              context_.get_membership().get_process(server).incarnation();
 }
 
-const ServerMonitor::Replica* ServerMonitor::find_replica(uint64_t container, uint32_t group,
+const ServerMonitor::Replica* ServerMonitor::find_replica(uint64_t container, GroupId group,
                                                           const wire::Member& member) const {
-  const std::optional<Session>& session = servers_[member.server()].session;
+  const std::optional<Session>& session = servers_[ServerId(member.server())].session;
   const auto* progress = session ? find_or_null(session->containers, container) : nullptr;
   const Replica* replica = progress ? find_or_null(progress->replicas, group) : nullptr;
   return replica && replica->assignment == member.assignment() ? replica : nullptr;
 }
 
-EpochNumber ServerMonitor::get_durable_through(uint64_t container, uint32_t group,
+EpochNumber ServerMonitor::get_durable_through(uint64_t container, GroupId group,
                                                const wire::Member& member) const {
   const Replica* replica = find_replica(container, group, member);
   return replica ? replica->durable_through : 0;
 }
 
-bool ServerMonitor::is_caught_up(const Container& container, uint32_t group,
+bool ServerMonitor::is_caught_up(const Container& container, GroupId group,
                                  const wire::Member& member) const {
   const wire::GroupHistory* history = find_or_null(container.get_histories(), group);
   if (!history) return true;
@@ -263,33 +264,34 @@ bool ServerMonitor::is_caught_up(const Container& container, uint32_t group,
           context_.get_time() - replica->certified_time < context_.settings.lag_timeout);
 }
 
-bool ServerMonitor::is_caught_up(uint32_t group, const wire::Member& member) const {
-  return is_up(member.server()) &&
+bool ServerMonitor::is_caught_up(GroupId group, const wire::Member& member) const {
+  return is_up(ServerId(member.server())) &&
          std::ranges::all_of(context_.state.get_containers(), [&](const auto& entry) {
            return is_caught_up(entry.second, group, member);
          });
 }
 
-std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() const {
+IdVector<GroupId, ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() const {
   return find_lagging_members(
       [this](const auto& container, const auto& history, const auto& member) {
-        return is_caught_up(container, history.group(), member);
+        return is_caught_up(container, GroupId(history.group()), member);
       });
 }
 
-std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members(
+IdVector<GroupId, ServerMonitor::MemberMask> ServerMonitor::find_lagging_members(
     absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
         is_current) const {
   const Membership& membership = context_.get_membership();
-  std::vector<MemberMask> masks(membership.get_group_count());
-  const auto mark_members = [&](uint32_t group, auto is_lagging) {
+  IdVector<GroupId, MemberMask> masks(membership.get_group_count());
+  const auto mark_members = [&](GroupId group, auto is_lagging) {
     const auto& members = membership.get_group(group).members();
     for (int index = 0; index < members.size(); ++index) {
       if (is_lagging(members[index])) masks[group].set(index);
     }
   };
-  for (uint32_t group = 0; group < masks.size(); ++group) {
-    mark_members(group, [this](const wire::Member& member) { return !is_up(member.server()); });
+  for (const GroupId group : masks.get_ids()) {
+    mark_members(group,
+                 [this](const wire::Member& member) { return !is_up(ServerId(member.server())); });
   }
   for (const auto& [id, container] : context_.state.get_containers()) {
     for (const auto& [group, history] : container.get_histories()) {
@@ -301,18 +303,18 @@ std::vector<ServerMonitor::MemberMask> ServerMonitor::find_lagging_members(
 }
 
 std::span<const wire::ContainerReport::Group> ServerMonitor::list_impaired_replicas(
-    uint32_t server, uint64_t container) const {
+    ServerId server, uint64_t container) const {
   const std::optional<Session>& session = servers_[server].session;
   const auto* progress = session ? find_or_null(session->containers, container) : nullptr;
   if (!progress || !is_up(server)) return {};
   return progress->impaired_replicas;
 }
 
-stored::Witness ServerMonitor::make_witness(uint32_t group, const wire::Member& member) const {
+stored::Witness ServerMonitor::make_witness(GroupId group, const wire::Member& member) const {
   stored::Witness witness;
   witness.set_server(member.server());
   witness.set_assignment(member.assignment());
-  const std::optional<Session>& session = servers_[member.server()].session;
+  const std::optional<Session>& session = servers_[ServerId(member.server())].session;
   if (!session) return witness;
   witness.set_incarnation(session->incarnation);
   for (const auto& [container, progress] : session->containers) {
@@ -330,7 +332,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
   status.set_map_version(membership.get_map().version());
   status.set_group_count(membership.get_group_count());
   status.set_rebuild_bytes_per_second(transfer_bytes_per_second_);
-  for (uint32_t id = 0; id < servers_.size(); ++id) {
+  for (const ServerId id : servers_.get_ids()) {
     auto& server = *status.add_servers();
     *server.mutable_entry() = membership.get_server(id);
     server.set_is_up(is_up(id));
@@ -344,15 +346,16 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
                                          session->remaining_transfer_bytes);
     }
   }
-  const std::vector<MemberMask> lagging_members = find_lagging_members();
-  for (uint32_t group = 0; group < membership.get_group_count(); ++group) {
+  const IdVector<GroupId, MemberMask> lagging_members = find_lagging_members();
+  for (const GroupId group : membership.get_group_ids()) {
     const auto& members = membership.get_group(group).members();
     int complete_count = 0;
     bool is_moving = members.size() > kReplicaCount;
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       auto& server = *status.mutable_servers(member.server());
-      is_moving |= server.entry().state() != wire::ServerEntry::ACTIVE || is_lost(member.server());
+      is_moving |=
+          server.entry().state() != wire::ServerEntry::ACTIVE || is_lost(ServerId(member.server()));
       if (!lagging_members[group][index]) {
         ++complete_count;
       } else {

@@ -27,34 +27,35 @@ class ServerMonitor {
   void handle_tick();
   void collect_timers(TimerSet& timers) const;
 
-  void start_session(uint32_t server);
-  void end_session(uint32_t server);
+  void start_session(ServerId server);
+  void end_session(ServerId server);
   // Calls `on_progress` for each container and group whose durable_through changed.
-  void record_report(uint32_t server, const wire::ServerReport& report,
-                     absl::FunctionRef<void(uint64_t, uint32_t)> on_progress);
+  void record_report(ServerId server, const wire::ServerReport& report,
+                     absl::FunctionRef<void(uint64_t, GroupId)> on_progress);
   // The server was probed, so its next report is due now.
-  void expect_report(uint32_t server);
+  void expect_report(ServerId server);
   void record_commit(const stored::CommitEpoch& commit);
   // Whether `id` is the last commit that this leader has seen without one of the server's copies.
-  bool has_missed_commit(uint32_t server, EpochId id) const {
+  bool has_missed_commit(ServerId server, EpochId id) const {
     return servers_[server].last_missed_commit == id;
   }
 
   size_t get_server_count() const { return servers_.size(); }
+  auto get_server_ids() const { return servers_.get_ids(); }
   // According to its last report.
-  bool has_failed_disk(uint32_t server) const {
+  bool has_failed_disk(ServerId server) const {
     return servers_[server].disk_failure_time.has_value();
   }
   // Its connection closed, its disk has failed, or its report is late by
   // Timeouts::overdue_report; by more if it recently outlived that.
-  bool is_suspected(uint32_t server) const;
+  bool is_suspected(ServerId server) const;
   // It has reported in its current session, and is not suspected.
-  bool is_up(uint32_t server) const;
+  bool is_up(ServerId server) const;
   // Zero unless it is suspected, and while it may still be starting.
-  Duration get_down_duration(uint32_t server) const;
+  Duration get_down_duration(ServerId server) const;
   // The same, but zero during an outage of most servers, and counted from the end of the last one.
-  Duration get_down_duration_excluding_outages(uint32_t server) const;
-  bool is_lost(uint32_t server) const {
+  Duration get_down_duration_excluding_outages(ServerId server) const;
+  bool is_lost(ServerId server) const {
     return get_down_duration_excluding_outages(server) > context_.settings.rebuild_delay;
   }
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
@@ -63,42 +64,42 @@ class ServerMonitor {
   bool is_suspicion_widespread() const {
     return context_.get_time() < widespread_suspicion_end_time_;
   }
-  Duration get_silence(uint32_t server) const {
+  Duration get_silence(ServerId server) const {
     return context_.get_time() - servers_[server].contact_time;
   }
   Duration get_silence_of_all_servers() const { return context_.get_time() - report_time_; }
   // Zero until its next report is due.
-  Duration get_report_delay(uint32_t server) const {
+  Duration get_report_delay(ServerId server) const {
     return std::max(context_.get_time() - servers_[server].due_time, Duration::zero());
   }
-  Duration get_progress_time(uint32_t server) const { return servers_[server].progress_time; }
-  bool has_reported_incarnation(uint32_t server) const;
+  Duration get_progress_time(ServerId server) const { return servers_[server].progress_time; }
+  bool has_reported_incarnation(ServerId server) const;
   // The map version in its last report; 0 without a session.
-  uint64_t get_map_version(uint32_t server) const {
+  uint64_t get_map_version(ServerId server) const {
     const std::optional<Session>& session = servers_[server].session;
     return session ? session->map_version : 0;
   }
   // As of the last tick.
-  const std::vector<uint32_t>& get_suspected_servers() const { return suspected_servers_; }
+  const std::vector<ServerId>& get_suspected_servers() const { return suspected_servers_; }
 
-  EpochNumber get_durable_through(uint64_t container, uint32_t group,
+  EpochNumber get_durable_through(uint64_t container, GroupId group,
                                   const wire::Member& member) const;
   // Whether the member has installed the group's last write, or has just certified it and is about
   // to. This guides decisions and status; only a witness permits a removal.
-  bool is_caught_up(const Container& container, uint32_t group, const wire::Member& member) const;
+  bool is_caught_up(const Container& container, GroupId group, const wire::Member& member) const;
   // In every container, and the server is up.
-  bool is_caught_up(uint32_t group, const wire::Member& member) const;
+  bool is_caught_up(GroupId group, const wire::Member& member) const;
   // The same for all groups, in time proportional to the groups that containers have written. Bit i
   // of a group's mask is set if its member i is not caught up.
-  std::vector<MemberMask> find_lagging_members() const;
+  IdVector<GroupId, MemberMask> find_lagging_members() const;
   // The same with another test than is_caught_up().
-  std::vector<MemberMask> find_lagging_members(
+  IdVector<GroupId, MemberMask> find_lagging_members(
       absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
           is_current) const;
   // The server's last reports of the replicas that are damaged or miss data.
-  std::span<const wire::ContainerReport::Group> list_impaired_replicas(uint32_t server,
+  std::span<const wire::ContainerReport::Group> list_impaired_replicas(ServerId server,
                                                                        uint64_t container) const;
-  stored::Witness make_witness(uint32_t group, const wire::Member& member) const;
+  stored::Witness make_witness(GroupId group, const wire::Member& member) const;
 
   const SlowServerDetector& get_slow_server_detector() const { return slow_server_detector_; }
   const SpaceMonitor& get_space() const { return space_; }
@@ -112,7 +113,7 @@ class ServerMonitor {
     Duration certified_time{};
   };
   struct ContainerProgress {
-    std::unordered_map<uint32_t, Replica> replicas;  // By group; never iterated.
+    std::unordered_map<GroupId, Replica> replicas;  // Never iterated.
     std::vector<wire::ContainerReport::Group> impaired_replicas;
   };
   struct Session {
@@ -141,17 +142,17 @@ class ServerMonitor {
   };
 
   // Zero if this leader has seen the server work, or an outage of most servers.
-  Duration get_inherited_down_duration(uint32_t server) const;
-  void record_suspicion(uint32_t server) const;
+  Duration get_inherited_down_duration(ServerId server) const;
+  void record_suspicion(ServerId server) const;
   void record_container(Session& session, const wire::ContainerReport& report,
-                        absl::FunctionRef<void(uint64_t, uint32_t)> on_progress) const;
-  const Replica* find_replica(uint64_t container, uint32_t group, const wire::Member& member) const;
+                        absl::FunctionRef<void(uint64_t, GroupId)> on_progress) const;
+  const Replica* find_replica(uint64_t container, GroupId group, const wire::Member& member) const;
 
   LeaderContext& context_;
   SpaceMonitor space_{context_, *this};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
-  std::vector<Server> servers_;
-  std::vector<uint32_t> suspected_servers_;
+  IdVector<ServerId, Server> servers_;
+  std::vector<ServerId> suspected_servers_;
   Duration first_contact_time_{};  // The latest first contact of any server.
   Duration report_time_{};         // The latest of any server.
   bool is_majority_down_ = false;

@@ -4,19 +4,19 @@ namespace epochstore::coordinator {
 
 // If the server has failed, each of its groups depends on the other two members. Probing them now
 // keeps the detection of a second failure from starting only at the seal.
-void ServerProber::handle_complaint(uint32_t server) {
-  if (server >= monitor_.get_server_count() || !probe_quiet_server(server)) return;
+void ServerProber::handle_complaint(ServerId server) {
+  if (server.value >= monitor_.get_server_count() || !probe_quiet_server(server)) return;
   context_.increment_metric("complaint_probes_total");
   const Membership& membership = context_.get_membership();
-  for (const uint32_t group : membership.get_groups_of(server)) {
+  for (const GroupId group : membership.get_groups_of(server)) {
     for (const wire::Member& member : membership.get_group(group).members())
-      probe_quiet_server(member.server());
+      probe_quiet_server(ServerId(member.server()));
   }
 }
 
 void ServerProber::handle_tick(Duration seal_wait) {
   const Duration heartbeat_interval = context_.settings.heartbeat_interval;
-  for (uint32_t server = 0; server < monitor_.get_server_count(); ++server) {
+  for (const ServerId server : monitor_.get_server_ids()) {
     if (monitor_.get_report_delay(server) >= heartbeat_interval) {
       // If a packet was lost, later ones make TCP resend it without a timeout.
       probe_server(server);
@@ -27,7 +27,7 @@ void ServerProber::handle_tick(Duration seal_wait) {
   if (monitor_.get_silence_of_all_servers() >= heartbeat_interval) probe_any_server();
 }
 
-bool ServerProber::probe_quiet_server(uint32_t server) {
+bool ServerProber::probe_quiet_server(ServerId server) {
   return monitor_.get_silence(server) >= context_.timeouts.min_probe_silence &&
          monitor_.get_report_delay(server) == Duration::zero() && probe_server(server);
 }
@@ -35,12 +35,12 @@ bool ServerProber::probe_quiet_server(uint32_t server) {
 // The heartbeats of a few servers are too rare to show whether the leader is cut off.
 void ServerProber::probe_any_server() {
   for (size_t count = monitor_.get_server_count(); count > 0; --count) {
-    last_probed_server_ = (last_probed_server_ + 1) % monitor_.get_server_count();
+    last_probed_server_ = ServerId((last_probed_server_.value + 1) % monitor_.get_server_count());
     if (probe_server(last_probed_server_)) return;
   }
 }
 
-bool ServerProber::probe_server(uint32_t server) {
+bool ServerProber::probe_server(ServerId server) {
   if (!monitor_.is_up(server)) return false;
   const Duration now = context_.get_time();
   Duration& next_time = next_probe_times_[server];

@@ -49,12 +49,12 @@ ServerProfiler::ServerProfiler(LeaderContext& context, const ServerMonitor& moni
 void ServerProfiler::record_join(EpochId id) {
   if (epochs_.contains(id) || !context_.state.find_open_epoch(id)) return;
   std::vector<EpochServer>& servers = epochs_[id].servers;
-  for (uint32_t server = 0; server < monitor_.get_server_count(); ++server) {
+  for (const ServerId server : monitor_.get_server_ids()) {
     servers.push_back({get_counters(server), monitor_.is_suspected(server)});
   }
 }
 
-void ServerProfiler::record_report(uint32_t id, const wire::ServerReport& report) {
+void ServerProfiler::record_report(ServerId id, const wire::ServerReport& report) {
   servers_.resize(monitor_.get_server_count());
   Server& server = servers_[id];
   server.counters = get_counters(id);
@@ -103,8 +103,8 @@ std::optional<wire::EpochProfile> ServerProfiler::describe_profile(EpochId id) c
   return profile;
 }
 
-ServerProfiler::Counters ServerProfiler::get_counters(uint32_t server) const {
-  Counters counters = server < servers_.size() ? servers_[server].counters : Counters();
+ServerProfiler::Counters ServerProfiler::get_counters(ServerId server) const {
+  Counters counters = servers_.contains(server) ? servers_[server].counters : Counters();
   counters.unresponsive_time += monitor_.get_report_delay(server);
   return counters;
 }
@@ -114,16 +114,16 @@ wire::ServerProfiles ServerProfiler::rank_servers(const Epoch& epoch, uint64_t c
   result.set_has_leader_changed(epoch.has_leader_changed);
   const uint64_t now_ms = context_.runtime.get_unix_milliseconds();
   std::vector<ServerProfile> profiles;
-  for (uint32_t id = 0; id < monitor_.get_server_count(); ++id) {
+  for (const ServerId id : monitor_.get_server_ids()) {
     if (context_.get_membership().get_groups_of(id).empty()) continue;
-    const EpochServer server = id < epoch.servers.size() ? epoch.servers[id] : EpochServer();
+    const EpochServer server = epoch.servers.contains(id) ? epoch.servers[id] : EpochServer();
     if (server.was_suspected && !server.seal_report_unix_ms && monitor_.is_suspected(id)) {
       result.set_down_count(result.down_count() + 1);
       continue;
     }
     const Counters end = get_counters(id);
     ServerProfile& profile = profiles.emplace_back();
-    profile.set_server(id);
+    profile.set_server(id.value);
     profile.set_received_bytes(end.received_bytes - server.start.received_bytes);
     profile.set_backlog_ms((end.backlog_time - server.start.backlog_time) / kMillisecond);
     // The start of a session resets the delay of the server's report.

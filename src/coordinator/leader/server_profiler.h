@@ -17,7 +17,7 @@ class ServerProfiler {
   // Starts to observe the epoch, if it is undecided and new.
   void record_join(EpochId id);
   // Call before ServerMonitor::record_report(), which ends the report's delay.
-  void record_report(uint32_t server, const wire::ServerReport& report);
+  void record_report(ServerId server, const wire::ServerReport& report);
   void handle_changes(const Changes& changes);
 
   // Adds the observation if `command` commits or aborts an epoch.
@@ -43,17 +43,17 @@ class ServerProfiler {
     uint64_t seal_progress = 0;
   };
   struct Epoch {
-    std::vector<EpochServer> servers;  // By server id; shorter if servers were added since.
+    IdVector<ServerId, EpochServer> servers;  // By server id; shorter if servers were added since.
     bool has_leader_changed = false;
     bool is_abort_annotated = false;
   };
 
-  Counters get_counters(uint32_t server) const;
+  Counters get_counters(ServerId server) const;
   wire::ServerProfiles rank_servers(const Epoch& epoch, uint64_t certify_ms) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
-  std::vector<Server> servers_;
+  IdVector<ServerId, Server> servers_;
   std::map<EpochId, Epoch> epochs_;
 };
 

@@ -25,14 +25,14 @@ void add_encoded_field(google::protobuf::Message& message, int field_number,
 
 }  // namespace
 
-void ServerSessions::open_session(uint32_t server, ConnectionId connection) {
+void ServerSessions::open_session(ServerId server, ConnectionId connection) {
   const Membership& membership = context_.get_membership();
   sessions_[server] = {connection, membership.get_process(server).incarnation(),
                        membership.get_map().version()};
   servers_[connection] = server;
 }
 
-void ServerSessions::erase_session(uint32_t server) {
+void ServerSessions::erase_session(ServerId server) {
   if (const auto session = sessions_.extract(server)) servers_.erase(session.mapped().connection);
 }
 
@@ -42,23 +42,23 @@ void ServerSessions::close_all_connections() {
   }
 }
 
-std::optional<uint32_t> ServerSessions::find_server(ConnectionId connection) const {
-  const uint32_t* server = find_or_null(servers_, connection);
+std::optional<ServerId> ServerSessions::find_server(ConnectionId connection) const {
+  const ServerId* server = find_or_null(servers_, connection);
   return server ? std::optional(*server) : std::nullopt;
 }
 
-std::optional<ConnectionId> ServerSessions::find_connection(uint32_t server) const {
+std::optional<ConnectionId> ServerSessions::find_connection(ServerId server) const {
   const Session* session = find_or_null(sessions_, server);
   return session ? std::optional(session->connection) : std::nullopt;
 }
 
-bool ServerSessions::is_current(uint32_t server) const {
+bool ServerSessions::is_current(ServerId server) const {
   const Session* session = find_or_null(sessions_, server);
   return session &&
          session->incarnation == context_.get_membership().get_process(server).incarnation();
 }
 
-wire::Message ServerSessions::make_complete_directive(uint32_t server, uint64_t known_map_version) {
+wire::Message ServerSessions::make_complete_directive(ServerId server, uint64_t known_map_version) {
   Session everything{.incarnation = sessions_.at(server).incarnation,
                      .map_version = known_map_version};
   for (const auto& [id, container] : context_.state.get_containers()) {
@@ -110,7 +110,7 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   for (const uint64_t container : changes.snapshot_containers) {
     for (auto& [server, session] : sessions_) session.snapshot_cursors[container].clear();
   }
-  for (const uint32_t server : changes.servers) {
+  for (const ServerId server : changes.servers) {
     for (const auto& [id, container] : context_.state.get_containers()) {
       publish_container(id, server);
     }
@@ -126,19 +126,19 @@ void ServerSessions::publish_container(uint64_t container) {
   for (const auto& [server, session] : sessions_) publish_container(container, server);
 }
 
-void ServerSessions::publish_container(uint64_t container, uint32_t server) {
+void ServerSessions::publish_container(uint64_t container, ServerId server) {
   Session* session = find_or_null(sessions_, server);
   if (!session) return;
   session->changed_containers.insert(container);
   request_directive(server);
 }
 
-void ServerSessions::request_directive(uint32_t server) {
+void ServerSessions::request_directive(ServerId server) {
   pending_servers_.insert(server);
   schedule_directives();
 }
 
-void ServerSessions::request_report(uint32_t server) {
+void ServerSessions::request_report(ServerId server) {
   sessions_.at(server).needs_report = true;
   request_directive(server);
 }
@@ -175,7 +175,7 @@ void ServerSessions::send_directives() {
   schedule_directives();
 }
 
-void ServerSessions::send_directive(uint32_t server) {
+void ServerSessions::send_directive(ServerId server) {
   Session* session = find_or_null(sessions_, server);
   ConnectionTable& connections = context_.connections;
   if (!session || !connections.is_open(session->connection)) return;
@@ -192,7 +192,7 @@ void ServerSessions::send_directive(uint32_t server) {
   session->needs_report = false;
 }
 
-wire::Message ServerSessions::make_directive(uint32_t server, const Session& session,
+wire::Message ServerSessions::make_directive(ServerId server, const Session& session,
                                              bool is_complete) {
   wire::Message message;
   wire::Directive& directive = *message.mutable_directive();
@@ -224,7 +224,8 @@ wire::Message ServerSessions::make_directive(uint32_t server, const Session& ses
     }
   }
   for (const uint64_t id : session.revoked_credentials) directive.add_revoked_credentials(id);
-  for (const uint32_t id : monitor_.get_suspected_servers()) directive.add_suspected_servers(id);
+  for (const ServerId id : monitor_.get_suspected_servers())
+    directive.add_suspected_servers(id.value);
   return message;
 }
 
@@ -250,7 +251,7 @@ std::map<uint64_t, wire::ContainerDirective> ServerSessions::take_snapshot_pages
   return pages;
 }
 
-void ServerSessions::fill_container(uint32_t server, const Container& container,
+void ServerSessions::fill_container(ServerId server, const Container& container,
                                     wire::ContainerDirective& output) {
   output.set_container(container.get_id());
   output.set_highest_committed_epoch(container.get_committed_epoch());
@@ -260,7 +261,7 @@ void ServerSessions::fill_container(uint32_t server, const Container& container,
   for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {
     *output.add_aborted_epochs() = std::move(range);
   }
-  for (const uint32_t group : context_.get_membership().get_groups_of(server)) {
+  for (const GroupId group : context_.get_membership().get_groups_of(server)) {
     if (const auto* history = find_or_null(container.get_histories(), group)) {
       *output.add_groups() = *history;
     }

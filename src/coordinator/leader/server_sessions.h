@@ -16,7 +16,7 @@ namespace epochstore::coordinator {
 class ServerSessions {
  public:
   // Adds the seal orders for one server and container.
-  using SealSource = Callback<uint32_t /*server*/, const Container&, wire::ContainerDirective&>;
+  using SealSource = Callback<ServerId, const Container&, wire::ContainerDirective&>;
 
   ServerSessions(LeaderContext& context, const ServerMonitor& monitor, SealSource add_seals)
       : context_(context), monitor_(monitor), add_seals_(std::move(add_seals)) {
@@ -24,24 +24,24 @@ class ServerSessions {
   }
 
   // The server has no session. The caller sends make_complete_directive() at once.
-  void open_session(uint32_t server, ConnectionId connection);
-  void erase_session(uint32_t server);
+  void open_session(ServerId server, ConnectionId connection);
+  void erase_session(ServerId server);
   void close_all_connections();
-  std::optional<uint32_t> find_server(ConnectionId connection) const;
-  std::optional<ConnectionId> find_connection(uint32_t server) const;
+  std::optional<ServerId> find_server(ConnectionId connection) const;
+  std::optional<ConnectionId> find_connection(ServerId server) const;
   // Whether the server has a session of its current incarnation.
-  bool is_current(uint32_t server) const;
+  bool is_current(ServerId server) const;
 
-  wire::Message make_complete_directive(uint32_t server, uint64_t known_map_version);
+  wire::Message make_complete_directive(ServerId server, uint64_t known_map_version);
   wire::Message make_map_response(const wire::GetClusterMapRequest& request);
 
   // These send a directive at the end of the loop iteration. After a decision they are spread over
   // many iterations.
   void publish_changes(const Changes& changes, bool has_map_changed);
   void publish_container(uint64_t container);
-  void publish_container(uint64_t container, uint32_t server);
-  void request_directive(uint32_t server);
-  void request_report(uint32_t server);
+  void publish_container(uint64_t container, ServerId server);
+  void request_directive(ServerId server);
+  void request_report(ServerId server);
   // Sends changes of the suspected servers, deferred directives, and further snapshot pages.
   void handle_tick();
 
@@ -65,11 +65,11 @@ class ServerSessions {
 
   void schedule_directives();
   void send_directives();
-  void send_directive(uint32_t server);
-  wire::Message make_directive(uint32_t server, const Session& session, bool is_complete);
+  void send_directive(ServerId server);
+  wire::Message make_directive(ServerId server, const Session& session, bool is_complete);
   // The result has only the fields for named snapshots, by container.
   std::map<uint64_t, wire::ContainerDirective> take_snapshot_pages(Session& session) const;
-  void fill_container(uint32_t server, const Container& container,
+  void fill_container(ServerId server, const Container& container,
                       wire::ContainerDirective& output);
   const std::string& encode_map(bool is_packed);
   const std::string& encode_map_delta(uint64_t base_version);
@@ -77,13 +77,13 @@ class ServerSessions {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   SealSource add_seals_;
-  std::map<uint32_t, Session> sessions_;
-  std::map<ConnectionId, uint32_t> servers_;
-  std::set<uint32_t> pending_servers_;
-  uint32_t last_served_server_ = 0;
+  std::map<ServerId, Session> sessions_;
+  std::map<ConnectionId, ServerId> servers_;
+  std::set<ServerId> pending_servers_;
+  ServerId last_served_server_;
   bool is_after_decision_ = false;  // Until `pending_servers_` is empty.
   std::unique_ptr<Timer> timer_;
-  std::vector<uint32_t> published_suspected_servers_;
+  std::vector<ServerId> published_suspected_servers_;
   Duration next_page_time_{};
   EncodedMap encoded_map_;
   EncodedMap encoded_packed_map_;

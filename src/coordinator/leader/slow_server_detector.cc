@@ -17,8 +17,8 @@ constexpr double kMaxEstimateSeconds = 1e6;
 
 }  // namespace
 
-void SlowServerDetector::record_load(uint32_t id, const wire::InboundLoad& load) {
-  if (id >= servers_.size()) servers_.resize(id + 1);
+void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load) {
+  if (!servers_.contains(id)) servers_.resize(id.value + 1);
   Server& server = servers_[id];
   if (!server.sample_start) server.sample_start = load;
   const std::chrono::microseconds elapsed(load.time_us() - server.sample_start->time_us());
@@ -45,16 +45,16 @@ void SlowServerDetector::record_load(uint32_t id, const wire::InboundLoad& load)
   update_verdict(id, is_saturated && rate < kSlowRateFraction * median_bytes_per_second_);
 }
 
-void SlowServerDetector::end_session(uint32_t server) {
-  if (server < servers_.size()) servers_[server] = {};
+void SlowServerDetector::end_session(ServerId server) {
+  if (servers_.contains(server)) servers_[server] = {};
   std::erase(slow_servers_, server);
 }
 
-bool SlowServerDetector::is_slow(uint32_t server) const {
+bool SlowServerDetector::is_slow(ServerId server) const {
   return std::ranges::count(slow_servers_, server) != 0;
 }
 
-Duration SlowServerDetector::estimate_transfer_time(uint32_t server, uint64_t batch_count) const {
+Duration SlowServerDetector::estimate_transfer_time(ServerId server, uint64_t batch_count) const {
   if (recent_batch_count_ == 0 || (!is_median_saturated_ && !is_slow(server))) return {};
   const double rate =
       is_slow(server) ? servers_[server].bytes_per_second : peak_median_bytes_per_second_;
@@ -63,7 +63,7 @@ Duration SlowServerDetector::estimate_transfer_time(uint32_t server, uint64_t ba
       std::min(byte_count / std::max(rate, 1.0), kMaxEstimateSeconds)));
 }
 
-void SlowServerDetector::update_verdict(uint32_t id, bool is_sample_slow) {
+void SlowServerDetector::update_verdict(ServerId id, bool is_sample_slow) {
   int& contrary_count = servers_[id].contrary_sample_count;
   contrary_count = is_sample_slow == is_slow(id) ? 0 : contrary_count + 1;
   if (contrary_count < kSampleCount) return;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/id_vector.h"
 #include "protocol/schema/control_service.pb.h"
 #include "runtime/runtime.h"
 
@@ -18,15 +19,15 @@ class SlowServerDetector {
  public:
   explicit SlowServerDetector(Duration timeout) : sample_interval_(timeout / kSampleCount) {}
 
-  void record_load(uint32_t id, const wire::InboundLoad& load);
+  void record_load(ServerId id, const wire::InboundLoad& load);
   // Its next load may come from another process.
-  void end_session(uint32_t server);
+  void end_session(ServerId server);
 
-  bool is_slow(uint32_t server) const;
-  const std::vector<uint32_t>& get_slow_servers() const { return slow_servers_; }
+  bool is_slow(ServerId server) const;
+  const std::vector<ServerId>& get_slow_servers() const { return slow_servers_; }
   // The time in which the server would receive that many batches of the recent mean size. Zero if
   // its rate is unknown, because most servers were never saturated.
-  Duration estimate_transfer_time(uint32_t server, uint64_t batch_count) const;
+  Duration estimate_transfer_time(ServerId server, uint64_t batch_count) const;
 
  private:
   // Consecutive samples that change a verdict.
@@ -40,12 +41,12 @@ class SlowServerDetector {
     int contrary_sample_count = 0;
   };
 
-  void update_verdict(uint32_t id, bool is_sample_slow);
+  void update_verdict(ServerId id, bool is_sample_slow);
   void update_median();
 
   const Duration sample_interval_;
-  std::vector<Server> servers_;
-  std::vector<uint32_t> slow_servers_;
+  IdVector<ServerId, Server> servers_;
+  std::vector<ServerId> slow_servers_;
   double median_bytes_per_second_ = 0;
   double peak_median_bytes_per_second_ = 0;  // Slow writers lower the median, but slow no repair.
   bool is_median_saturated_ = false;

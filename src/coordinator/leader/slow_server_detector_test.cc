@@ -28,7 +28,7 @@ class SlowServerDetectorTest : public testing::Test {
         load.set_backlog_time_us(load.backlog_time_us() + 1000 * rate.backlog_percent);
         load.set_batch_count(load.batch_count() + rate.batches_per_second / 10);
         load.set_byte_count(load.batch_count() * 50'000);
-        detector_.record_load(server++, load);
+        detector_.record_load(ServerId(server++), load);
       }
     }
   }
@@ -42,9 +42,9 @@ TEST_F(SlowServerDetectorTest, VerdictFollowsTheRateAfterTheTimeout) {
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
   // Full write buffers now hold the others to the same rate.
   report_loads(2s, {250, 100}, {250, 0});
-  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(0));
-  EXPECT_NEAR(detector_.estimate_transfer_time(0, 500) / 1.0s, 2, 0.01);
-  EXPECT_NEAR(detector_.estimate_transfer_time(1, 500) / 1.0s, 0.5, 0.01);
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
+  EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(0), 500) / 1.0s, 2, 0.01);
+  EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(1), 500) / 1.0s, 0.5, 0.01);
   report_loads(5s, {900, 100}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
 }
@@ -61,21 +61,21 @@ TEST_F(SlowServerDetectorTest, SlowWriterThatFinishesAloneMakesNoServerSlow) {
   report_loads(10s, {1000, 100}, {1000, 100});
   report_loads(10s, {20, 100}, {20, 80});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
-  EXPECT_NEAR(detector_.estimate_transfer_time(0, 500) / 1.0s, 0.5, 0.01);
+  EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(0), 500) / 1.0s, 0.5, 0.01);
 }
 
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
   report_loads(10s, {10, 0}, {10, 0});
-  EXPECT_EQ(detector_.estimate_transfer_time(0, 500), 0s);
+  EXPECT_EQ(detector_.estimate_transfer_time(ServerId(0), 500), 0s);
 }
 
 TEST_F(SlowServerDetectorTest, RestartEndsTheVerdict) {
   report_loads(5s, {0, 100}, {1000, 100});
-  ASSERT_TRUE(detector_.is_slow(0));
-  detector_.end_session(0);
+  ASSERT_TRUE(detector_.is_slow(ServerId(0)));
+  detector_.end_session(ServerId(0));
   loads_[0].Clear();
   report_loads(1s, {1000, 100}, {1000, 100});
-  EXPECT_FALSE(detector_.is_slow(0));
+  EXPECT_FALSE(detector_.is_slow(ServerId(0)));
 }
 
 }  // namespace

@@ -26,8 +26,8 @@ int clamp_count(double count) { return static_cast<int>(std::clamp(count, 0.0, k
 
 }  // namespace
 
-void SpaceMonitor::record_report(uint32_t server, const wire::ServerReport& report) {
-  if (server >= spaces_.size()) spaces_.resize(server + 1);
+void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& report) {
+  if (!spaces_.contains(server)) spaces_.resize(server.value + 1);
   ServerSpace& space = spaces_[server];
   if (std::exchange(space.capacity_bytes, report.capacity_bytes()) == 0) {
     forecast_log_index_.reset();
@@ -51,7 +51,7 @@ void SpaceMonitor::handle_container_deletion(uint64_t container) {
 
 std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t container) const {
   std::map<EpochNumber, uint64_t> sums;
-  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+  for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
     if (!space || !servers_.is_up(server)) continue;
     for (const auto& [epoch, byte_count] : space->retained_bytes) sums[epoch] += byte_count;
@@ -60,7 +60,7 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
 }
 
 void SpaceMonitor::describe_usage(wire::ContainerInfo& info) const {
-  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+  for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, info.id());
     if (!space || !servers_.is_up(server)) continue;
     info.set_stored_bytes(info.stored_bytes() + space->stored_bytes);
@@ -107,7 +107,7 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
       replicated_epoch != 0 && std::ranges::count(policy_epochs, replicated_epoch) == 0;
   const double reserved_count =
       container.get_settings().is_replication_deferred() && !has_extra_epoch ? 1 : 0;
-  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+  for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
     if (!space) continue;
     const double checkpoint_bytes =
@@ -127,7 +127,7 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
   }
 }
 
-const std::vector<SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
+const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
   if (forecast_log_index_ == context_.applied_index &&
       context_.get_time() < forecast_time_ + context_.clock.get_tick_interval()) {
     return forecasts_;
@@ -136,7 +136,7 @@ const std::vector<SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
   forecast_time_ = context_.get_time();
   const Membership& membership = context_.get_membership();
   forecasts_.assign(membership.get_server_count(), {});
-  for (uint32_t server = 0; server < spaces_.size(); ++server) {
+  for (const ServerId server : spaces_.get_ids()) {
     if (servers_.is_up(server) &&
         membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
@@ -151,14 +151,14 @@ const std::vector<SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
 std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& container,
                                                            int64_t epoch_count,
                                                            bool is_retention_change) const {
-  const std::vector<Forecast>& forecasts = get_forecasts();
+  const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
   const auto server_count = static_cast<double>(std::ranges::count_if(
       forecasts, [](const Forecast& forecast) { return forecast.capacity_bytes > 0; }));
   const double usable_fraction = server_count > kReplicaCount ? 1 - 1 / server_count : 1;
   const bool can_grow = is_retention_change || is_active(container);
   std::optional<stored::SpaceLimit> limit;
   bool has_skipped_server = false;
-  for (uint32_t server = 0; server < forecasts.size(); ++server) {
+  for (const ServerId server : forecasts.get_ids()) {
     const Forecast& forecast = forecasts[server];
     if (forecast.capacity_bytes == 0) continue;
     double free_bytes = usable_fraction * forecast.capacity_bytes - forecast.required_bytes;
@@ -178,7 +178,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
         static_cast<double>(epoch_count) + count_fitting_items(free_bytes, epoch_bytes)));
     if (limit && limit->max_epoch_count() <= count) continue;
     limit.emplace().set_max_epoch_count(count);
-    limit->set_server(server);
+    limit->set_server(server.value);
   }
   return limit;
 }
@@ -216,24 +216,24 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
 }
 
 // Groups differ little in size, so each further one counts with the mean.
-std::vector<int> SpaceMonitor::list_max_group_counts(double Forecast::* demand) const {
-  const std::vector<Forecast>& forecasts = get_forecasts();
-  std::vector<double> replica_counts(forecasts.size());
+IdVector<ServerId, int> SpaceMonitor::list_max_group_counts(double Forecast::* demand) const {
+  const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
+  IdVector<ServerId, double> replica_counts(forecasts.size());
   for (const wire::GroupEntry& group : context_.get_membership().get_map().groups()) {
     for (const wire::Member& member : group.members()) {
-      if (!member.is_learner()) ++replica_counts[member.server()];
+      if (!member.is_learner()) ++replica_counts[ServerId(member.server())];
     }
   }
   double total_bytes = 0;
   double total_count = 0;
-  for (size_t server = 0; server < forecasts.size(); ++server) {
+  for (const ServerId server : forecasts.get_ids()) {
     if (forecasts[server].capacity_bytes == 0) continue;
     total_bytes += forecasts[server].*demand;
     total_count += replica_counts[server];
   }
   const double replica_bytes = total_bytes / std::max(total_count, 1.0);
-  std::vector<int> counts;
-  for (size_t server = 0; server < forecasts.size(); ++server) {
+  IdVector<ServerId, int> counts;
+  for (const ServerId server : forecasts.get_ids()) {
     const Forecast& forecast = forecasts[server];
     const double free_bytes = forecast.capacity_bytes - forecast.*demand;
     counts.push_back(

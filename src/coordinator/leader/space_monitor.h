@@ -27,7 +27,7 @@ class SpaceMonitor {
   SpaceMonitor(const LeaderContext& context, const ServerMonitor& servers)
       : context_(context), servers_(servers) {}
 
-  void record_report(uint32_t server, const wire::ServerReport& report);
+  void record_report(ServerId server, const wire::ServerReport& report);
   void handle_container_deletion(uint64_t container);
 
   // By retained epoch, summed over the servers that are up.
@@ -35,14 +35,14 @@ class SpaceMonitor {
   // Sets `stored_bytes` and `logical_bytes`.
   void describe_usage(wire::ContainerInfo& info) const;
   // Indexed by server id.
-  const std::vector<Forecast>& get_forecasts() const;
+  const IdVector<ServerId, Forecast>& get_forecasts() const;
   // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
   // until a server has reported.
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
   // Empty also if `request` cannot retain a further epoch.
   std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
   // For each server, the number of groups with which the `demand` of its forecast still fits.
-  std::vector<int> list_max_group_counts(double Forecast::* demand) const;
+  IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
 
  private:
   struct ContainerSpace {
@@ -66,9 +66,9 @@ class SpaceMonitor {
 
   const LeaderContext& context_;
   const ServerMonitor& servers_;
-  std::vector<ServerSpace> spaces_;
+  IdVector<ServerId, ServerSpace> spaces_;
   // Requests that arrive together share one computation.
-  mutable std::vector<Forecast> forecasts_;
+  mutable IdVector<ServerId, Forecast> forecasts_;
   mutable std::optional<uint64_t> forecast_log_index_;
   mutable Duration forecast_time_{};
 };

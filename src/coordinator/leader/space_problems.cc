@@ -24,7 +24,7 @@ void add_full_servers(const SpaceMonitor& space, wire::ClusterStatus& status) {
   std::string first_server;
   for (int id = 0; id < status.servers_size(); ++id) {
     const wire::ClusterStatus::Server& server = status.servers(id);
-    const SpaceMonitor::Forecast& forecast = forecasts[id];
+    const SpaceMonitor::Forecast& forecast = forecasts[ServerId(id)];
     const bool has_room =
         server.available_bytes() != 0 && forecast.required_bytes <= forecast.capacity_bytes;
     if (forecast.capacity_bytes == 0 || has_room || full_count++ != 0) continue;

@@ -26,7 +26,7 @@ struct GroupState {
 
 // Replicas hold subsets of what the ranks sent, so only the largest digest can be the certified
 // one.
-PendingDigests find_pending_digests(const ContainerInventory& inventory, uint32_t group) {
+PendingDigests find_pending_digests(const ContainerInventory& inventory, GroupId group) {
   PendingDigests digests;
   const auto* replicas = find_or_null(inventory.replicas, group);
   if (!replicas) return digests;
@@ -40,13 +40,14 @@ PendingDigests find_pending_digests(const ContainerInventory& inventory, uint32_
 }
 
 // Returns the group's history in `record`, which may be null, followed by the commits after it.
-GroupState extend_history(const wire::ContainerDirective* record, uint32_t group,
+GroupState extend_history(const wire::ContainerDirective* record, GroupId group,
                           const wire::ContainerDirective& newest, const PendingDigests& pending) {
   GroupState state;
-  state.history.set_group(group);
+  state.history.set_group(group.value);
   if (record) {
     state.recorded_through = record->highest_committed_epoch();
-    const auto history = std::ranges::find(record->groups(), group, &wire::GroupHistory::group);
+    const auto history =
+        std::ranges::find(record->groups(), group.value, &wire::GroupHistory::group);
     if (history != record->groups().end()) state.history = *history;
   }
   for (const auto& [epoch, digest] : pending) {
@@ -58,11 +59,11 @@ GroupState extend_history(const wire::ContainerDirective* record, uint32_t group
 }
 
 GroupState rebuild_group(const wire::ContainerDirective& newest,
-                         const ContainerInventory& inventory, uint32_t group,
-                         const std::vector<uint32_t>& servers) {
+                         const ContainerInventory& inventory, GroupId group,
+                         const std::vector<ServerId>& servers) {
   const PendingDigests pending = find_pending_digests(inventory, group);
   std::vector<GroupState> states;
-  for (const uint32_t server : servers) {
+  for (const ServerId server : servers) {
     const auto* record = find_or_null(inventory.records, server);
     states.push_back(extend_history(record ? *record : nullptr, group, newest, pending));
   }
@@ -101,7 +102,7 @@ void rebuild_histories(const wire::ContainerDirective& newest, const ContainerIn
                        std::vector<std::string>& undecided) {
   std::vector<GroupState> groups;
   Digest total;
-  for (uint32_t group = 0; group < sources.size(); ++group) {
+  for (const GroupId group : sources.get_ids()) {
     groups.push_back(rebuild_group(newest, inventory, group, sources[group]));
     total += decode_digest(groups.back().history.total());
   }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/id_vector.h"
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
@@ -13,14 +14,13 @@ namespace epochstore::coordinator {
 
 // The parts of all inventories that concern one container.
 struct ContainerInventory {
-  std::map<uint32_t /*server*/, const wire::ContainerDirective*> records;
-  std::map<uint32_t /*group*/, std::map<uint32_t /*server*/, const wire::Inventory::Replica*>>
-      replicas;
+  std::map<ServerId, const wire::ContainerDirective*> records;
+  std::map<GroupId, std::map<ServerId, const wire::Inventory::Replica*>> replicas;
   std::map<EpochNumber, wire::Digest> sealed_digests;
 };
 
 // By group, the members whose records cover it.
-using GroupSources = std::vector<std::vector<uint32_t>>;
+using GroupSources = IdVector<GroupId, std::vector<ServerId>>;
 
 // Adds the commit of `epoch` to the record `newest`. Fails unless that is the lowest undecided
 // epoch and the servers hold all of its batches.

@@ -92,11 +92,11 @@ Result<GroupSources> rebuild_groups(const Inventories& inventories, wire::Cluste
       EPOCHSTORE_CHECK(group.id() < sources.size());
       wire::GroupEntry& entry = *map.mutable_groups(static_cast<int>(group.id()));
       if (entry.members().empty()) entry = group.entry();
-      if (find_member(entry, inventory->server()))
-        sources[group.id()].push_back(inventory->server());
+      if (find_member(entry, ServerId(inventory->server())))
+        sources[GroupId(group.id())].push_back(ServerId(inventory->server()));
     }
   }
-  if (const auto count = std::ranges::count(sources, std::vector<uint32_t>()); count != 0) {
+  if (const auto count = std::ranges::count(sources, std::vector<ServerId>()); count != 0) {
     return make_error(ErrorCode::kUnavailable,
                       "{} groups have no member among the {} servers that have a record: start the "
                       "other servers",
@@ -108,14 +108,16 @@ Result<GroupSources> rebuild_groups(const Inventories& inventories, wire::Cluste
 // A commit needs two copies of a group, so two missing members can hide one.
 void report_missing_members(const Inventories& inventories, const wire::ClusterMap& map,
                             std::vector<std::string>& undecided) {
-  std::set<uint32_t> present_servers;
-  for (const wire::Inventory* inventory : inventories) present_servers.insert(inventory->server());
-  std::set<uint32_t> needed_servers;
+  std::set<ServerId> present_servers;
+  for (const wire::Inventory* inventory : inventories)
+    present_servers.insert(ServerId(inventory->server()));
+  std::set<ServerId> needed_servers;
   size_t group_count = 0;
   for (const wire::GroupEntry& group : map.groups()) {
-    std::vector<uint32_t> missing_servers;
+    std::vector<ServerId> missing_servers;
     for (const wire::Member& member : group.members()) {
-      if (!present_servers.contains(member.server())) missing_servers.push_back(member.server());
+      if (!present_servers.contains(ServerId(member.server())))
+        missing_servers.push_back(ServerId(member.server()));
     }
     if (missing_servers.size() < kMinCopyCount) continue;
     ++group_count;
@@ -144,7 +146,7 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
   std::map<uint64_t, ContainerInventory> containers;
   for (const wire::Inventory* inventory : inventories) {
     for (const wire::ContainerDirective& record : inventory->containers()) {
-      containers[record.container()].records[inventory->server()] = &record;
+      containers[record.container()].records[ServerId(inventory->server())] = &record;
     }
     for (const wire::Inventory::Seal& seal : inventory->seals()) {
       containers[seal.container()].sealed_digests[seal.epoch()] = seal.digest();
@@ -154,8 +156,8 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
       // Any other server is about to drop the replica.
       if (replica.group() < sources.size() &&
           find_member(log.snapshot.map().groups(static_cast<int>(replica.group())),
-                      inventory->server())) {
-        container.replicas[replica.group()][inventory->server()] = &replica;
+                      ServerId(inventory->server()))) {
+        container.replicas[GroupId(replica.group())][ServerId(inventory->server())] = &replica;
       }
     }
   }

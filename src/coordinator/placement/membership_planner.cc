@@ -31,9 +31,9 @@ class Planner {
 
   MembershipPlan make_plan(bool may_rebalance) {
     plan_.changes.set_map_version(membership_.get_map().version());
-    std::vector<uint32_t> settled_groups;
-    std::vector<std::pair<uint32_t, Members>> unsettled_groups;
-    for (uint32_t group = 0; group < membership_.get_group_count(); ++group) {
+    std::vector<GroupId> settled_groups;
+    std::vector<std::pair<GroupId, Members>> unsettled_groups;
+    for (const GroupId group : membership_.get_group_ids()) {
       if (is_settled(group)) {
         settled_groups.push_back(group);
       } else {
@@ -47,16 +47,16 @@ class Planner {
     const SpaceMonitor& space = monitor_.get_space();
     forecast_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
     retained_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::retained_bytes);
-    for (const uint32_t group : settled_groups) {
+    for (const GroupId group : settled_groups) {
       for (const auto& member : membership_.get_group(group).members()) {
-        loads.add_load(member.server(), 1);
+        loads.add_load(ServerId(member.server()), 1);
       }
     }
     for (const auto& [group, kept] : unsettled_groups) {
-      for (const wire::Member* member : kept) loads.add_load(member->server(), 1);
+      for (const wire::Member* member : kept) loads.add_load(ServerId(member->server()), 1);
       urgent_learner_count_ += has_urgent_learner(group);
     }
-    for (uint32_t server = 0; server < servers_.size(); ++server) {
+    for (const ServerId server : servers_.get_ids()) {
       if (servers_[server].is_up && !servers_[server].is_leaving) loads.add_candidate(server);
     }
     for (const auto& [group, kept] : unsettled_groups) {
@@ -82,7 +82,7 @@ class Planner {
     const Duration down_timeout = monitor_.is_suspicion_widespread()
                                       ? context_.timeouts.overload_learner_delay
                                       : settings.suspect_timeout;
-    for (uint32_t id = 0; id < membership_.get_server_count(); ++id) {
+    for (const ServerId id : membership_.get_server_ids()) {
       Server& server = servers_.emplace_back();
       server.is_up = monitor_.is_up(id);
       server.is_lost = monitor_.is_lost(id);
@@ -97,17 +97,17 @@ class Planner {
   bool has_live_member_in_every_group() const {
     return std::ranges::all_of(membership_.get_map().groups(), [this](const auto& group) {
       return std::ranges::any_of(group.members(), [this](const wire::Member& member) {
-        return servers_[member.server()].is_up;
+        return servers_[ServerId(member.server())].is_up;
       });
     });
   }
 
   // Whether a learner is catching up as one of the group's only two live members.
-  bool has_urgent_learner(uint32_t group) const {
+  bool has_urgent_learner(GroupId group) const {
     int live_count = 0;
     bool has_learner = false;
     for (const wire::Member& member : membership_.get_group(group).members()) {
-      if (servers_[member.server()].is_down) continue;
+      if (servers_[ServerId(member.server())].is_down) continue;
       ++live_count;
       has_learner |= member.is_learner();
     }
@@ -117,7 +117,7 @@ class Planner {
   // A server that changed its address may have moved into another member's failure domain.
   bool has_shared_domain(const wire::GroupEntry& group) const {
     const auto get_domain = [&](int index) -> const std::string& {
-      return membership_.get_server(group.members(index).server()).failure_domain();
+      return membership_.get_server(ServerId(group.members(index).server())).failure_domain();
     };
     for (int index = 1; index < group.members_size(); ++index) {
       for (int other = 0; other < index; ++other) {
@@ -127,14 +127,14 @@ class Planner {
     return false;
   }
 
-  bool is_settled(uint32_t group) const {
+  bool is_settled(GroupId group) const {
     const auto& members = membership_.get_group(group).members();
-    const auto get_domain = [&](int index) { return domains_[members[index].server()]; };
+    const auto get_domain = [&](int index) { return domains_[ServerId(members[index].server())]; };
     return members.size() == kReplicaCount && !has_shared_domain(membership_.get_group(group)) &&
            get_domain(0) != get_domain(1) && get_domain(0) != get_domain(2) &&
            get_domain(1) != get_domain(2) &&
            std::ranges::none_of(members, [this](const wire::Member& member) {
-             const Server& server = servers_[member.server()];
+             const Server& server = servers_[ServerId(member.server())];
              return member.is_learner() || is_departing(member) || server.is_down ||
                     server.is_leaving;
            });
@@ -143,21 +143,21 @@ class Planner {
   // The members that the group should end with: up to three, in distinct failure domains. Complete
   // ones go first, and then older ones, so a learner is undone if the members it covered return.
   // With `may_keep_leaving`, live members that are leaving fill the remaining domains.
-  Members choose_kept_members(uint32_t group, bool may_keep_leaving = false) const {
+  Members choose_kept_members(GroupId group, bool may_keep_leaving = false) const {
     const auto& members = membership_.get_group(group).members();
-    const auto is_being_replaced = [&](uint32_t server) {
+    const auto is_being_replaced = [&](ServerId server) {
       return std::ranges::any_of(members, [&](const wire::Member& member) {
-        return member.has_replaced_server() && member.replaced_server() == server &&
-               !servers_[member.server()].is_leaving;
+        return member.has_replaced_server() && member.replaced_server() == server.value &&
+               !servers_[ServerId(member.server())].is_leaving;
       });
     };
     std::vector<std::tuple<bool, bool, bool, bool, uint64_t, int>> ranking;
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
-      const Server& server = servers_[member.server()];
+      const Server& server = servers_[ServerId(member.server())];
       if (server.is_leaving && !(may_keep_leaving && server.is_up)) continue;
       ranking.emplace_back(
-          server.is_leaving, is_departing(member) || is_being_replaced(member.server()),
+          server.is_leaving, is_departing(member) || is_being_replaced(ServerId(member.server())),
           !monitor_.is_caught_up(group, member), !server.is_up, member.assignment(), index);
     }
     std::ranges::sort(ranking);
@@ -165,7 +165,7 @@ class Planner {
     for (const auto& rank : ranking) {
       const wire::Member& member = members[std::get<int>(rank)];
       if (kept.size() < kReplicaCount && std::ranges::none_of(kept, [&](const wire::Member* other) {
-            return domains_[other->server()] == domains_[member.server()];
+            return domains_[ServerId(other->server())] == domains_[ServerId(member.server())];
           })) {
         kept.push_back(&member);
       }
@@ -173,19 +173,19 @@ class Planner {
     return kept;
   }
 
-  void promote_learners(uint32_t group) {
+  void promote_learners(GroupId group) {
     for (const wire::Member& member : membership_.get_group(group).members()) {
       if (!member.is_learner() || !monitor_.is_caught_up(group, member)) continue;
       auto& promotion = *plan_.changes.add_promotions();
-      promotion.set_group(group);
+      promotion.set_group(group.value);
       promotion.set_server(member.server());
     }
   }
 
-  void add_departure(uint32_t group, const wire::Member& member, bool is_cancelled) {
+  void add_departure(GroupId group, const wire::Member& member, bool is_cancelled) {
     context_.increment_metric(is_cancelled ? "cancelled_departures_total" : "departures_total");
     auto& departure = *plan_.changes.add_departures();
-    departure.set_group(group);
+    departure.set_group(group.value);
     departure.set_server(member.server());
     departure.set_is_cancelled(is_cancelled);
   }
@@ -193,16 +193,17 @@ class Planner {
   // Cancels the departure of a member that is kept after all, or without which writes have no
   // quorum, and returns whether there is one. A server that cannot return departs ahead of its
   // rebuild, which then ends one map change sooner.
-  bool update_departures(uint32_t group, const Members& kept) {
+  bool update_departures(GroupId group, const Members& kept) {
     const auto& members = membership_.get_group(group).members();
-    const bool has_quorum = std::ranges::count_if(members, [this](const wire::Member& member) {
-                              return !is_departing(member) && !servers_[member.server()].is_down;
-                            }) >= kMinCopyCount;
+    const bool has_quorum =
+        std::ranges::count_if(members, [this](const wire::Member& member) {
+          return !is_departing(member) && !servers_[ServerId(member.server())].is_down;
+        }) >= kMinCopyCount;
     bool has_cancelled = false;
     for (const wire::Member& member : members) {
-      const Server& server = servers_[member.server()];
+      const Server& server = servers_[ServerId(member.server())];
       if (!is_departing(member)) {
-        if (is_removed_and_down(member.server())) add_departure(group, member, false);
+        if (is_removed_and_down(ServerId(member.server()))) add_departure(group, member, false);
       } else if (std::ranges::count(kept, &member) != 0 || (server.is_up && !has_quorum)) {
         add_departure(group, member, true);
         has_cancelled = true;
@@ -211,23 +212,23 @@ class Planner {
     return has_cancelled;
   }
 
-  bool is_removed_and_down(uint32_t server) const {
+  bool is_removed_and_down(ServerId server) const {
     return !servers_[server].is_up &&
            membership_.get_server(server).state() == wire::ServerEntry::REMOVED;
   }
 
   // A server that has yet to apply its removal from a group would acknowledge batches of the new
   // assignment, and then drop them with the old one.
-  bool can_join_group(uint32_t server) const {
+  bool can_join_group(ServerId server) const {
     return monitor_.get_map_version(server) >= membership_.get_process(server).removal_version();
   }
 
-  bool add_learner(uint32_t group, const Members& kept, ServerLoads& loads) {
+  bool add_learner(GroupId group, const Members& kept, ServerLoads& loads) {
     const wire::GroupEntry& entry = membership_.get_group(group);
     if (entry.members_size() >= kMaxMemberCount) return false;
-    std::vector<uint32_t> peers;
+    std::vector<ServerId> peers;
     for (const wire::Member& member : entry.members()) {
-      if (!servers_[member.server()].is_down) peers.push_back(member.server());
+      if (!servers_[ServerId(member.server())].is_down) peers.push_back(ServerId(member.server()));
     }
     const size_t live_count = peers.size();
     const bool blocks_commit = live_count == 1 && can_unblock_commits_;
@@ -237,9 +238,9 @@ class Planner {
     if (!blocks_commit) {
       if (kept.size() == kReplicaCount) return false;
       peers.clear();
-      for (const wire::Member* member : kept) peers.push_back(member->server());
+      for (const wire::Member* member : kept) peers.push_back(ServerId(member->server()));
     }
-    const auto choose_server = [&](std::span<const int> limits) {
+    const auto choose_server = [&](const ServerLoads::Limits& limits) {
       return loads.choose_server(entry, peers, std::numeric_limits<int>::max(), limits);
     };
     // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
@@ -252,14 +253,14 @@ class Planner {
     urgent_learner_count_ += blocks_commit;
     loads.add_load(*server, 1);
     auto& addition = *plan_.changes.add_additions();
-    addition.set_group(group);
-    addition.set_server(*server);
+    addition.set_group(group.value);
+    addition.set_server(server->value);
     return true;
   }
 
   // The surplus member may hold one of the two acknowledged copies of an undecided epoch's batch.
   // So it first departs, and is removed once the epochs that opened before that are decided.
-  void remove_member(uint32_t group, Members kept) {
+  void remove_member(GroupId group, Members kept) {
     const auto& members = membership_.get_group(group).members();
     if (members.size() <= kReplicaCount) return;
     // A full group has to make room for a learner. So leaving members serve as witnesses, and two
@@ -267,7 +268,7 @@ class Planner {
     const bool is_full = members.size() >= kMaxMemberCount;
     if (is_full) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
     const auto get_priority = [this](const wire::Member& member) {
-      return std::pair(!servers_[member.server()].is_up, is_departing(member));
+      return std::pair(!servers_[ServerId(member.server())].is_up, is_departing(member));
     };
     const wire::Member* surplus = nullptr;
     for (const wire::Member& member : members) {
@@ -275,7 +276,7 @@ class Planner {
       if (!surplus || get_priority(member) > get_priority(*surplus)) surplus = &member;
     }
     const bool needs_fewer_witnesses =
-        is_full && (servers_[surplus->server()].is_down || kept.size() < kReplicaCount);
+        is_full && (servers_[ServerId(surplus->server())].is_down || kept.size() < kReplicaCount);
     const int required_count = needs_fewer_witnesses ? kMinCopyCount : kReplicaCount;
     if (oldest_open_version_ < surplus->departure_version()) return;
 
@@ -288,7 +289,7 @@ class Planner {
       if (context_.state.is_complete(group, witness)) *removal.add_witnesses() = std::move(witness);
     }
     if (!is_departing(*surplus)) {
-      if (caught_up_count >= required_count && !is_removed_and_down(surplus->server())) {
+      if (caught_up_count >= required_count && !is_removed_and_down(ServerId(surplus->server()))) {
         add_departure(group, *surplus, false);
       }
       return;
@@ -297,22 +298,22 @@ class Planner {
       plan_.has_delayed_removal |= caught_up_count >= required_count;
       return;
     }
-    removal.set_group(group);
+    removal.set_group(group.value);
     removal.set_server(surplus->server());
     *plan_.changes.add_removals() = std::move(removal);
   }
 
-  void rebalance_groups(std::vector<uint32_t> groups, ServerLoads& loads) {
+  void rebalance_groups(std::vector<GroupId> groups, ServerLoads& loads) {
     if (loads.is_balanced()) return;
     const auto lagging_members = monitor_.find_lagging_members();
-    std::erase_if(groups, [&](uint32_t group) { return lagging_members[group].any(); });
+    std::erase_if(groups, [&](GroupId group) { return lagging_members[group].any(); });
     for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups), forecast_limits_)) {
       if (!can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
-      addition.set_group(move.group);
-      addition.set_server(move.target);
-      addition.set_replaced_server(move.source);
+      addition.set_group(move.group.value);
+      addition.set_server(move.target.value);
+      addition.set_replaced_server(move.source.value);
     }
   }
 
@@ -321,10 +322,10 @@ class Planner {
   const LeaderContext& context_;
   const ServerMonitor& monitor_;
   const Membership& membership_;
-  std::vector<Server> servers_;
-  const std::vector<uint32_t> domains_ = number_domains(membership_.get_map());
-  std::vector<int> forecast_limits_;  // Group counts that leave room for the next checkpoint.
-  std::vector<int> retained_limits_;  // Group counts at which the retained epochs fit.
+  IdVector<ServerId, Server> servers_;
+  const IdVector<ServerId, uint32_t> domains_ = number_domains(membership_.get_map());
+  ServerLoads::Limits forecast_limits_;  // Group counts that leave room for the next checkpoint.
+  ServerLoads::Limits retained_limits_;  // Group counts at which the retained epochs fit.
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
   bool can_unblock_commits_ = false;  // By a learner in each group that has one live member.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <map>
-#include <numeric>
 
 #include "common/error.h"
 #include "common/hash.h"
@@ -12,9 +11,9 @@
 
 namespace epochstore::coordinator {
 
-std::vector<uint32_t> number_domains(const wire::ClusterMap& map) {
+IdVector<ServerId, uint32_t> number_domains(const wire::ClusterMap& map) {
   std::map<std::string, uint32_t> numbers;
-  std::vector<uint32_t> domains;
+  IdVector<ServerId, uint32_t> domains;
   for (const wire::ServerEntry& server : map.servers()) {
     domains.push_back(
         numbers.try_emplace(to_lower_case(server.failure_domain()), numbers.size()).first->second);
@@ -25,26 +24,26 @@ std::vector<uint32_t> number_domains(const wire::ClusterMap& map) {
 ServerLoads::ServerLoads(const wire::ClusterMap& map)
     : map_(map), domains_(number_domains(map)), loads_(map.servers_size()) {}
 
-ServerLoads::Key ServerLoads::get_key(uint32_t server) const {
-  const uint64_t seed = uint64_t{server} << 32 | static_cast<uint32_t>(loads_[server]);
+ServerLoads::Key ServerLoads::get_key(ServerId server) const {
+  const uint64_t seed = uint64_t{server.value} << 32 | static_cast<uint32_t>(loads_[server]);
   return {loads_[server], compute_hash64("placement", seed), server};
 }
 
-void ServerLoads::add_candidate(uint32_t server) { candidates_.insert(get_key(server)); }
+void ServerLoads::add_candidate(ServerId server) { candidates_.insert(get_key(server)); }
 
-void ServerLoads::add_load(uint32_t server, int amount) {
+void ServerLoads::add_load(ServerId server, int amount) {
   const bool is_candidate = !candidates_.empty() && candidates_.erase(get_key(server)) != 0;
   loads_[server] += amount;
   if (is_candidate) add_candidate(server);
 }
 
-std::optional<uint32_t> ServerLoads::choose_server(const wire::GroupEntry& group,
-                                                   std::span<const uint32_t> peers, int max_load,
-                                                   std::span<const int> limits) const {
+std::optional<ServerId> ServerLoads::choose_server(const wire::GroupEntry& group,
+                                                   std::span<const ServerId> peers, int max_load,
+                                                   const Limits& limits) const {
   for (const auto& [load, hash, server] : candidates_) {
     if (load > max_load) break;
     if (!limits.empty() && load >= limits[server]) continue;
-    const auto get_domain = [this](uint32_t peer) { return domains_[peer]; };
+    const auto get_domain = [this](ServerId peer) { return domains_[peer]; };
     if (std::ranges::find(peers, domains_[server], get_domain) == peers.end() &&
         !find_member(group, server)) {
       return server;
@@ -58,14 +57,14 @@ bool ServerLoads::is_balanced() const {
          std::get<0>(*candidates_.rbegin()) - std::get<0>(*candidates_.begin()) <= 1;
 }
 
-std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<uint32_t> groups,
-                                                       std::span<const int> limits) {
+std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<GroupId> groups,
+                                                       const Limits& limits) {
   std::vector<Move> moves;
   if (is_balanced()) return moves;
   // The most loaded servers give first, so that no replica moves twice.
   for (int load = std::get<0>(*candidates_.rbegin()); load >= std::get<0>(*candidates_.begin()) + 2;
        --load) {
-    std::erase_if(groups, [&](uint32_t group) {
+    std::erase_if(groups, [&](GroupId group) {
       const std::optional<Move> move = plan_move(group, load, limits);
       if (move) moves.push_back(*move);
       return move.has_value();
@@ -74,16 +73,16 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<uint32_t> gro
   return moves;
 }
 
-std::optional<ServerLoads::Move> ServerLoads::plan_move(uint32_t id, int min_source_load,
-                                                        std::span<const int> limits) {
-  const wire::GroupEntry& group = map_.groups(id);
+std::optional<ServerLoads::Move> ServerLoads::plan_move(GroupId id, int min_source_load,
+                                                        const Limits& limits) {
+  const wire::GroupEntry& group = map_.groups(id.value);
   for (const wire::Member& member : group.members()) {
-    const uint32_t source = member.server();
+    const ServerId source(member.server());
     // A server that kept a higher load has already found no target.
     if (loads_[source] != min_source_load) continue;
-    std::vector<uint32_t> peers;
+    std::vector<ServerId> peers;
     for (const wire::Member& peer : group.members()) {
-      if (peer.server() != source) peers.push_back(peer.server());
+      if (peer.server() != source.value) peers.push_back(ServerId(peer.server()));
     }
     if (const auto target = choose_server(group, peers, loads_[source] - 2, limits)) {
       add_load(source, -1);
@@ -104,10 +103,10 @@ Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
     server.set_failure_domain(location.failure_domain);
   }
   ServerLoads loads(map);
-  for (int server = 0; server < map.servers_size(); ++server) loads.add_candidate(server);
+  for (const ServerId server : list_ids<ServerId>(map.servers_size())) loads.add_candidate(server);
   for (uint32_t id = 0; id < cluster.group_count; ++id) {
     wire::GroupEntry& group = *map.add_groups();
-    std::vector<uint32_t> peers;
+    std::vector<ServerId> peers;
     while (peers.size() < kReplicaCount) {
       const auto server = loads.choose_server(group, peers, std::numeric_limits<int>::max());
       if (!server) {
@@ -116,19 +115,20 @@ Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
                           kReplicaCount);
       }
       wire::Member& member = *group.add_members();
-      member.set_server(*server);
+      member.set_server(server->value);
       member.set_assignment(map.version());
       peers.push_back(*server);
       loads.add_load(*server, 1);
     }
   }
   // Makes the moves that the leader would otherwise start on the new cluster.
-  std::vector<uint32_t> groups(cluster.group_count);
-  std::iota(groups.begin(), groups.end(), 0);
+  const auto group_ids = list_ids<GroupId>(cluster.group_count);
+  const std::vector<GroupId> groups(group_ids.begin(), group_ids.end());
   for (auto moves = loads.plan_moves(groups); !moves.empty(); moves = loads.plan_moves(groups)) {
     for (const ServerLoads::Move& move : moves) {
-      auto& members = *map.mutable_groups(move.group)->mutable_members();
-      std::ranges::find(members, move.source, &wire::Member::server)->set_server(move.target);
+      auto& members = *map.mutable_groups(move.group.value)->mutable_members();
+      std::ranges::find(members, move.source.value, &wire::Member::server)
+          ->set_server(move.target.value);
     }
   }
   return map;

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/id_vector.h"
 #include "epochstore/status.h"
 #include "protocol/schema/common.pb.h"
 #include "protocol/settings.h"
@@ -14,43 +15,46 @@ namespace epochstore::coordinator {
 
 // Returns each server's failure domain as a small integer. Letter case is ignored, since
 // earlier releases accepted two spellings of one domain.
-std::vector<uint32_t> number_domains(const wire::ClusterMap& map);
+IdVector<ServerId, uint32_t> number_domains(const wire::ClusterMap& map);
 
 // Chooses servers for replicas by their replica counts. Ties break by a hash that changes with the
 // count, which spreads each server's peers over the cluster.
 class ServerLoads {
  public:
+  // The highest replica count of each server. Empty: no server has a limit.
+  using Limits = IdVector<ServerId, int>;
+
   struct Move {
-    uint32_t group = 0;
-    uint32_t source = 0;
-    uint32_t target = 0;
+    GroupId group;
+    ServerId source;
+    ServerId target;
   };
 
   // `map` must outlive this object. No server is a candidate at first.
   explicit ServerLoads(const wire::ClusterMap& map);
 
-  void add_candidate(uint32_t server);
-  void add_load(uint32_t server, int amount);
+  void add_candidate(ServerId server);
+  void add_load(ServerId server, int amount);
   // Returns the least loaded candidate that is not in `group` and shares no failure domain with
   // `peers`, if its load is at most `max_load` and below its entry of `limits`, if there are any.
-  std::optional<uint32_t> choose_server(const wire::GroupEntry& group,
-                                        std::span<const uint32_t> peers, int max_load,
-                                        std::span<const int> limits = {}) const;
+  std::optional<ServerId> choose_server(const wire::GroupEntry& group,
+                                        std::span<const ServerId> peers, int max_load,
+                                        const Limits& limits = {}) const;
   // Whether the candidates' loads differ by one at most.
   bool is_balanced() const;
   // Plans at most one move in each of `groups`, each to a server whose load is lower by two or
   // more, and counts them.
-  std::vector<Move> plan_moves(std::vector<uint32_t> groups, std::span<const int> limits = {});
+  std::vector<Move> plan_moves(std::vector<GroupId> groups, const Limits& limits = {});
 
  private:
-  using Key = std::tuple<int /*load*/, uint64_t /*hash*/, uint32_t /*server*/>;
+  using Key = std::tuple<int /*load*/, uint64_t /*hash*/, ServerId>;
 
-  Key get_key(uint32_t server) const;
-  std::optional<Move> plan_move(uint32_t group, int min_source_load, std::span<const int> limits);
+  Key get_key(ServerId server) const;
+  std::optional<Move> plan_move(GroupId group, int min_source_load, const Limits& limits);
 
   const wire::ClusterMap& map_;
-  std::vector<uint32_t> domains_;
-  std::vector<int> loads_;
+  IdVector<ServerId, uint32_t> domains_;
+  IdVector<ServerId, int> loads_;
   std::set<Key> candidates_;
 };
 

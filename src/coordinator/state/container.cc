@@ -43,12 +43,12 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
     const auto& servers = certificate.servers();
     uint32_t copy_count = 0;
     for (int index = 0; index < servers.size(); ++index) {
-      const uint32_t server = servers[index];
-      copy_count +=
-          std::ranges::find(servers, server) == servers.begin() + index &&
-          server < static_cast<uint32_t>(command.incarnations_size()) &&
-          membership.is_current_replica(certificate.group(), server, command.incarnations(server),
-                                        certificate.assignments(index));
+      const ServerId server(servers[index]);
+      copy_count += std::ranges::find(servers, server.value) == servers.begin() + index &&
+                    server.value < static_cast<uint32_t>(command.incarnations_size()) &&
+                    membership.is_current_replica(GroupId(certificate.group()), server,
+                                                  command.incarnations(server.value),
+                                                  certificate.assignments(index));
     }
     if (copy_count < kMinCopyCount) {
       return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
@@ -367,7 +367,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   RETURN_IF_ERROR(min_copy_count);
 
   for (const auto& certificate : command.certificates()) {
-    wire::GroupHistory& history = histories_[certificate.group()];
+    wire::GroupHistory& history = histories_[GroupId(certificate.group())];
     history.set_group(certificate.group());
     append_commit(command.epoch(), certificate.digest(), history);
     total_digest_ += decode_digest(certificate.digest());
@@ -389,7 +389,7 @@ Status Container::drop_digests(const stored::DropDigests& command) {
     return {ErrorCode::kInvalidArgument, "groups and through_epochs differ in length"};
   }
   for (int index = 0; index < command.groups_size(); ++index) {
-    wire::GroupHistory* history = find_or_null(histories_, command.groups(index));
+    wire::GroupHistory* history = find_or_null(histories_, GroupId(command.groups(index)));
     if (history) drop_digests_through(command.through_epochs(index), *history);
   }
   return {};

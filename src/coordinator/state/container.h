@@ -26,7 +26,7 @@ struct EpochId {
 // What applying log entries changed, for the leader to act on.
 struct Changes {
   std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
-  std::set<uint32_t> servers;     // They joined or left a group.
+  std::set<ServerId> servers;     // They joined or left a group.
   std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
   std::vector<EpochId> sealed_epochs;
   std::vector<EpochId> decided_epochs;
@@ -111,7 +111,7 @@ class Container {
   const wire::EpochTotals& get_epoch_totals() const { return profiles_.get_totals(); }
   const Retention& get_retention() const { return retention_; }
   // By group; only groups that were ever written.
-  const std::map<uint32_t, wire::GroupHistory>& get_histories() const { return histories_; }
+  const std::map<GroupId, wire::GroupHistory>& get_histories() const { return histories_; }
   // Without the epoch lists of describe_container().
   const wire::ContainerInfo& get_info() const { return info_; }
   // See wire::ContainerDirective::total.
@@ -155,7 +155,7 @@ class Container {
   Retention retention_;
   WriteHistory write_history_;
   Ownership ownership_;
-  std::map<uint32_t, wire::GroupHistory> histories_;
+  std::map<GroupId, wire::GroupHistory> histories_;
   Digest total_digest_;
   uint32_t next_deferral_rotation_ = 0;
 };

@@ -7,9 +7,9 @@
 
 namespace epochstore::coordinator {
 
-const wire::Member* find_member(const wire::GroupEntry& group, uint32_t server) {
+const wire::Member* find_member(const wire::GroupEntry& group, ServerId server) {
   for (const wire::Member& member : group.members()) {
-    if (member.server() == server) return &member;
+    if (member.server() == server.value) return &member;
   }
   return nullptr;
 }
@@ -37,24 +37,24 @@ Status Membership::format_cluster(const wire::ClusterMap& map) {
   return {};
 }
 
-Status Membership::check_server_id(uint32_t server) const {
-  if (server < get_server_count()) return {};
+Status Membership::check_server_id(ServerId server) const {
+  if (server.value < get_server_count()) return {};
   return make_error(ErrorCode::kNotFound, "server {} does not exist: the cluster has {} servers",
                     server, get_server_count());
 }
 
-bool Membership::is_retired(uint32_t server) const {
+bool Membership::is_retired(ServerId server) const {
   return get_server(server).state() == wire::ServerEntry::REMOVED && groups_[server].empty();
 }
 
 Status Membership::register_server(const stored::RegisterServer& command) {
   const wire::RegisterServerRequest& request = command.request();
-  RETURN_IF_ERROR(check_server_id(request.server()));
-  if (is_retired(request.server())) {
+  RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
+  if (is_retired(ServerId(request.server()))) {
     return make_error(ErrorCode::kNotFound, "server {} was removed from the cluster",
                       request.server());
   }
-  stored::ServerProcess& process = processes_[request.server()];
+  stored::ServerProcess& process = processes_[ServerId(request.server())];
   if (process.incarnation() != 0 && process.start_nonce() == request.start_nonce()) return {};
   if (request.previous_incarnation() != 0 && !command.allow_takeover()) {
     return make_error(ErrorCode::kConflict,
@@ -71,32 +71,32 @@ Status Membership::register_server(const stored::RegisterServer& command) {
 
 // The failure domain changes only with the address, as when a drive moves to another host.
 Status Membership::update_location(const wire::RegisterServerRequest& request) {
-  wire::ServerEntry entry = get_server(request.server());
+  wire::ServerEntry entry = get_server(ServerId(request.server()));
   if (request.address().empty() || request.address() == entry.address()) return {};
   RETURN_IF_ERROR(validate_name("address", request.address()));
   RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
-  if (const std::optional<uint32_t> owner = find_server_by_address(request.address())) {
+  if (const std::optional<ServerId> owner = find_server_by_address(request.address())) {
     return make_error(ErrorCode::kConflict,
                       "server {} cannot move to address {}, which belongs to server {}",
                       request.server(), quote_text(request.address()), *owner);
   }
   entry.set_address(request.address());
   entry.set_failure_domain(request.failure_domain());
-  return set_server_entry(request.server(), std::move(entry));
+  return set_server_entry(ServerId(request.server()), std::move(entry));
 }
 
-std::optional<uint32_t> Membership::find_server_by_address(std::string_view address) const {
-  for (uint32_t server = 0; server < get_server_count(); ++server) {
+std::optional<ServerId> Membership::find_server_by_address(std::string_view address) const {
+  for (const ServerId server : get_server_ids()) {
     const wire::ServerEntry& entry = get_server(server);
     if (entry.address() == address && entry.state() != wire::ServerEntry::REMOVED) return server;
   }
   return std::nullopt;
 }
 
-Result<uint32_t> Membership::add_server(const wire::AddServerRequest& request) {
+Result<ServerId> Membership::add_server(const wire::AddServerRequest& request) {
   RETURN_IF_ERROR(validate_name("address", request.address()));
   RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
-  if (const std::optional<uint32_t> server = find_server_by_address(request.address())) {
+  if (const std::optional<ServerId> server = find_server_by_address(request.address())) {
     const wire::ServerEntry& entry = get_server(*server);
     if (entry.failure_domain() == request.failure_domain()) return *server;
     return make_error(ErrorCode::kConflict, "address {} belongs to server {} in failure_domain {}",
@@ -109,29 +109,29 @@ Result<uint32_t> Membership::add_server(const wire::AddServerRequest& request) {
   entry.set_address(request.address());
   entry.set_failure_domain(request.failure_domain());
   publish_map();
-  return get_server_count() - 1;
+  return ServerId(get_server_count() - 1);
 }
 
 Status Membership::set_server_state(const wire::SetServerStateRequest& request) {
-  RETURN_IF_ERROR(check_server_id(request.server()));
+  RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
   if (!wire::ServerEntry::State_IsValid(request.state())) {
     return make_error(ErrorCode::kInvalidArgument, "server state {} is not defined",
                       static_cast<int>(request.state()));
   }
-  wire::ServerEntry entry = get_server(request.server());
+  wire::ServerEntry entry = get_server(ServerId(request.server()));
   if (entry.state() == request.state()) return {};
   if (entry.state() == wire::ServerEntry::REMOVED) {
     return make_error(ErrorCode::kConflict, "server {} was removed from the cluster",
                       request.server());
   }
   entry.set_state(request.state());
-  return set_server_entry(request.server(), std::move(entry));
+  return set_server_entry(ServerId(request.server()), std::move(entry));
 }
 
-Status Membership::set_server_entry(uint32_t server, wire::ServerEntry entry) {
+Status Membership::set_server_entry(ServerId server, wire::ServerEntry entry) {
   std::set<std::string_view> domains;
-  for (uint32_t index = 0; index < get_server_count(); ++index) {
-    const wire::ServerEntry& other = index == server ? entry : get_server(index);
+  for (const ServerId id : get_server_ids()) {
+    const wire::ServerEntry& other = id == server ? entry : get_server(id);
     if (other.state() == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
   }
   if (domains.size() < kReplicaCount) {
@@ -141,14 +141,14 @@ Status Membership::set_server_entry(uint32_t server, wire::ServerEntry entry) {
                       server, quote_text(get_server(server).failure_domain()), domains.size(),
                       kReplicaCount);
   }
-  *map_.mutable_servers(server) = std::move(entry);
+  *map_.mutable_servers(server.value) = std::move(entry);
   publish_map();
   return {};
 }
 
-bool Membership::is_current_replica(uint32_t group, uint32_t server, uint64_t incarnation,
+bool Membership::is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
                                     uint64_t assignment) const {
-  if (group >= get_group_count()) return false;
+  if (group.value >= get_group_count()) return false;
   const wire::Member* member = find_member(get_group(group), server);
   return member && member->assignment() == assignment && incarnation != 0 &&
          processes_[server].incarnation() == incarnation;
@@ -156,7 +156,7 @@ bool Membership::is_current_replica(uint32_t group, uint32_t server, uint64_t in
 
 Status Membership::change_members(const stored::ChangeMembers& command,
                                   CompletenessPredicate is_complete,
-                                  std::set<uint32_t>& changed_servers) {
+                                  std::set<ServerId>& changed_servers) {
   if (command.map_version() != map_.version()) {
     return make_error(ErrorCode::kConflict, "the change is for map version {}, not {}",
                       command.map_version(), map_.version());
@@ -165,14 +165,14 @@ Status Membership::change_members(const stored::ChangeMembers& command,
   for (const auto& addition : command.additions()) {
     if (!add_learner(addition)) continue;
     ++applied_count;
-    changed_servers.insert(addition.server());
+    changed_servers.insert(ServerId(addition.server()));
   }
   for (const auto& promotion : command.promotions()) applied_count += promote_learner(promotion);
   for (const auto& departure : command.departures()) applied_count += set_departure(departure);
   for (const auto& removal : command.removals()) {
     if (!remove_member(removal, is_complete)) continue;
     ++applied_count;
-    changed_servers.insert(removal.server());
+    changed_servers.insert(ServerId(removal.server()));
   }
   if (applied_count > 0) publish_map();
   const int change_count = count_changes(command);
@@ -183,11 +183,11 @@ Status Membership::change_members(const stored::ChangeMembers& command,
 
 bool Membership::add_learner(const stored::ChangeMembers::Addition& addition) {
   if (addition.group() >= get_group_count() || addition.server() >= get_server_count() ||
-      get_server(addition.server()).state() != wire::ServerEntry::ACTIVE) {
+      get_server(ServerId(addition.server())).state() != wire::ServerEntry::ACTIVE) {
     return false;
   }
   wire::GroupEntry& group = *map_.mutable_groups(addition.group());
-  if (find_member(group, addition.server()) || group.members_size() >= kMaxMemberCount) {
+  if (find_member(group, ServerId(addition.server())) || group.members_size() >= kMaxMemberCount) {
     return false;
   }
   wire::Member& member = *group.add_members();
@@ -198,34 +198,36 @@ bool Membership::add_learner(const stored::ChangeMembers::Addition& addition) {
   return true;
 }
 
-wire::Member* Membership::find_mutable_member(uint32_t group, uint32_t server) {
-  if (group >= get_group_count()) return nullptr;
-  auto& members = *map_.mutable_groups(group)->mutable_members();
-  const auto member = std::ranges::find(members, server, &wire::Member::server);
+wire::Member* Membership::find_mutable_member(GroupId group, ServerId server) {
+  if (group.value >= get_group_count()) return nullptr;
+  auto& members = *map_.mutable_groups(group.value)->mutable_members();
+  const auto member = std::ranges::find(members, server.value, &wire::Member::server);
   return member == members.end() ? nullptr : &*member;
 }
 
 bool Membership::promote_learner(const stored::ChangeMembers::Promotion& promotion) {
-  wire::Member* member = find_mutable_member(promotion.group(), promotion.server());
+  wire::Member* member =
+      find_mutable_member(GroupId(promotion.group()), ServerId(promotion.server()));
   if (member) member->set_is_learner(false);
   return member != nullptr;
 }
 
 bool Membership::set_departure(const stored::ChangeMembers::Departure& departure) {
-  wire::Member* member = find_mutable_member(departure.group(), departure.server());
+  wire::Member* member =
+      find_mutable_member(GroupId(departure.group()), ServerId(departure.server()));
   if (member) member->set_departure_version(departure.is_cancelled() ? 0 : map_.version() + 1);
   return member != nullptr;
 }
 
 bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
                                CompletenessPredicate is_complete) {
-  std::set<uint32_t> complete_servers;
+  std::set<ServerId> complete_servers;
   for (const stored::Witness& witness : removal.witnesses()) {
     if (witness.server() != removal.server() &&
-        is_current_replica(removal.group(), witness.server(), witness.incarnation(),
-                           witness.assignment()) &&
-        is_complete(removal.group(), witness)) {
-      complete_servers.insert(witness.server());
+        is_current_replica(GroupId(removal.group()), ServerId(witness.server()),
+                           witness.incarnation(), witness.assignment()) &&
+        is_complete(GroupId(removal.group()), witness)) {
+      complete_servers.insert(ServerId(witness.server()));
     }
   }
   if (complete_servers.size() < kMinCopyCount) return false;
@@ -233,7 +235,7 @@ bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
   const auto removed = std::ranges::find(members, removal.server(), &wire::Member::server);
   if (removed == members.end()) return false;
   members.erase(removed);
-  processes_[removal.server()].set_removal_version(map_.version() + 1);
+  processes_[ServerId(removal.server())].set_removal_version(map_.version() + 1);
   for (wire::Member& member : members) {
     if (member.replaced_server() == removal.server()) member.clear_replaced_server();
   }
@@ -248,8 +250,9 @@ void Membership::publish_map() {
 void Membership::index_groups() {
   processes_.resize(get_server_count());
   groups_.assign(get_server_count(), {});
-  for (uint32_t group = 0; group < get_group_count(); ++group) {
-    for (const auto& member : get_group(group).members()) groups_[member.server()].push_back(group);
+  for (const GroupId group : get_group_ids()) {
+    for (const auto& member : get_group(group).members())
+      groups_[ServerId(member.server())].push_back(group);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "common/id_vector.h"
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
 #include "protocol/quorum.h"
@@ -17,7 +18,7 @@ inline constexpr int kMaxMemberCount = 8;  // Of one group, learners included.
 inline constexpr int kMaxServerCount = 1 << 16;
 
 // Returns null if `server` is not a member of `group`.
-const wire::Member* find_member(const wire::GroupEntry& group, uint32_t server);
+const wire::Member* find_member(const wire::GroupEntry& group, ServerId server);
 
 inline int count_changes(const stored::ChangeMembers& command) {
   return command.additions_size() + command.promotions_size() + command.departures_size() +
@@ -28,7 +29,7 @@ inline int count_changes(const stored::ChangeMembers& command) {
 class Membership {
  public:
   // Whether the witness holds everything that was committed to the group.
-  using CompletenessPredicate = absl::FunctionRef<bool(uint32_t group, const stored::Witness&)>;
+  using CompletenessPredicate = absl::FunctionRef<bool(GroupId group, const stored::Witness&)>;
 
   Membership() = default;
   explicit Membership(const stored::Snapshot& saved);
@@ -36,37 +37,39 @@ class Membership {
 
   Status format_cluster(const wire::ClusterMap& map);
   Status register_server(const stored::RegisterServer& command);
-  Result<uint32_t> add_server(const wire::AddServerRequest& request);
+  Result<ServerId> add_server(const wire::AddServerRequest& request);
   Status set_server_state(const wire::SetServerStateRequest& request);
   // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
   // servers that joined or left a group to `changed_servers`.
   Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,
-                        std::set<uint32_t>& changed_servers);
+                        std::set<ServerId>& changed_servers);
 
   // Whether a report with these values comes from a current member's current process.
-  bool is_current_replica(uint32_t group, uint32_t server, uint64_t incarnation,
+  bool is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
                           uint64_t assignment) const;
 
   const wire::ClusterMap& get_map() const { return map_; }
   uint32_t get_server_count() const { return map_.servers_size(); }
   uint32_t get_group_count() const { return map_.groups_size(); }
-  const wire::ServerEntry& get_server(uint32_t server) const { return map_.servers(server); }
-  const wire::GroupEntry& get_group(uint32_t group) const { return map_.groups(group); }
-  const stored::ServerProcess& get_process(uint32_t server) const { return processes_[server]; }
+  auto get_server_ids() const { return list_ids<ServerId>(get_server_count()); }
+  auto get_group_ids() const { return list_ids<GroupId>(get_group_count()); }
+  const wire::ServerEntry& get_server(ServerId server) const { return map_.servers(server.value); }
+  const wire::GroupEntry& get_group(GroupId group) const { return map_.groups(group.value); }
+  const stored::ServerProcess& get_process(ServerId server) const { return processes_[server]; }
   // Ascending.
-  const std::vector<uint32_t>& get_groups_of(uint32_t server) const { return groups_[server]; }
+  const std::vector<GroupId>& get_groups_of(ServerId server) const { return groups_[server]; }
   // Removed, and a member of no group.
-  bool is_retired(uint32_t server) const;
+  bool is_retired(ServerId server) const;
 
  private:
-  Status check_server_id(uint32_t server) const;
+  Status check_server_id(ServerId server) const;
   // Ignores removed servers.
-  std::optional<uint32_t> find_server_by_address(std::string_view address) const;
+  std::optional<ServerId> find_server_by_address(std::string_view address) const;
   // Refuses an entry with which fewer than three failure domains would be active.
-  Status set_server_entry(uint32_t server, wire::ServerEntry entry);
+  Status set_server_entry(ServerId server, wire::ServerEntry entry);
   Status update_location(const wire::RegisterServerRequest& request);
   bool add_learner(const stored::ChangeMembers::Addition& addition);
-  wire::Member* find_mutable_member(uint32_t group, uint32_t server);
+  wire::Member* find_mutable_member(GroupId group, ServerId server);
   bool set_departure(const stored::ChangeMembers::Departure& departure);
   bool promote_learner(const stored::ChangeMembers::Promotion& promotion);
   bool remove_member(const stored::ChangeMembers::Removal& removal,
@@ -75,8 +78,8 @@ class Membership {
   void index_groups();
 
   wire::ClusterMap map_;  // Version 0 until the cluster is formatted.
-  std::vector<stored::ServerProcess> processes_;
-  std::vector<std::vector<uint32_t>> groups_;  // By server.
+  IdVector<ServerId, stored::ServerProcess> processes_;
+  IdVector<ServerId, std::vector<GroupId>> groups_;
 };
 
 }  // namespace epochstore::coordinator

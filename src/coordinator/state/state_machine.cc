@@ -176,7 +176,7 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     case stored::Command::kChangeMembers:
       return membership_.change_members(
           command.change_members(),
-          [this](uint32_t group, const auto& witness) { return is_complete(group, witness); },
+          [this](GroupId group, const auto& witness) { return is_complete(group, witness); },
           context.changes.servers);
     case stored::Command::kCommitEpoch:
       return apply_to_container(command.commit_epoch(), [&](Container& target, const auto& body) {
@@ -270,10 +270,10 @@ Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& 
       return make_reply(create_container(request.create_container(), context),
                         &Message::mutable_container_info);
     case Message::kAddServer: {
-      const Result<uint32_t> server = membership_.add_server(request.add_server());
+      const Result<ServerId> server = membership_.add_server(request.add_server());
       RETURN_IF_ERROR(server);
       Message reply;
-      reply.mutable_add_server_response()->set_server(*server);
+      reply.mutable_add_server_response()->set_server(server->value);
       return reply;
     }
     case Message::kSetServerState:
@@ -396,7 +396,7 @@ Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
   return {};
 }
 
-bool StateMachine::is_complete(uint32_t group, const stored::Witness& witness) const {
+bool StateMachine::is_complete(GroupId group, const stored::Witness& witness) const {
   return std::ranges::all_of(containers_, [&](const auto& entry) {
     const wire::GroupHistory* history = find_or_null(entry.second.get_histories(), group);
     if (!history) return true;

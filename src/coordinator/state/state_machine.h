@@ -47,7 +47,7 @@ class StateMachine {
   // Checks that `principal` may send `request`.
   Status authorize_request(const Principal& principal, const wire::Message& request) const;
   // Whether the witness has installed the group's last write in every container.
-  bool is_complete(uint32_t group, const stored::Witness& witness) const;
+  bool is_complete(GroupId group, const stored::Witness& witness) const;
 
   const Membership& get_membership() const { return membership_; }
   const RunDirectory& get_run_directory() const { return run_directory_; }

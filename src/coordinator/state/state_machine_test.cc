@@ -242,16 +242,16 @@ TEST_F(StateMachineTest, RemovalNeedsTwoOtherCompleteMembersAtApplyTime) {
   EXPECT_THAT(register_server(2, 2), is_ok());
   expect_refusal(make_removal(1, {0, 2}, 2), kConflict);
   EXPECT_THAT(apply_command(make_removal(2, {0, 1}, 2)), is_ok());
-  EXPECT_THAT(state_.get_membership().get_groups_of(2), ElementsAre());
+  EXPECT_THAT(state_.get_membership().get_groups_of(ServerId(2)), ElementsAre());
 }
 
 TEST_F(StateMachineTest, ReplacedProcessCannotRegisterAgain) {
   EXPECT_THAT(register_server(0, 1, 1), is_ok());
-  EXPECT_EQ(state_.get_membership().get_process(0).incarnation(), 1);
+  EXPECT_EQ(state_.get_membership().get_process(ServerId(0)).incarnation(), 1);
   EXPECT_THAT(register_server(0, 2), is_ok());
   EXPECT_THAT(register_server(0, 1, 1), has_code(kConflict));
   EXPECT_THAT(register_server(0, 1, 1, true), is_ok());
-  EXPECT_EQ(state_.get_membership().get_process(0).incarnation(), 3);
+  EXPECT_EQ(state_.get_membership().get_process(ServerId(0)).incarnation(), 3);
   EXPECT_THAT(register_server(4, 1), has_code(kNotFound));
 }
 
