@@ -49,7 +49,20 @@ one over the whole checkpoint. The scenario had hidden that by committing all ra
 | agents | 18,277 | 134,000 | about 44 ms |
 | agents that hold claims and finishes until the host's last | 467 | 33,000 | about 40 ms |
 
-The simulated hosts start at the same instant, so their bursts share log entries; real ones share fewer.
+Those simulated hosts started at the same instant, so their bursts shared log entries. Real ones did not, and each entry costs the leader
+four packets per follower. `--launch-spread-ms 1000` reproduces that:
+
+| Bursts of 100 hosts, ranks finishing over 20 s | Log entries | Frames a second into the leader |
+|---|---|---|
+| 500 ms after the host's previous one | 3,993 | 2,350 |
+| **at multiples of 500 ms of the wall clock** | 285 | 1,290 |
+
+Skewed clocks only lose that gain. Holding such commands at the leader would need no clock, but a flag on the wire and a second
+timer; it was not built. Holding them longer in the agent does not work, since every heartbeat burst takes them along.
+
+Before the first commit, the benchmark's 300 readers asked for a snapshot twice a second, which explains the first checkpoint's 5,000
+packets a second below. They now ask as often as afterwards. That changes the workload, not the product: a program waits with
+`wait_for_epoch`.
 
 A killed, paused or isolated leader, or a paused follower, lengthened the commit by 0.54 to 0.64 s. A killed follower or agent cost
 under 10 ms, and a paused agent 5.6 s, which is `lag_timeout`.

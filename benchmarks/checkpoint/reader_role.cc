@@ -93,14 +93,15 @@ class Reader {
 
   Status read_next(uint64_t read_count) {
     const uint32_t step = context_.progress.get_commit_count();
-    if (!newest_ || newest_->get_step() + 1 < step || read_count % kReadsPerSnapshot == 0) {
+    const uint32_t visible_step_count = newest_ ? newest_->get_step() + 1 : 0;
+    if (visible_step_count < step || read_count % kReadsPerSnapshot == 0) {
       RETURN_IF_ERROR(acquire_snapshot(newest_));
-      if (!newest_) return {};
-      if (newest_->has_arrays()) {
+      if (newest_ && newest_->has_arrays()) {
         const auto key_ids = workload_.get_key_space().choose_keys(random_, 1);
         RETURN_IF_ERROR(newest_->verify_keys(key_ids, result_));
       }
     }
+    if (!newest_) return {};
     if (should_replace_held_snapshot(step)) RETURN_IF_ERROR(acquire_snapshot(held_));
     Verifier& verifier = held_ && read_count % 2 == 0 ? *held_ : *newest_;
     Arrival read_result;

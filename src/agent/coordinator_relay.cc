@@ -34,10 +34,13 @@ void CoordinatorRelay::cancel_call(CallId id) {
   leader_.cancel_call(*request->leader_call);
 }
 
+// One burst leaves in each interval of `max_delay`. The intervals follow the wall clock, so that
+// the bursts of hosts with synchronized clocks coincide and share log entries.
 void CoordinatorRelay::queue_call(CallId id, Duration max_delay) {
   queued_calls_.push_back(id);
   const Time now = runtime_.get_time();
-  const Time burst_time = std::max(now, last_burst_time_ + max_delay);
+  const Duration phase = max_delay == Duration() ? Duration() : last_burst_unix_time_ % max_delay;
+  const Time burst_time = std::max(now, last_burst_time_ + (max_delay - phase));
   if (burst_timer_ && next_burst_time_ <= burst_time) return;
   next_burst_time_ = burst_time;
   burst_timer_ = runtime_.start_timer(burst_time - now, [this] { send_burst(); });
@@ -47,6 +50,7 @@ void CoordinatorRelay::queue_call(CallId id, Duration max_delay) {
 void CoordinatorRelay::send_burst() {
   burst_timer_.reset();
   last_burst_time_ = runtime_.get_time();
+  last_burst_unix_time_ = std::chrono::milliseconds(runtime_.get_unix_milliseconds());
   std::vector<RequestPointer> requests;
   for (const CallId id : std::exchange(queued_calls_, {})) {
     PendingCall* const pending = find_or_null(calls_, id);

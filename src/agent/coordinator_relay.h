@@ -76,6 +76,7 @@ class CoordinatorRelay {
   std::map<std::string, RequestPointer> sharable_requests_;
   wire::ClusterMap map_;  // The base of the next delta.
   Time last_burst_time_ = Time::min();
+  Duration last_burst_unix_time_{};
   Time next_burst_time_;
   std::unique_ptr<Timer> burst_timer_;
   LeaderChannel leader_;

@@ -24,6 +24,8 @@ void define_options(CLI::App& application, ScaleOptions& options) {
   application.add_option("--groups", options.group_count, "0: ten per server");
   application.add_option("--rank-bytes", options.rank_bytes, "Bytes per rank and epoch");
   add_positive_option("--fields", options.field_count, "Arrays that each rank declares");
+  application.add_option("--launch-spread-ms", options.launch_spread_ms,
+                         "Hosts start at even intervals within it");
   application.add_option("--commit-spread-ms", options.commit_spread_ms,
                          "Ranks start to commit at random times within it");
   add_positive_option("--server-mbit", options.server_mbit, "Link rate per server");

@@ -211,6 +211,10 @@ class ScaleScenario {
   }
 
   Task<Status> launch_rank(uint32_t rank) {
+    if (const Duration spread = 1ms * options_.launch_spread_ms; spread != 0ms) {
+      const uint32_t first_host_rank = rank - rank % options_.processes_per_host;
+      co_await ranks_[rank].node->sleep_for(spread * first_host_rank / options_.process_count);
+    }
     const auto container = co_await ranks_[rank].core->open_container(kContainerName);
     CO_RETURN_IF_ERROR(container);
     ranks_[rank].container = std::make_unique<client::ContainerClient>(*container);

@@ -24,6 +24,7 @@ struct ScaleOptions {
   uint32_t group_count = 0;       // 0: ten per server.
   uint32_t rank_bytes = 0;        // What each rank writes. With 0, ranks declare no array either.
   uint32_t field_count = 1;       // The arrays that a rank declares. It writes to the first.
+  uint32_t launch_spread_ms = 0;  // The hosts start at even intervals within it.
   uint32_t commit_spread_ms = 0;  // Each rank starts to commit at a random time within it.
   double server_mbit = 200;
   double coordinator_mbit = 1000;

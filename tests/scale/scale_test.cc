@@ -77,6 +77,18 @@ TEST(ScaleTest, RanksThatFinishOneByOneShareLogEntries) {
   EXPECT_LT(report.commit.log_entry_count, 5 * (10 * 3));  // Three per host and second.
 }
 
+TEST(ScaleTest, HostsThatStartedAtDifferentTimesShareLogEntries) {
+  const ScaleReport report = run_scale_scenario({.process_count = 2000,
+                                                 .uses_agents = true,
+                                                 .server_count = 12,
+                                                 .rank_bytes = 100,
+                                                 .launch_spread_ms = 500,
+                                                 .commit_spread_ms = 10'000});
+  ASSERT_EQ(report.status.to_string(), "ok");
+  // Each of ten hosts sends 20 bursts, which would otherwise be 200 entries.
+  EXPECT_LT(report.commit.log_entry_count, 150);
+}
+
 TEST(ScaleTest, AFailedAgentAbortsNoEpoch) {
   for (const auto& [fault, max_seconds] : {std::pair(Fault::kKill, 1.0), {Fault::kPause, 7.0}}) {
     const ScaleReport report = run_scale_scenario({.process_count = 400,
