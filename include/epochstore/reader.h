@@ -77,6 +77,7 @@ class Snapshot {
 
   struct State;
   explicit Snapshot(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  const State& get_state() const { return *state_; }
 
  private:
   std::shared_ptr<State> state_;

@@ -62,13 +62,14 @@ Result<ArchiveReader> ArchiveReader::open(const fs::path& directory,
   return ArchiveReader(directory, *std::move(manifest), *std::move(tasks));
 }
 
-Status ArchiveReader::read_block(const client::CopyTask& task, client::Block& block) const {
-  return read_recorded_block(layout_, task, tasks_.find_record(task.index).value(), block);
+Task<Status> ArchiveReader::read_block(const client::CopyTask& task, client::Block& block) const {
+  co_return read_recorded_block(layout_, task, tasks_.find_record(task.index).value(), block);
 }
 
-Status ArchiveReader::read_pairs(const client::CopyTask& task,
-                                 const client::PairVisitor& visit) const {
-  return read_recorded_pairs(layout_, task, tasks_.find_record(task.index).value(), visit);
+Task<Status> ArchiveReader::read_pairs(const client::CopyTask& task,
+                                       client::PairVisitor visit) const {
+  return read_recorded_pairs(layout_, task, tasks_.find_record(task.index).value(),
+                             std::move(visit));
 }
 
 Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
@@ -86,24 +87,25 @@ Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
   return make_damage_error(description);
 }
 
-Status read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
-                           const TaskRecord& record, const client::PairVisitor& visit) {
+Task<Status> read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
+                                 TaskRecord record, client::PairVisitor visit) {
   const fs::path path = layout.get_private_path(task);
   const auto file = open_input(path);
-  RETURN_IF_ERROR(file);
+  CO_RETURN_IF_ERROR(file);
   uint64_t checksum = 0;
   std::string header(sizeof(uint64_t), '\0');
   std::string frame;
   for (uint64_t offset = 0;; offset += header.size() + frame.size()) {
     const auto header_size = read_at(file->get(), offset, header, path);
-    RETURN_IF_ERROR(header_size);
+    CO_RETURN_IF_ERROR(header_size);
     if (*header_size == 0) break;
     const auto frame_size = ByteReader(header).read_fixed<uint64_t>();
-    if (*header_size < header.size() || frame_size > kMaxFrameBytes) return make_damage_error(path);
+    if (*header_size < header.size() || frame_size > kMaxFrameBytes)
+      co_return make_damage_error(path);
     frame.resize(frame_size);
     const auto size = read_at(file->get(), offset + header.size(), frame, path);
-    RETURN_IF_ERROR(size);
-    if (*size < frame_size) return make_damage_error(path);
+    CO_RETURN_IF_ERROR(size);
+    if (*size < frame_size) co_return make_damage_error(path);
     checksum = compute_hash64(frame, checksum);
 
     std::vector<KeyValuePair> pairs;
@@ -112,14 +114,14 @@ Status read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
       const std::string_view key = reader.read_length_prefixed();
       const std::string_view value = reader.read_length_prefixed();
       if (is_frame_full || reader.has_failed() || key.size() > kMaxKeyBytes) {
-        return make_damage_error(path);
+        co_return make_damage_error(path);
       }
       pairs.push_back({std::string(key), std::string(value)});
     }
-    RETURN_IF_ERROR(visit(pairs));
+    CO_RETURN_IF_ERROR(co_await visit(pairs));
   }
-  if (checksum == record.checksum) return {};
-  return make_damage_error(path);
+  if (checksum == record.checksum) co_return Status();
+  co_return make_damage_error(path);
 }
 
 }  // namespace epochstore::archive

@@ -12,8 +12,8 @@ namespace epochstore::archive {
 Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
                            const TaskRecord& record, client::Block& block);
 // Verifies the pairs only after it has visited all of them.
-Status read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
-                           const TaskRecord& record, const client::PairVisitor& visit);
+Task<Status> read_recorded_pairs(const Layout& layout, const client::CopyTask& task,
+                                 TaskRecord record, client::PairVisitor visit);
 
 // Reads one process's share of an archive.
 class ArchiveReader : public client::CopySource {
@@ -23,8 +23,8 @@ class ArchiveReader : public client::CopySource {
                                     const client::WorkShare& share);
 
   const Manifest& get_manifest() const { return manifest_; }
-  Status read_block(const client::CopyTask& task, client::Block& block) const override;
-  Status read_pairs(const client::CopyTask& task, const client::PairVisitor& visit) const override;
+  Task<Status> read_block(const client::CopyTask& task, client::Block& block) const override;
+  Task<Status> read_pairs(const client::CopyTask& task, client::PairVisitor visit) const override;
 
  private:
   ArchiveReader(const std::filesystem::path& directory, Manifest manifest, RecordedTasks tasks)

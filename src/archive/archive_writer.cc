@@ -12,6 +12,7 @@
 #include "archive/layout.h"
 #include "archive/task_log.h"
 #include "archive/zarr_metadata.h"
+#include "client/api/library_thread.h"
 #include "client/copy/copy.h"
 #include "common/coding.h"
 #include "common/error.h"
@@ -86,8 +87,8 @@ Status withdraw_metadata(const fs::path& directory) {
 // Publishes the manifest of `snapshot` in an empty directory, or replaces a lost or damaged one.
 // `refusal` is the result if `directory` holds anything else.
 Status create_manifest(const Container& container, const Snapshot& snapshot,
-                       const fs::path& directory, uint32_t thread_count, const Status& refusal) {
-  auto plan = client::plan_copy(snapshot, thread_count);
+                       const fs::path& directory, const Status& refusal) {
+  auto plan = client::plan_copy(snapshot);
   RETURN_IF_ERROR(plan);
   Manifest manifest{container.get_name(), container.get_identity(), snapshot.get_epoch(),
                     *std::move(plan)};
@@ -103,7 +104,7 @@ Status create_manifest(const Container& container, const Snapshot& snapshot,
 
 // The first process to publish a manifest decides what the directory holds.
 Result<Manifest> claim_directory(const Container& container, const Snapshot& snapshot,
-                                 const fs::path& directory, uint32_t thread_count) {
+                                 const fs::path& directory) {
   RETURN_IF_ERROR(ensure_directory(directory));
   auto names = list_directory(directory);
   RETURN_IF_ERROR(names);
@@ -119,7 +120,7 @@ Result<Manifest> claim_directory(const Container& container, const Snapshot& sna
                      directory.native(), snapshot.get_epoch(), names->front());
       if (!has_private_directory) return refusal;
     }
-    RETURN_IF_ERROR(create_manifest(container, snapshot, directory, thread_count, refusal));
+    RETURN_IF_ERROR(create_manifest(container, snapshot, directory, refusal));
     manifest = read_manifest(directory);
   }
   RETURN_IF_ERROR(manifest);
@@ -132,6 +133,35 @@ Result<Manifest> claim_directory(const Container& container, const Snapshot& sna
                     manifest->container_name, snapshot.get_epoch());
 }
 
+// The file of one key range, while it is written.
+struct PairFile {
+  Task<Status> append_pairs(std::span<const KeyValuePair> pairs) {
+    for (const auto& [key, value] : pairs) {
+      append_length_prefixed(frame, key);
+      append_length_prefixed(frame, value);
+      if (frame.size() >= kMinFrameBytes) CO_RETURN_IF_ERROR(flush_frame());
+    }
+    co_return Status();
+  }
+
+  Status flush_frame() {
+    std::string header;
+    append_fixed(header, uint64_t{frame.size()});
+    RETURN_IF_ERROR(append_bytes(file, header, path));
+    RETURN_IF_ERROR(append_bytes(file, frame, path));
+    checksum = compute_hash64(frame, checksum);
+    written_bytes += frame.size();
+    frame.clear();
+    return {};
+  }
+
+  ScopedDescriptor file;
+  fs::path path;
+  std::string frame;
+  uint64_t checksum = 0;
+  uint64_t written_bytes = 0;
+};
+
 enum class Check : uint8_t {
   kChecksum,  // Reads every recorded file.
   kVersion,   // Reads only the files that have changed since a process wrote or read them.
@@ -141,7 +171,8 @@ class TaskExporter {
  public:
   TaskExporter(const Snapshot& snapshot, fs::path directory, const client::CopyPlan& plan,
                TaskLogWriter& log)
-      : source_(snapshot),
+      : client_(*snapshot.get_state().client),
+        source_(snapshot),
         directory_(std::move(directory)),
         layout_(directory_, plan),
         plan_(plan),
@@ -210,11 +241,11 @@ class TaskExporter {
 
   Status verify_files(const CopyTask& task, Block& block, const TaskRecord& record) const {
     if (task.object.array) return read_recorded_block(layout_, task, record, block);
-    return read_recorded_pairs(layout_, task, record, [](auto /*pairs*/) { return Status(); });
+    return client_.run(read_recorded_pairs(layout_, task, record, client::ignore_pairs));
   }
 
   Result<TaskRecord> export_block(const CopyTask& task, Block& block) {
-    RETURN_IF_ERROR(source_.read_block(task, block, choose_placeholder(task.object)));
+    RETURN_IF_ERROR(client_.run(source_.read_block(task, block, choose_placeholder(task.object))));
     if (block.coverage != Coverage::kNone) {
       RETURN_IF_ERROR(write_file(layout_.get_chunk_path(task, block), block.elements));
       written_bytes_ += block.elements.size();
@@ -229,31 +260,16 @@ class TaskExporter {
     const fs::path path = layout_.get_private_path(task);
     auto file = open_output(path);
     RETURN_IF_ERROR(file);
-    TaskRecord record{Coverage::kAll};
-    std::string frame;
-    const auto flush_frame = [&]() -> Status {
-      std::string header;
-      append_fixed(header, uint64_t{frame.size()});
-      RETURN_IF_ERROR(append_bytes(*file, header, path));
-      RETURN_IF_ERROR(append_bytes(*file, frame, path));
-      record.checksum = compute_hash64(frame, record.checksum);
-      written_bytes_ += frame.size();
-      frame.clear();
-      return {};
-    };
-    RETURN_IF_ERROR(source_.read_pairs(task, [&](std::span<const KeyValuePair> pairs) -> Status {
-      for (const auto& [key, value] : pairs) {
-        append_length_prefixed(frame, key);
-        append_length_prefixed(frame, value);
-        if (frame.size() >= kMinFrameBytes) RETURN_IF_ERROR(flush_frame());
-      }
-      return {};
-    }));
-    if (!frame.empty()) RETURN_IF_ERROR(flush_frame());
-    RETURN_IF_ERROR(close_output(*std::move(file), path));
-    return record;
+    PairFile output{*std::move(file), path};
+    RETURN_IF_ERROR(client_.run(
+        source_.read_pairs(task, [&](auto pairs) { return output.append_pairs(pairs); })));
+    if (!output.frame.empty()) RETURN_IF_ERROR(output.flush_frame());
+    RETURN_IF_ERROR(close_output(std::move(output.file), path));
+    written_bytes_ += output.written_bytes;
+    return TaskRecord{Coverage::kAll, output.checksum};
   }
 
+  const Client::State& client_;
   const client::SnapshotSource source_;
   const fs::path directory_;
   const Layout layout_;
@@ -280,7 +296,7 @@ Status complete_archive(const fs::path& directory, const client::CopyPlan& plan,
 
 Result<ExportResult> export_snapshot(const Container& container, const Snapshot& snapshot,
                                      const fs::path& directory, const client::WorkShare& share) {
-  const auto manifest = claim_directory(container, snapshot, directory, share.thread_count);
+  const auto manifest = claim_directory(container, snapshot, directory);
   RETURN_IF_ERROR(manifest);
   auto log_file = TaskLogWriter::create_log(directory);
   RETURN_IF_ERROR(log_file);

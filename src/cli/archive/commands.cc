@@ -56,7 +56,7 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
   }
   RETURN_IF_ERROR(check_common_epoch(arguments.write.share, selected));
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
-    const auto plan = client::plan_copy(snapshot, arguments.write.share.thread_count);
+    const auto plan = client::plan_copy(snapshot);
     RETURN_IF_ERROR(plan);
     const client::SnapshotSource source(snapshot);
     const auto commit =

@@ -12,8 +12,8 @@
 namespace epochstore::client {
 namespace {
 
-Status read_part(const SnapshotSource& source, const CopyTask& task, Block& block) {
-  if (!task.object.array) return source.read_pairs(task, [](auto) { return Status(); });
+Task<Status> read_part(const SnapshotSource& source, const CopyTask& task, Block& block) {
+  if (!task.object.array) return source.read_pairs(task, ignore_pairs);
   block.select_block(*task.object.array, task.object.block_shape, task.part_index);
   return source.read_block(task, block);
 }
@@ -105,8 +105,7 @@ class RunStarter {
 
   Result<Source> open_source(EpochNumber epoch) const {
     const Result<Snapshot> snapshot = container_.borrow_snapshot(epoch);
-    Result<CopyPlan> plan =
-        snapshot.is_ok() ? plan_copy(*snapshot, share_.thread_count) : snapshot.status();
+    Result<CopyPlan> plan = snapshot.is_ok() ? plan_copy(*snapshot) : snapshot.status();
     RETURN_IF_ERROR(share_error(communicator_, plan.status()));
     return Source{*snapshot, *std::move(plan)};
   }
@@ -117,7 +116,8 @@ class RunStarter {
     const SnapshotSource reader(source->snapshot);
     std::vector<Block> blocks(share_.thread_count);
     const auto run_task = [&](uint32_t thread_index, uint64_t task_index) {
-      Status status = read_part(reader, source->plan.get_task(task_index), blocks[thread_index]);
+      Status status = core_->client->run(
+          read_part(reader, source->plan.get_task(task_index), blocks[thread_index]));
       if (!status.is_ok()) failed_task_index_ = task_index;
       return status;
     };

@@ -16,7 +16,7 @@ Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicato
                                        uint32_t thread_count) {
   Result<client::CopyPlan> plan =
       thread_count >= 1 && thread_count <= client::kMaxThreadCount
-          ? client::plan_copy(source, thread_count)
+          ? client::plan_copy(source)
           : make_error(ErrorCode::kInvalidArgument, "thread_count is {}; it must be from 1 to {}",
                        thread_count, client::kMaxThreadCount);
   const auto epoch = static_cast<int64_t>(source.get_epoch());

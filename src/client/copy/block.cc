@@ -146,50 +146,43 @@ std::vector<int64_t> Block::get_strides() const {
   return strides;
 }
 
-Status Block::read_elements(const ArrayReader& reader, std::string_view fill_value) {
-  const auto overridden = reader.override_fill_value(fill_value);
-  RETURN_IF_ERROR(overridden);
-  return overridden->read(box_,
-                          {elements.data(), element_count_ * spec_->element_bytes, get_strides()});
-}
-
 // An element is unwritten if it changes with the fill value. The first fill value is a sentinel, so
 // a block that is wholly written almost always needs only one read.
-Status Block::read_from(const ArrayReader& reader, std::string_view placeholder) {
+Task<Status> Block::read_from(const SnapshotReader& snapshot, ReadableObject array,
+                              std::string_view placeholder) {
   coverage = Coverage::kNone;
-  if (element_count_ == 0) return {};
+  if (element_count_ == 0) co_return Status();
   if (is_padded()) fill_elements(elements, placeholder);
-  const std::string sentinel = make_sentinel(placeholder);
-  RETURN_IF_ERROR(read_elements(reader, sentinel));
+  const Selection selection = box_;
+  const MutableMemoryView destination{elements.data(), element_count_ * spec_->element_bytes,
+                                      get_strides()};
+  std::string& fill_value = array.array.value().fill_value;
+  fill_value = make_sentinel(placeholder);
+  CO_RETURN_IF_ERROR(co_await snapshot.read(array, selection, destination));
   uint64_t unwritten_count = 0;
-  if (count_matches(elements, sentinel) > 0) {
+  if (count_matches(elements, fill_value) > 0) {
     first_read_ = elements;
-    RETURN_IF_ERROR(read_elements(reader, placeholder));
+    fill_value = placeholder;
+    CO_RETURN_IF_ERROR(co_await snapshot.read(array, selection, destination));
     unwritten_count = mark_differences(first_read_, elements, placeholder.size(), unwritten_mask);
   }
   if (unwritten_count < element_count_) {
     coverage = unwritten_count == 0 ? Coverage::kAll : Coverage::kPartial;
   }
-  return {};
+  co_return Status();
 }
 
-Status Block::write_to(ArrayWriter& writer) const {
-  if (coverage == Coverage::kNone || element_count_ == 0) return {};
-  if (coverage == Coverage::kPartial) return write_masked_elements(writer);
-  return writer.write(box_,
-                      {elements.data(), element_count_ * spec_->element_bytes, get_strides()});
+Task<Status> Block::write_to(RankWriter& rank, WritableObject& array) const {
+  if (coverage == Coverage::kNone || element_count_ == 0) co_return Status();
+  if (coverage == Coverage::kPartial) co_return co_await write_masked_elements(rank, array);
+  co_return co_await rank.write(
+      array, box_, {elements.data(), element_count_ * spec_->element_bytes, get_strides()});
 }
 
-Status Block::write_masked_elements(ArrayWriter& writer) const {
+Task<Status> Block::write_masked_elements(RankWriter& rank, WritableObject& array) const {
   Selection selection = IndexList();
   std::vector<uint64_t>& indexes = std::get<IndexList>(selection).indexes;
   std::string values;
-  const auto flush_elements = [&] {
-    Status status = writer.write(selection, {values.data(), values.size()});
-    indexes.clear();
-    values.clear();
-    return status;
-  };
   const auto is_written = [&](uint64_t index) {
     return (static_cast<uint8_t>(unwritten_mask[index / 8]) >> index % 8 & 1) == 0;
   };
@@ -211,10 +204,14 @@ Status Block::write_masked_elements(ArrayWriter& writer) const {
       }
       values.append(&elements[(block_index + start) * spec_->element_bytes],
                     (end - start) * spec_->element_bytes);
-      if (indexes.size() == kMaxIndexListSize) RETURN_IF_ERROR(flush_elements());
+      if (indexes.size() < kMaxIndexListSize) continue;
+      CO_RETURN_IF_ERROR(co_await rank.write(array, selection, {values.data(), values.size()}));
+      indexes.clear();
+      values.clear();
     }
   }
-  return indexes.empty() ? Status() : flush_elements();
+  if (indexes.empty()) co_return Status();
+  co_return co_await rank.write(array, selection, {values.data(), values.size()});
 }
 
 }  // namespace epochstore::client

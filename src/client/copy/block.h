@@ -3,8 +3,8 @@
 #include <string>
 #include <string_view>
 
-#include "epochstore/reader.h"
-#include "epochstore/writer.h"
+#include "client/rank_writer.h"
+#include "client/snapshot_reader.h"
 
 // A block is the unit in which an array is copied: one chunk, or several small ones.
 namespace epochstore::client {
@@ -26,9 +26,10 @@ class Block {
   Shape get_grid_position() const;
 
   // Unwritten elements, and the padding beyond the array's edge, become `placeholder`.
-  Status read_from(const ArrayReader& reader, std::string_view placeholder);
+  Task<Status> read_from(const SnapshotReader& snapshot, ReadableObject array,
+                         std::string_view placeholder);
   // Writes only the written elements.
-  Status write_to(ArrayWriter& writer) const;
+  Task<Status> write_to(RankWriter& rank, WritableObject& array) const;
 
   Coverage coverage = Coverage::kNone;
   std::string elements;  // Row-major in the whole block shape, even at the array's edge.
@@ -38,8 +39,7 @@ class Block {
  private:
   bool is_padded() const { return element_count_ * spec_->element_bytes < elements.size(); }
   std::vector<int64_t> get_strides() const;
-  Status read_elements(const ArrayReader& reader, std::string_view fill_value);
-  Status write_masked_elements(ArrayWriter& writer) const;
+  Task<Status> write_masked_elements(RankWriter& rank, WritableObject& array) const;
 
   const ArraySpec* spec_ = nullptr;
   const Shape* block_shape_ = nullptr;

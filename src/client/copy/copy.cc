@@ -17,118 +17,129 @@ const Object* find_object(const std::vector<Object>& objects, const std::string&
   return position != objects.end() && position->name == name ? &*position : nullptr;
 }
 
-Status set_attributes(Epoch& rank, std::string_view object_name, const Attributes& attributes) {
+Task<Status> set_attributes(RankWriter& rank, std::string_view object_name,
+                            const Attributes& attributes) {
   for (const auto& [name, value] : attributes) {
-    RETURN_IF_ERROR(rank.set_attribute(object_name, name, value));
+    CO_RETURN_IF_ERROR(co_await rank.set_attribute(object_name, name, value));
   }
-  return {};
+  co_return Status();
 }
 
-// Deletes the objects and container attributes that `plan` lacks.
-Status delete_other_contents(Epoch& rank, const ContainerContents& previous, const CopyPlan& plan) {
-  for (const std::string& name : previous.attribute_names) {
-    if (!plan.attributes.contains(name)) RETURN_IF_ERROR(rank.delete_attribute("", name));
-  }
-  auto names = rank.get_state().client->run(rank.get_state().object->record_replacement());
-  RETURN_IF_ERROR(names);
-  names->insert(previous.lost_object_names.begin(), previous.lost_object_names.end());
-  for (const ObjectInfo& object : previous.objects) names->insert(object.name);
-  for (const std::string& name : *names) {
-    if (find_object(plan.objects, name) == nullptr) RETURN_IF_ERROR(rank.delete_object(name));
-  }
-  return {};
-}
-
-// Erases the earlier data and attributes of the task's object. One rank's deletion suffices for
-// that; the other ranks repeat it only to declare another specification.
-Status erase_earlier_object(Epoch& rank, const CopyTask& task, const ContainerContents& contents) {
-  const PlannedObject& object = task.object;
-  if (const ObjectInfo* previous = find_object(contents.objects, object.name)) {
-    if (task.part_index != 0 && previous->array == object.array) return {};
-    return rank.delete_object(object.name);
-  }
-  // For a name that is not listed, open_array() always fails.
-  if (rank.open_array(object.name).status().code() == ErrorCode::kDataLost) {
-    return rank.delete_object(object.name);
-  }
-  if (task.part_index != 0 || !contents.has_commit) return {};
-  // A group that has lost an epoch marks the data of deleted objects as lost too. The declaration
-  // limits the tombstones to the groups that the object uses.
-  RETURN_IF_ERROR(object.array ? rank.require_array(object.name, *object.array).status()
-                               : rank.require_key_value(object.name).status());
-  return rank.delete_object(object.name);
-}
-
-Status copy_part(Epoch& rank, const CopyTask& task, const ContainerContents& previous,
-                 const CopySource& source, bool is_first_use, Block& block) {
-  const PlannedObject& object = task.object;
-  if (is_first_use) RETURN_IF_ERROR(erase_earlier_object(rank, task, previous));
-  if (object.array) {
-    auto writer = rank.require_array(object.name, *object.array);
-    RETURN_IF_ERROR(writer);
-    block.select_block(*object.array, object.block_shape, task.part_index);
-    RETURN_IF_ERROR(source.read_block(task, block));
-    RETURN_IF_ERROR(block.write_to(*writer));
-  } else {
-    auto writer = rank.require_key_value(object.name);
-    RETURN_IF_ERROR(writer);
-    RETURN_IF_ERROR(source.read_pairs(task, [&](auto pairs) { return writer->put_many(pairs); }));
-  }
-  return task.part_index == 0 ? set_attributes(rank, object.name, object.attributes) : Status();
+Task<Result<RankWriter::Object>> declare_object(RankWriter& rank, const ObjectInfo& object) {
+  return object.array ? rank.require_array(object.name, *object.array)
+                      : rank.require_key_value(object.name);
 }
 
 }  // namespace
 
-Status SnapshotSource::read_block(const CopyTask& task, Block& block) const {
+Task<Status> ignore_pairs(std::span<const KeyValuePair> /*pairs*/) { co_return Status(); }
+
+SnapshotSource::SnapshotSource(const Snapshot& snapshot)
+    : SnapshotSource(*snapshot.get_state().object) {}
+
+Task<Status> SnapshotSource::read_block(const CopyTask& task, Block& block) const {
   return read_block(task, block, task.object.array.value().fill_value);
 }
 
-Status SnapshotSource::read_block(const CopyTask& task, Block& block,
-                                  std::string_view placeholder) const {
-  const auto reader = snapshot_.open_array(task.object.name);
-  RETURN_IF_ERROR(reader);
-  return block.read_from(*reader, placeholder);
+Task<Status> SnapshotSource::read_block(const CopyTask& task, Block& block,
+                                        std::string_view placeholder) const {
+  auto array = co_await snapshot_.open_array(task.object.name);
+  CO_RETURN_IF_ERROR(array);
+  co_return co_await block.read_from(snapshot_, *std::move(array), placeholder);
 }
 
-Status SnapshotSource::read_pairs(const CopyTask& task, const PairVisitor& visit) const {
-  const auto reader = snapshot_.open_key_value(task.object.name);
-  RETURN_IF_ERROR(reader);
+Task<Status> SnapshotSource::read_pairs(const CopyTask& task, PairVisitor visit) const {
+  const auto object = co_await snapshot_.open_key_value(task.object.name);
+  CO_RETURN_IF_ERROR(object);
   auto [start_key, remaining_count] = task.object.key_ranges[task.part_index];
   while (remaining_count > 0) {
     const auto limit = static_cast<uint32_t>(std::min(remaining_count, kMaxPageKeyCount));
-    const auto page =
-        reader->list_keys({.start_key = start_key, .limit = limit, .include_values = true});
-    RETURN_IF_ERROR(page);
-    RETURN_IF_ERROR(visit(page->entries));
+    const auto page = co_await snapshot_.list_keys(
+        *object, {.start_key = start_key, .limit = limit, .include_values = true});
+    CO_RETURN_IF_ERROR(page);
+    CO_RETURN_IF_ERROR(co_await visit(page->entries));
     remaining_count -= page->entries.size();
     if (!page->next_start_key) break;
     start_key = *page->next_start_key;
   }
-  if (remaining_count == 0) return {};
-  return make_error(ErrorCode::kCorruption, "{} keys of an earlier listing are missing",
-                    remaining_count);
+  if (remaining_count == 0) co_return Status();
+  co_return make_error(ErrorCode::kCorruption, "{} keys of an earlier listing are missing",
+                       remaining_count);
+}
+
+Task<Status> RankCopier::prepare_container() {
+  for (const std::string& name : previous_.attribute_names) {
+    if (plan_.attributes.contains(name)) continue;
+    CO_RETURN_IF_ERROR(co_await rank_.delete_attribute("", name));
+  }
+  auto names = co_await rank_.record_replacement();
+  CO_RETURN_IF_ERROR(names);
+  names->insert(previous_.lost_object_names.begin(), previous_.lost_object_names.end());
+  for (const ObjectInfo& object : previous_.objects) names->insert(object.name);
+  for (const std::string& name : *names) {
+    if (find_object(plan_.objects, name) != nullptr) continue;
+    CO_RETURN_IF_ERROR(co_await rank_.delete_object(name));
+  }
+  co_return co_await set_attributes(rank_, "", plan_.attributes);
+}
+
+Task<Status> RankCopier::run_task(uint64_t task_index) {
+  const CopyTask task = plan_.get_task(task_index);
+  co_return add_object_name(co_await copy_part(task), task.object.name);
+}
+
+// Erases the earlier data and attributes of the task's object. One rank's deletion suffices for
+// that; the other ranks repeat it only to declare another specification.
+Task<Status> RankCopier::erase_earlier_object(const CopyTask& task) {
+  const PlannedObject& object = task.object;
+  if (const ObjectInfo* previous = find_object(previous_.objects, object.name)) {
+    if (task.part_index != 0 && previous->array == object.array) co_return Status();
+    co_return co_await rank_.delete_object(object.name);
+  }
+  // For a name that is not listed, open_array() always fails.
+  if ((co_await rank_.open_array(object.name)).status().code() == ErrorCode::kDataLost) {
+    co_return co_await rank_.delete_object(object.name);
+  }
+  if (task.part_index != 0 || !previous_.has_commit) co_return Status();
+  // A group that has lost an epoch marks the data of deleted objects as lost too. The declaration
+  // limits the tombstones to the groups that the object uses.
+  CO_RETURN_IF_ERROR(co_await declare_object(rank_, object));
+  co_return co_await rank_.delete_object(object.name);
+}
+
+Task<Status> RankCopier::copy_part(const CopyTask& task) {
+  const PlannedObject& object = task.object;
+  if (std::exchange(current_object_, &object) != &object) {
+    CO_RETURN_IF_ERROR(co_await erase_earlier_object(task));
+  }
+  const auto target = co_await declare_object(rank_, object);
+  CO_RETURN_IF_ERROR(target);
+  if (object.array) {
+    block_.select_block(*object.array, object.block_shape, task.part_index);
+    CO_RETURN_IF_ERROR(co_await source_.read_block(task, block_));
+    CO_RETURN_IF_ERROR(co_await block_.write_to(rank_, **target));
+  } else {
+    CO_RETURN_IF_ERROR(co_await source_.read_pairs(
+        task, [&](auto pairs) { return rank_.put_many(**target, pairs); }));
+  }
+  if (task.part_index != 0) co_return Status();
+  co_return co_await set_attributes(rank_, object.name, object.attributes);
 }
 
 Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const CopySource& source,
                         const WorkShare& share) {
   EPOCHSTORE_CHECK(ranks.size() == share.thread_count);
   const Epoch::State& first_rank = ranks.front().get_state();
-  const auto previous = first_rank.client->run(first_rank.object->list_committed_contents());
+  const Client::State& client = *first_rank.client;
+  const auto previous = client.run(first_rank.object->list_committed_contents());
   RETURN_IF_ERROR(previous);
-  if (share.rank == 0) {
-    RETURN_IF_ERROR(delete_other_contents(ranks.front(), *previous, plan));
-    RETURN_IF_ERROR(set_attributes(ranks.front(), "", plan.attributes));
+  std::vector<RankCopier> copiers;
+  for (const Epoch& rank : ranks) {
+    copiers.emplace_back(*rank.get_state().object, plan, source, *previous);
   }
-  std::vector<Block> blocks(ranks.size());
-  std::vector<const PlannedObject*> current_objects(ranks.size());
+  if (share.rank == 0) RETURN_IF_ERROR(client.run(copiers.front().prepare_container()));
   return run_tasks(share, plan.task_count, [&](uint32_t thread_index, uint64_t task_index) {
-    const CopyTask task = plan.get_task(task_index);
-    const std::string& name = task.object.name;
-    const bool is_first_use =
-        std::exchange(current_objects[thread_index], &task.object) != &task.object;
-    return add_object_name(
-        copy_part(ranks[thread_index], task, *previous, source, is_first_use, blocks[thread_index]),
-        name);
+    return client.run(copiers[thread_index].run_task(task_index));
   });
 }
 

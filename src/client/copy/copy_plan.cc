@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "client/api/library_thread.h"
 #include "client/copy/block.h"
-#include "client/copy/work_share.h"
 #include "common/error.h"
 #include "protocol/data/catalog.h"
 
@@ -16,14 +16,16 @@ constexpr size_t kMaxKeyRangeCount = 256;
 
 // Returns ranges with equal key counts, except for the last. Whenever there are too many,
 // neighbours merge, so one pass over the keys suffices.
-Result<std::vector<KeyRange>> divide_keys(const Snapshot& snapshot, const std::string& name) {
-  const auto reader = snapshot.open_key_value(name);
-  RETURN_IF_ERROR(reader);
+Task<Result<std::vector<KeyRange>>> divide_keys(const SnapshotReader& snapshot,
+                                                const std::string& name) {
+  const auto object = co_await snapshot.open_key_value(name);
+  CO_RETURN_IF_ERROR(object);
   std::vector<KeyRange> ranges(1);
   uint64_t range_key_count = kMinRangeKeyCount;
   for (std::optional<std::string> start_key = ""; start_key;) {
-    auto page = reader->list_keys({.start_key = *start_key, .limit = kListingPageSize});
-    RETURN_IF_ERROR(page);
+    auto page =
+        co_await snapshot.list_keys(*object, {.start_key = *start_key, .limit = kListingPageSize});
+    CO_RETURN_IF_ERROR(page);
     for (KeyValuePair& pair : page->entries) {
       if (ranges.back().key_count == range_key_count) {
         if (ranges.size() == kMaxKeyRangeCount) {
@@ -39,21 +41,21 @@ Result<std::vector<KeyRange>> divide_keys(const Snapshot& snapshot, const std::s
     }
     start_key = std::move(page->next_start_key);
   }
-  return ranges;
+  co_return ranges;
 }
 
-Status describe_object(const Snapshot& snapshot, PlannedObject& object) {
-  auto attributes = snapshot.get_attributes(object.name);
-  RETURN_IF_ERROR(attributes);
+Task<Status> describe_object(const SnapshotReader& snapshot, PlannedObject& object) {
+  auto attributes = co_await snapshot.get_attributes(object.name);
+  CO_RETURN_IF_ERROR(add_object_name(attributes.status(), object.name));
   object.attributes = *std::move(attributes);
   if (object.array) {
     object.block_shape = choose_block_shape(*object.array);
-    return {};
+    co_return Status();
   }
-  auto ranges = divide_keys(snapshot, object.name);
-  RETURN_IF_ERROR(ranges);
+  auto ranges = co_await divide_keys(snapshot, object.name);
+  CO_RETURN_IF_ERROR(add_object_name(ranges.status(), object.name));
   object.key_ranges = *std::move(ranges);
-  return {};
+  co_return Status();
 }
 
 }  // namespace
@@ -97,23 +99,28 @@ CopyTask CopyPlan::get_task(uint64_t index) const {
           index - object->first_task_index};
 }
 
-Result<CopyPlan> plan_copy(const Snapshot& snapshot, uint32_t thread_count) {
+Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot) {
   std::vector<PlannedObject> objects;
   for (std::optional<std::string> start_key = ""; start_key;) {
-    auto page = snapshot.list_objects({.start_key = *start_key, .limit = kListingPageSize});
-    RETURN_IF_ERROR(page);
+    auto page =
+        co_await snapshot.list_objects({.start_key = *start_key, .limit = kListingPageSize});
+    CO_RETURN_IF_ERROR(page);
     for (ObjectInfo& info : page->entries) objects.push_back({std::move(info)});
     start_key = std::move(page->next_start_key);
   }
-  RETURN_IF_ERROR(
-      run_tasks({.thread_count = thread_count}, objects.size(), [&](uint32_t, uint64_t index) {
-        return add_object_name(describe_object(snapshot, objects[index]), objects[index].name);
-      }));
-  auto attributes = snapshot.get_attributes("");
-  RETURN_IF_ERROR(attributes);
+  std::vector<Task<Status>> reads;
+  reads.reserve(objects.size());
+  for (PlannedObject& object : objects) reads.push_back(describe_object(snapshot, object));
+  CO_RETURN_IF_ERROR(co_await snapshot.run_reads(std::move(reads)));
+  auto attributes = co_await snapshot.get_attributes("");
+  CO_RETURN_IF_ERROR(attributes);
   CopyPlan plan{.attributes = *std::move(attributes)};
-  for (PlannedObject& object : objects) RETURN_IF_ERROR(plan.add_object(std::move(object)));
-  return plan;
+  for (PlannedObject& object : objects) CO_RETURN_IF_ERROR(plan.add_object(std::move(object)));
+  co_return plan;
+}
+
+Result<CopyPlan> plan_copy(const Snapshot& snapshot) {
+  return snapshot.get_state().client->run(plan_copy(*snapshot.get_state().object));
 }
 
 }  // namespace epochstore::client

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/snapshot_reader.h"
 #include "epochstore/reader.h"
 
 // A snapshot's metadata, and the division of its data into tasks. Every process derives the same
@@ -42,7 +43,8 @@ struct CopyPlan {
   uint64_t task_count = 0;
 };
 
-Result<CopyPlan> plan_copy(const Snapshot& snapshot, uint32_t thread_count);
+Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot);
+Result<CopyPlan> plan_copy(const Snapshot& snapshot);
 
 // Prefixes the message of an error with the object's name.
 Status add_object_name(const Status& status, std::string_view name);
