@@ -18,7 +18,8 @@ Usage: check_launches.py DIRECTORY    Exits with 1 if there is a violation.
     epoch_loss      all servers are about to lose these `epochs`, which are not read again
     log_loss        the coordinators have lost their disks
     read            the contents of a committed `epoch`; the driver reads each at least once
-    audit           the `retained_epochs`, and the process of each pin
+    policy          the `retain_count` and the age `rule` that are now in force
+    audit           the `retained_epochs`, the `held_epochs`, and the process of each pin
 """
 
 import json
@@ -28,6 +29,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from check_history import Violation, load_events
+from check_retention import find_retention_problems
 from model import Event
 
 ONE_LAUNCH = "an epoch holds the state of one launch"
@@ -36,6 +38,7 @@ NEWEST_RESTART = "a restart uses the newest intact epoch"
 FENCING = "a takeover fences earlier launches"
 RESTART_PIN = "a takeover ends the restart pin, and no other"
 LOSS = "only damaged data is lost"
+RETENTION = "a container retains what its policy selects"
 PROGRESS = "progress"
 COVERAGE = "coverage"
 
@@ -83,6 +86,7 @@ class LaunchChecker:
             *self.check_restarts(),
             *self.check_fencing(),
             *self.check_pins(),
+            *self.check_retention(),
             *self.check_progress(),
         ]
 
@@ -225,6 +229,16 @@ class LaunchChecker:
                     yield Violation(
                         RESTART_PIN, f"{launch} has {count} pins; expected {expected_count}"
                     )
+
+    def check_retention(self) -> Iterator[Violation]:
+        events = self.events["policy"] + self.events["audit"] + self.events["log_loss"]
+        events.sort(key=lambda event: event["time"])
+        commit_times = {
+            epoch: (self.authors.get(epoch, {}).get("time", 0), read["time"])
+            for epoch, read in self.first_reads.items()
+        }
+        for problem in find_retention_problems(events, commit_times):
+            yield Violation(RETENTION, problem)
 
     def check_progress(self) -> Iterator[Violation]:
         for failure in self.events["tool_failure"]:

@@ -181,9 +181,15 @@ class LaunchDriver:
 
     def create_container(self, replication: str) -> None:
         settings = [f"--{kind}-timeout-ms={TIMEOUT_MS}" for kind in ("writer", "stall")]
-        settings += [f"--retain-count={RETAIN_COUNT}", f"--replication={replication}"]
-        self.run_command("container", "create", CONTAINER, *settings)
+        self.run_command("container", "create", CONTAINER, *settings, "--replication", replication)
+        self.set_retention(RETAIN_COUNT)
         self.connect_analyst()
+
+    def set_retention(self, retain_count: int, rule_ms: tuple[int, int] | None = None) -> None:
+        rule = "{}ms:{}ms".format(*rule_ms) if rule_ms else "none"
+        settings = ["--retain-count", retain_count, "--retain-by-age", rule]
+        self.run_command("container", "set", CONTAINER, *settings)
+        self.history.record_event("policy", retain_count=retain_count, rule=rule_ms)
 
     def connect_analyst(self) -> None:
         self.container = epochstore.connect(self.deployment.config_path).open_container(CONTAINER)
@@ -204,14 +210,22 @@ class LaunchDriver:
         return contents
 
     def audit_container(self, should_read_all: bool = False) -> None:
-        """Must run at least once per RETAIN_COUNT commits, so that every epoch is read."""
+        """Must run at least once per retain_count commits, so that every epoch is read."""
         known = ({} if should_read_all else self.contents) | self.lost_contents
-        epochs = self.run_command("container", "show", CONTAINER)["retained_epochs"]
+        # A pin that ends during the audit may still retain an epoch of the listing.
+        held_epochs = [item["epoch"] for item in self.run_command("snapshot", "list", CONTAINER)]
+        description = self.run_command("container", "show", CONTAINER)
+        epochs = description["retained_epochs"]
         self.contents = {
             epoch: known.get(epoch) or self.read_epoch(epoch) for epoch in epochs if epoch
         }
         pins = [pin["pid"] for pin in self.run_command("snapshot", "list", CONTAINER) if pin["pin"]]
-        self.history.record_event("audit", retained_epochs=list(self.contents), pin_pids=pins)
+        self.history.record_event(
+            "audit",
+            retained_epochs=list(self.contents),
+            held_epochs=[*held_epochs, description.get("replicated_epoch")],
+            pin_pids=pins,
+        )
 
     def restart_random_node(self) -> None:
         self.deployment.wait_until_healthy()

@@ -4,17 +4,20 @@ import argparse
 import signal
 import sys
 import tempfile
+import time
 from functools import partial
 from pathlib import Path
 
 from check_launches import report_violations
 from deployment import Deployment, HarnessError
 from faults import log_message
-from launch_driver import LaunchDriver, ModelLaunch, ToolLaunch
+from launch_driver import RETAIN_COUNT, LaunchDriver, ModelLaunch, ToolLaunch
 
 RESTART = ["take_over", "acquire_pin", "read_restart", "finish_restart"]
 CHECKPOINT = ["open_checkpoint", "write_checkpoint", "commit_checkpoint", "wait_for_checkpoint"]
 TOOLS = ["put-files", "import", "rollback"]
+# Intervals and durations: every recent epoch, a few that expire, and only the first.
+AGE_RULES_MS = [(1, 4000), (100, 200), (3_600_000, 86_400_000)]
 
 
 class Episodes:
@@ -122,6 +125,23 @@ class Episodes:
             self.finish_model(model)
         self.relaunch_model(next_action)
 
+    def retain_by_age(self, rule_ms: tuple[int, int]) -> None:
+        """A model commits under an age rule. A rollback then returns to the oldest epoch."""
+        self.driver.set_retention(2, rule_ms)
+        model = self.start_model(0)
+        restart_index = self.random.randrange(7)
+        for index in range(7):
+            model.run_steps(CHECKPOINT)
+            self.driver.audit_container()
+            time.sleep(self.random.uniform(0, 0.2))
+            if index == restart_index:
+                self.driver.restart_random_node()
+                self.driver.audit_container()
+        self.finish_model(model)
+        self.driver.audit_container(should_read_all=True)
+        self.run_launch("rollback", source_epoch=min(self.driver.list_intact_epochs()))
+        self.driver.set_retention(RETAIN_COUNT)
+
     def relaunch_model(self, next_action: str) -> None:
         if next_action == "killed takeover":
             ModelLaunch(self.driver).kill_during_step("take_over")
@@ -132,7 +152,7 @@ class Episodes:
         self.run_launch("model")
 
     def list_fixed_episodes(self) -> list[partial[None]]:
-        """Each reaches one way in which launches have been mixed, or recovery has failed."""
+        """Each reaches a known failure of launches or recovery, or covers a kind of age rule."""
         return [
             partial(self.interrupt_model, "read_restart", True, False, "model"),
             partial(self.interrupt_model, "open_checkpoint", True, True, "model"),
@@ -141,6 +161,7 @@ class Episodes:
             partial(self.lose_data, "state", 2, 2, "model"),
             partial(self.lose_data, "attributes", 0, 0, "rollback"),
             partial(self.lose_epochs, 2, "model"),
+            *(partial(self.retain_by_age, rule_ms) for rule_ms in AGE_RULES_MS),
         ]
 
     def choose_episode(self) -> partial[None]:
@@ -170,6 +191,7 @@ class Episodes:
                     choose([next_action, next_action, "put-files"]),
                 ),
                 partial(self.lose_epochs, choose([1, 2]), next_action),
+                partial(self.retain_by_age, choose(AGE_RULES_MS)),
             ]
         )
 

@@ -5,6 +5,7 @@ from typing import Any
 
 import check_launches as promises
 from check_launches import LaunchChecker
+from check_retention import find_retention_problems
 
 Events = dict[str, dict[str, Any]]
 TREE = {"tree/file": "files"}
@@ -101,8 +102,44 @@ class LaunchCheckerTest(unittest.TestCase):
                 events[label] |= fields
                 self.assertIn(promise, find_broken_promises(events))
 
+    def test_reports_a_listing_that_violates_the_policy(self) -> None:
+        events = {"policy": {"type": "policy", "retain_count": 2, "rule": (1, 10)}} | make_history()
+        for label in "a", "b", "c":
+            events[f"audit {label}"]["held_epochs"] = []
+        self.assertEqual(find_broken_promises(events), {promises.RETENTION})
+
     def test_reports_an_empty_history(self) -> None:
         self.assertEqual(find_broken_promises({}), {promises.COVERAGE})
+
+
+class RetentionCheckerTest(unittest.TestCase):
+    def find_problems(self, rule_ms: tuple[int, int], *listings: list[int]) -> str:
+        """Epoch N commits at 10 N ms. Epoch 2 is pinned."""
+        times = {epoch: (epoch * 10_000_000, epoch * 10_000_000 + 1) for epoch in range(1, 10)}
+        events = [{"type": "policy", "time": 0, "retain_count": 2, "rule": rule_ms}]
+        events += [
+            {"type": "audit", "time": 1, "retained_epochs": epochs, "held_epochs": [2]}
+            for epochs in listings
+        ]
+        return "\n".join(find_retention_problems(events, times))
+
+    def test_accepts_correct_listings(self) -> None:
+        self.assertEqual(self.find_problems((1, 35), [2, 5, 6, 7, 8], [6, 7, 8, 9]), "")
+        self.assertEqual(self.find_problems((30, 60), [2, 3, 6, 8, 9], [3, 6, 8, 9]), "")
+
+    def test_reports_each_wrong_listing(self) -> None:
+        cases = [
+            ((30, 60), [[3, 6, 7, 8], [3, 4, 6, 8, 9]], "have returned"),
+            ((30, 30), [[3, 6, 8, 9], [6, 8, 9]], "without a commit"),
+            ((30, 60), [[3, 6, 9]], "newest epochs [8] are missing"),
+            ((1, 35), [[6, 8, 9]], "interval of epoch 7"),
+            ((30, 60), [[6, 8, 9]], "interval of epoch 4"),
+            ((10, 10), [[1, 4, 7, 8, 9]], "3 epochs are retained"),
+            ((30, 90), [[1, 4, 5, 6, 8, 9]], "epoch 5 shares its interval"),
+        ]
+        for rule_ms, listings, problem in cases:
+            with self.subTest(problem):
+                self.assertIn(problem, self.find_problems(rule_ms, *listings))
 
 
 if __name__ == "__main__":

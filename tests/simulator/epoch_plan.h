@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "simulator/client_process.h"
 #include "simulator/model.h"
 #include "simulator/scenario.h"
 
@@ -19,6 +21,14 @@ enum class RankFailure : uint8_t {
   kNeverStart,
 };
 
+// A rollback, or a clone if `source` is another container.
+struct PlannedRollback {
+  ContainerHandle source;
+  EpochNumber source_epoch = 0;
+  ContainerState source_state;
+  uint64_t owner_generation = 0;
+};
+
 // The calls that the ranks of one epoch will make.
 struct EpochPlan {
   EpochNumber epoch = 0;
@@ -28,6 +38,7 @@ struct EpochPlan {
   uint32_t failing_rank = 0;
   bool has_conflict = false;
   bool changes_schema = false;
+  std::optional<PlannedRollback> rollback;  // The ranks then have no operations.
 };
 
 // The operations are valid for `schema`, which is updated as if the epoch had committed.

@@ -163,7 +163,8 @@ void History::apply_commit(EpochId id, const EpochRecord& record) {
     report_violation("{} committed although its dependency {} aborted", id, dependency);
   }
   Result<ContainerState> state =
-      apply_epoch(states.rbegin()->second, record.plan.operations_by_rank);
+      record.plan.rollback ? record.plan.rollback->source_state
+                           : apply_epoch(states.rbegin()->second, record.plan.operations_by_rank);
   if (!state.is_ok()) {
     report_violation("{} committed despite a conflict: {}", id, state.status().message());
     return;

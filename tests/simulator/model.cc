@@ -141,7 +141,7 @@ Answer read_array(const ObjectState& object, const Query& query) {
   Answer answer;
   for (const Coordinates& coordinates : expand_selection(query.selection, object.spec->shape)) {
     const auto element = object.elements.find(coordinates);
-    answer.push_back(element == object.elements.end() ? object.spec->fill_value : element->second);
+    answer.push_back(element == object.elements.end() ? query.fill_value : element->second);
   }
   return answer;
 }

@@ -45,7 +45,7 @@ struct Query {
   enum class Kind : uint8_t {
     kListObjects,  // `list_options`
     kGetAttributes,
-    kReadArray,  // `spec` as the reader saw it, `selection`
+    kReadArray,  // `spec` as the reader saw it, `selection`, `fill_value`
     kGetValues,  // `keys`
     kListKeys,   // `list_options`
   };
@@ -53,6 +53,7 @@ struct Query {
   std::string object;
   ObjectSpec spec;
   Selection selection;
+  std::string fill_value;  // Of this read, which shows whether elements are unwritten.
   std::vector<std::string> keys;
   ListOptions list_options;
 };

@@ -42,6 +42,44 @@ MUTATIONS: dict[str, list[Edit]] = {
             "time.set_uptime_ms(context.unix_ms);",
         )
     ],
+    "age_keeps_duration": [
+        Edit(
+            "src/coordinator/state/age_rules.cc",
+            "interval + count_earlier_intervals(rule) >= current_interval",
+            "interval + count_earlier_intervals(rule) > current_interval",
+        )
+    ],
+    "age_keeps_one_per_interval": [
+        Edit("src/coordinator/state/age_rules.cc", "previous_interval = interval;", "")
+    ],
+    "age_releases_old_epochs": [
+        Edit(
+            "src/coordinator/state/age_rules.cc",
+            "uptimes_ms.rbegin()->second / rule.interval_ms();",
+            "0;",
+        )
+    ],
+    "rollback_deletes_other_objects": [
+        Edit(
+            "src/client/copy/copy.cc",
+            "for (const ObjectInfo& object : previous_.objects) names->insert(object.name);",
+            "",
+        )
+    ],
+    "rollback_erases_earlier_data": [
+        Edit(
+            "src/client/copy/copy.cc",
+            "task.part_index != 0 && previous->array == object.array",
+            "previous->array == object.array",
+        )
+    ],
+    "rollback_keeps_elements_unwritten": [
+        Edit(
+            "src/client/copy/block.cc",
+            "unwritten_count == 0 ? Coverage::kAll : Coverage::kPartial;",
+            "Coverage::kAll;",
+        )
+    ],
     "base_of_unread_items": [
         Edit(
             "src/coordinator/state/write_history.cc",

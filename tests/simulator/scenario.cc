@@ -75,6 +75,7 @@ WorkloadOptions generate_workload(Random& random) {
   workload.pipeline_probability = random.pick_value({0.0, 0.3, 0.8});
   workload.schema_change_probability = random.pick_value({0.0, 0.15, 0.5});
   workload.rank_failure_probability = random.pick_value({0.0, 0.05, 0.2});
+  workload.rollback_probability = random.pick_value({0.0, 0.0, 0.2});
   // Many keys fill several index blocks, and keep many small segments alive for tiered merges.
   if (random.generate_bool(0.04)) {
     const bool has_many_epochs = random.generate_bool();

@@ -63,6 +63,7 @@ struct WorkloadOptions {
   double pipeline_probability = 0;
   double schema_change_probability = 0;
   double rank_failure_probability = 0;   // Per epoch.
+  double rollback_probability = 0;       // Per epoch that is not pipelined.
   bool has_temporary_container = false;  // One more, which is deleted under faults.
   ContainerOptions container;
 };

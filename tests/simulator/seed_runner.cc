@@ -6,6 +6,7 @@
 #include "simulator/full_disk_workload.h"
 #include "simulator/reader_workload.h"
 #include "simulator/relaunch_workload.h"
+#include "simulator/retention_workload.h"
 #include "simulator/writer_workload.h"
 
 namespace epochstore::simulation {
@@ -60,6 +61,9 @@ class SeedRun {
       run_phase("waiting for health", wait_for_health());
     }
     run_phase("stopping readers", stop_readers());
+    if (environment_.random.generate_bool(0.08)) {
+      run_phase("retaining epochs by age", run_retention_workload(environment_));
+    }
     run_phase("freeing deleted objects", delete_objects());
     run_phase("freeing deleted containers", delete_containers());
     if (environment_.random.generate_bool(0.05)) {

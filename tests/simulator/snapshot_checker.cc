@@ -63,14 +63,16 @@ Task<Status> SnapshotChecker::read_attributes(std::string object_name) {
 }
 
 Task<Status> SnapshotChecker::read_array(std::string name, bool should_read_all) {
-  const auto array = co_await snapshot_.open_array(name);
+  auto array = co_await snapshot_.open_array(name);
   CO_RETURN_IF_ERROR(array);
-  const ArraySpec& spec = array->array.value();
+  ArraySpec& spec = array->array.value();
   Query query{.kind = Query::Kind::kReadArray,
               .object = name,
               .spec = spec,
               .selection = should_read_all ? select_all_elements(spec.shape)
                                            : generate_selection(random_, spec.shape)};
+  if (random_.generate_bool()) spec.fill_value.assign(spec.element_bytes, '!');
+  query.fill_value = spec.fill_value;
   std::string bytes(expand_selection(query.selection, spec.shape).size() * spec.element_bytes, '?');
   CO_RETURN_IF_ERROR(
       co_await snapshot_.read(*array, query.selection, {bytes.data(), bytes.size()}));

@@ -26,7 +26,8 @@ struct TestEnvironment {
         administrator(controller, scenario.cluster, cluster),
         prober(administrator, history),
         agent_host(owner, "host", scenario.cluster,
-                   {ClientProcess::kUnreachableTimeout, scenario.workload.agent_worker_count}) {}
+                   {ClientProcess::kUnreachableTimeout, scenario.workload.agent_worker_count}),
+        operator_process(controller, scenario) {}
 
   void count_event(std::string_view name) const {
     controller.get_metrics().increment(fmt::format("simulator_{}_total", name));
@@ -41,6 +42,7 @@ struct TestEnvironment {
   Administrator administrator;
   ReplicaProber prober;
   AgentHost agent_host;
+  ClientProcess operator_process;  // On the controller.
   std::vector<ContainerHandle> containers;
   ClientList writers;
   ClientList readers;

@@ -89,6 +89,10 @@ Task<> WriterWorkload::write_epochs(uint32_t epoch_count, WorkloadOptions option
       if (random_.generate_bool(0.3)) {
         writer_count = random_.generate_between(1, options.max_writer_count);
       }
+      if (random_.generate_bool(options.rollback_probability)) {
+        const Status status = co_await roll_back_container(writer_count);
+        if (!status.is_ok()) history_.report_violation("rollback: {}", status.to_string());
+      }
     }
     const bool is_schema_known = std::ranges::none_of(
         running_epochs_, [](const auto& epoch) { return epoch->plan->changes_schema; });
@@ -193,10 +197,11 @@ Task<> WriterWorkload::run_rank(ClientProcess& process, EpochPointer epoch, uint
   if (!container.is_ok()) co_return check_refusal(epoch->id, container.status());
   const EpochNumber observed_epoch = history_.get_observed_epoch(container_.id);
   const auto writer = co_await container->open_epoch(
-      plan.epoch, {.run_id = "run",
+      plan.epoch, {.run_id = std::string(kRunId),
                    .rank = rank,
                    .writer_count = static_cast<uint32_t>(epoch->ranks.size()),
-                   .independent = plan.is_independent});
+                   .independent = plan.is_independent,
+                   .owner_generation = plan.rollback ? plan.rollback->owner_generation : 0});
   if (!writer.is_ok()) co_return check_refusal(epoch->id, writer.status());
   history_.record_join(epoch->id);
   if (plan.epoch <= observed_epoch) {
@@ -214,17 +219,21 @@ Task<> WriterWorkload::write_and_commit(ClientProcess& process, RankWriter& writ
   SimulatedNode& node = process.get_node();
   const EpochPlan& plan = *epoch.plan;
   const double delay_probability = random_.pick_value({0.0, 0.0, 0.2});
+  Status status;
+  if (plan.rollback) status = co_await copy_share(process, writer, plan, rank);
   RankWriter::Object object;
   for (const Operation& operation : plan.operations_by_rank[rank]) {
     if (random_.generate_bool(delay_probability)) {
       co_await node.sleep_for(random_.generate_duration({}, 100ms));
     }
-    const Status status = co_await execute_operation(writer, operation, object);
+    status = co_await execute_operation(writer, operation, object);
     if (node.is_logging(LogLevel::kDebug)) {
       node.log(LogLevel::kDebug, "{} rank {}: {}: {}", epoch.id, rank,
                describe_operation(operation), status.to_string());
     }
-    if (status.is_ok()) continue;
+    if (!status.is_ok()) break;
+  }
+  if (!status.is_ok()) {
     check_refusal(epoch.id, status);
     co_return co_await abort_epoch(writer, epoch.id, status.to_string());
   }

@@ -24,6 +24,8 @@ class WriterWorkload {
   Task<> write_epoch(OperationList operations);
 
  private:
+  static constexpr std::string_view kRunId = "run";
+
   struct RankProgress {
     bool is_submitted = false;  // Has finished or failed; the rank may open its next epoch.
     bool is_awaiting_decision = false;
@@ -39,6 +41,11 @@ class WriterWorkload {
   };
   using EpochPointer = std::shared_ptr<RunningEpoch>;
   class RankLifetime;
+
+  // Commits a copy of a retained epoch of this or another container, unless there is none.
+  Task<Status> roll_back_container(uint32_t writer_count);
+  static Task<Status> copy_share(ClientProcess& process, client::RankWriter& writer,
+                                 const EpochPlan& epoch, uint32_t rank);
 
   void start_epoch(EpochPlan plan);
   Task<> wait_for_settled_epochs(size_t max_running_count);
