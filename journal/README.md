@@ -104,6 +104,7 @@ entry, or a part of it.
 |---|---|---|
 | [local-process-management](local-process-management.md) | identifying and stopping node processes | |
 | [portable-build](portable-build.md) | building for glibc 2.28, and testing under Slurm | |
+| [key-rotation](key-rotation.md) | replacing the cluster key under running jobs | |
 | [upgrades](upgrades.md) | a format fingerprint in the handshake | |
 
 ## Checks

@@ -17,12 +17,13 @@ constexpr size_t kAssumedServerCount = 1200;
 
 }  // namespace
 
-Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const Credentials& credentials,
+Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const AcceptorOptions& options,
                                                             uint64_t max_socket_count) {
-  return SystemRuntime::create({.credentials = credentials,
+  return SystemRuntime::create({.credentials = options.credentials,
                                 .log_name = "epochstore-agent",
                                 .is_library = true,
-                                .max_socket_count = max_socket_count});
+                                .max_socket_count = max_socket_count,
+                                .credential_loader = options.credential_loader});
 }
 
 // Each thread has its own server connections, so the server count limits the thread count.
@@ -83,8 +84,7 @@ Result<WorkerThread*> Acceptor::choose_worker() {
                       limits.descriptor_count, limits.get_max_process_count());
   }
   if (workers_.size() < thread_count_) {
-    auto runtime =
-        create_agent_runtime(options_.credentials, limits.get_max_socket_count(thread_count_));
+    auto runtime = create_agent_runtime(options_, limits.get_max_socket_count(thread_count_));
     RETURN_IF_ERROR(runtime);
     workers_.push_back(std::make_unique<WorkerThread>(*std::move(runtime), options_.worker, relay_,
                                                       runtime_, limits.get_response_pool_bytes(),

@@ -12,11 +12,12 @@ namespace epochstore::agent {
 struct AcceptorOptions {
   WorkerOptions worker;
   Credentials credentials;
+  CredentialLoader credential_loader;
   client::AgentLimits limits;
   uint32_t max_thread_count = 1;
 };
 
-Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const Credentials& credentials,
+Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const AcceptorOptions& options,
                                                             uint64_t max_socket_count);
 
 // The agent's main thread, which runs the CoordinatorRelay. It gives each process that connects to

@@ -12,6 +12,7 @@
 #include "client/agent/agent_launcher.h"
 #include "client/agent/agent_options.h"
 #include "common/system_calls.h"
+#include "config/key_file.h"
 #include "runtime/process_limits.h"
 
 namespace epochstore::agent {
@@ -42,15 +43,18 @@ Result<AcceptorOptions> load_options(std::span<char*> arguments) {
   RETURN_IF_ERROR(options);
   const std::chrono::milliseconds unreachable_timeout(std::strtoll(arguments[2], nullptr, 10));
   options->job.job_key = arguments[3];  // The scheduler may have moved this process's cgroup.
-  client::AgentIdentity identity = compute_agent_identity(*config, *options, unreachable_timeout);
-  if (identity.name != arguments[4]) {
+  // The client derived the token from the secret that it read, which a rotation may have replaced.
+  Secret token{};
+  if (!decode_hex(client::read_environment_variable(client::kAgentTokenVariable), token) ||
+      compute_agent_name(*config, *options, unreachable_timeout, token) != arguments[4]) {
     return Status(ErrorCode::kVersionMismatch, "the client has another version or configuration");
   }
   const auto default_thread_count = static_cast<uint32_t>(
       std::clamp(reset_cpu_affinity() / kCpusPerThread, 1, kMaxDefaultThreadCount));
   return AcceptorOptions{
-      .worker = {config->get_cluster_definition(), unreachable_timeout, std::move(identity.token)},
+      .worker = {config->get_cluster_definition(), unreachable_timeout, encode_hex(token)},
       .credentials = config->credentials,
+      .credential_loader = make_credential_loader(*config),
       .limits = client::read_agent_limits(options->job.local_rank_count),
       .max_thread_count =
           options->thread_count != 0 ? options->thread_count : default_thread_count};
@@ -64,7 +68,7 @@ Status serve_processes(AcceptorOptions options) {
   raise_address_space_limit();
   reserve_descriptor_table();
   options.worker.pid = static_cast<uint32_t>(::getpid());
-  const auto runtime = create_agent_runtime(options.credentials, UINT64_MAX);
+  const auto runtime = create_agent_runtime(options, UINT64_MAX);
   RETURN_IF_ERROR(runtime);
   const Acceptor acceptor(**runtime, ScopedDescriptor(client::kAgentListenerDescriptor),
                           std::move(options));

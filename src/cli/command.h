@@ -104,6 +104,7 @@ void add_put_command(CommandTable& table);
 void add_verify_command(CommandTable& table);
 void add_loss_commands(CommandTable& table);
 void add_credential_commands(CommandTable& table);
+void add_key_commands(CommandTable& table);
 void add_metrics_command(CommandTable& table);
 
 }  // namespace epochstore::cli

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "cli/command.h"
+#include "cli/key_commands.h"
 #include "cli/output.h"
 #include "common/file.h"
 
@@ -16,6 +17,7 @@ struct IssueOptions {
 
 struct CredentialOptions {
   uint64_t id = 0;
+  std::string output_path;
 };
 
 Json describe_credential(const wire::CredentialInfo& credential, Json container_name) {
@@ -46,11 +48,13 @@ Status issue_credential(Session& session, const IssueOptions& options) {
   RETURN_IF_ERROR(admin);
   const auto container = session.get_container(options.container);
   RETURN_IF_ERROR(container);
+  RETURN_IF_ERROR(check_new_key_is_distributed(**admin));
   wire::Message request;
   auto& body = *request.mutable_issue_credential();
   body.set_container(container->id());
   body.set_can_write(options.access == "read-write");
   body.set_label(options.label);
+  body.set_key_id(compute_key_id((*admin)->get_config().credentials.secret));
   body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
@@ -69,6 +73,39 @@ Status run_issue(Session& session, const IssueOptions& options) {
   Status status = issue_credential(session, options);
   if (!status.is_ok()) ::unlink(options.output_path.c_str());
   return status;
+}
+
+// Refuses to replace any file but an earlier one of credential `id`.
+Status check_renewal_path(const Config& cluster_config, uint64_t id, const std::string& path) {
+  if (!does_path_exist(path)) return {};
+  const Result<Config> existing = load_config(path);
+  RETURN_IF_ERROR(existing);
+  if (existing->credentials.cluster_id == cluster_config.credentials.cluster_id &&
+      existing->credentials.principal.credential_id == id) {
+    return {};
+  }
+  return make_error(ErrorCode::kAlreadyExists, "{} exists, and does not hold credential {}", path,
+                    id);
+}
+
+Status run_renew(Session& session, const CredentialOptions& options) {
+  const auto admin = session.get_admin_client();
+  RETURN_IF_ERROR(admin);
+  const Config& config = (*admin)->get_config();
+  RETURN_IF_ERROR(check_renewal_path(config, options.id, options.output_path));
+  RETURN_IF_ERROR(check_new_key_is_distributed(**admin));
+  wire::Message request;
+  request.mutable_renew_credential()->set_credential(options.id);
+  const auto response = session.call_leader(request);
+  RETURN_IF_ERROR(response);
+  RETURN_IF_ERROR(
+      save_config(make_client_config(config, response->credential_info(), options.output_path)));
+  // `key retire` relies on the recorded key id, so the file is written first.
+  request.mutable_renew_credential()->set_key_id(compute_key_id(config.credentials.secret));
+  RETURN_IF_ERROR(session.call_leader(request));
+  print_result({{"id", options.id}, {"output", options.output_path}}, session.use_json(),
+               fmt::format("wrote credential {} to {}", options.id, options.output_path));
+  return {};
 }
 
 Status run_list(Session& session, const CredentialOptions& /*options*/) {
@@ -110,6 +147,13 @@ void add_credential_commands(CommandTable& table) {
       ->capture_default_str();
   parser.add_option("--label", options.label, "Who holds it");
   table.add_json_command(group, "list", "List the credentials", run_list);
+  const auto renew = table.add_json_command(
+      group, "renew", "Write a credential's file again, from the newest cluster key", run_renew);
+  add_number(renew.parser, "id", renew.options.id, "From `credential list`", 1, UINT64_MAX)
+      ->required();
+  renew.parser
+      .add_option("--output", renew.options.output_path, "The credential's file, or a new one")
+      ->required();
   const auto revoke = table.add_json_command(group, "revoke", "Revoke a credential", run_revoke);
   add_number(revoke.parser, "id", revoke.options.id, "From `credential list`", 1, UINT64_MAX)
       ->required();

@@ -53,6 +53,7 @@ Status run_command_line(int argument_count, char** arguments) {
   add_verify_command(table);
   add_loss_commands(table);
   add_credential_commands(table);
+  add_key_commands(table);
   add_metrics_command(table);
   try {
     root.parse(argument_count, arguments);

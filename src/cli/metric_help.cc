@@ -37,6 +37,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"container_open_epochs", "Undecided epochs."},
     {"container_pins", "Pins of readers."},
     {"disk_written_bytes_total", "Bytes that the node has written to its disk."},
+    {"network_keys", "Cluster keys that the node accepts: 2 during a rotation, otherwise 1."},
     {"network_received_bytes_total", "Bytes that the node has received."},
     {"network_sent_bytes_total", "Bytes that the node has sent."},
     {"node_available_bytes", "Space that the server can still use."},

@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cluster/data_directories.h"
+#include "cluster/key_watcher.h"
 #include "cluster/process.h"
 #include "common/version.h"
 #include "coordinator/coordinator.h"
@@ -153,6 +154,8 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   RETURN_IF_ERROR(disk);
   const auto lock = cluster::become_lock_holder(get_identity_lock(*config, options.node));
   RETURN_IF_ERROR(lock);
+  const cluster::KeyWatcher watcher(**runtime, config->credentials,
+                                    make_credential_loader(*config));
   return NodeProcess(**runtime, **disk).run_node(*config, options.node);
 }
 

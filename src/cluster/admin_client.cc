@@ -101,8 +101,15 @@ std::string summarize_problems(const ClusterHealth& health) {
 }
 
 Result<std::unique_ptr<AdminClient>> AdminClient::create(Config config) {
-  auto runtime = SystemRuntime::create(
-      {.credentials = config.credentials, .log_name = "admin", .log_level = LogLevel::kError});
+  CredentialLoader loader = make_credential_loader(config);
+  return create(std::move(config), std::move(loader));
+}
+
+Result<std::unique_ptr<AdminClient>> AdminClient::create(Config config, CredentialLoader loader) {
+  auto runtime = SystemRuntime::create({.credentials = config.credentials,
+                                        .log_name = "admin",
+                                        .log_level = LogLevel::kError,
+                                        .credential_loader = std::move(loader)});
   RETURN_IF_ERROR(runtime);
   return std::unique_ptr<AdminClient>(new AdminClient(std::move(config), *std::move(runtime)));
 }

@@ -45,6 +45,8 @@ class AdminClient {
   static constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 
   static Result<std::unique_ptr<AdminClient>> create(Config config);
+  // With a null `loader`, the client uses only the secrets in `config`.
+  static Result<std::unique_ptr<AdminClient>> create(Config config, CredentialLoader loader);
 
   const Config& get_config() const { return config_; }
   // For the `token` field of requests.

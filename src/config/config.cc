@@ -1,10 +1,6 @@
 #include "config/config.h"
 
-#include <sodium.h>
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <cstdlib>
 #include <span>
 #include <sstream>
@@ -13,6 +9,7 @@
 #include "common/file.h"
 #include "config/address.h"
 #include "config/key_depth.h"
+#include "config/key_file.h"
 #include "config/setting_table.h"
 #include "config/spelling.h"
 #include "config/table_reader.h"
@@ -25,52 +22,19 @@ using enum Presence;
 
 constexpr int64_t kFormatVersion = 1;
 constexpr size_t kMaxConfigBytes = size_t{64} << 20;
-constexpr size_t kMaxKeyFileBytes = 4096;
-constexpr mode_t kSecretMode = 0600;
-
-std::string encode_hex(std::span<const uint8_t> bytes) {
-  return fmt::format("{:02x}", fmt::join(bytes, ""));
-}
-
-bool decode_hex(std::string_view text, std::span<uint8_t> bytes) {
-  size_t byte_count = 0;
-  return sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), " \t\r\n",
-                        &byte_count, nullptr) == 0 &&
-         byte_count == bytes.size();
-}
 
 void read_hex(TableReader& reader, std::string_view key, std::span<uint8_t> bytes) {
   if (decode_hex(reader.get_string(key, kRequired), bytes)) return;
   reader.report_error(key, fmt::format("{} must be {} hexadecimal digits", key, 2 * bytes.size()));
 }
 
-Status check_private_mode(const fs::path& path) {
-  struct stat file_status{};
-  if (::stat(path.c_str(), &file_status) != 0) {
-    return make_system_error(errno, "stat " + path.native());
-  }
-  if ((file_status.st_mode & 0077) == 0) return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "{} holds a secret, but its mode {:04o} gives other users access: run chmod "
-                    "600 on it",
-                    path.native(), file_status.st_mode & 0777);
-}
-
-Result<Secret> load_key(const fs::path& path) {
-  const auto text = read_whole_file(path, kMaxKeyFileBytes);
-  RETURN_IF_ERROR(text);
-  RETURN_IF_ERROR(check_private_mode(path));
-  Secret key{};
-  if (decode_hex(*text, key)) return key;
-  return make_error(ErrorCode::kInvalidArgument, "key file {} must hold {} hexadecimal digits",
-                    path.native(), 2 * key.size());
-}
-
-Status ensure_key_file(const fs::path& path, const Secret& key) {
-  if (!does_path_exist(path)) return replace_file(path, encode_hex(key) + "\n", kSecretMode);
-  const auto stored_key = load_key(path);
-  RETURN_IF_ERROR(stored_key);
-  if (*stored_key == key) return {};
+Status ensure_key_file(const fs::path& path, const Credentials& credentials) {
+  if (!does_path_exist(path)) return write_key_file(path, credentials);
+  Credentials stored;
+  RETURN_IF_ERROR(read_key_file(path, stored));
+  // A rotation may have begun or ended since `credentials` were read.
+  const std::vector<Secret> keys = stored.list_secrets();
+  if (std::ranges::find_first_of(keys, credentials.list_secrets()) != keys.end()) return {};
   return make_error(ErrorCode::kAlreadyExists, "{} holds the key of another cluster",
                     path.native());
 }
@@ -170,10 +134,7 @@ Status parse_document(const toml::table& document, Config& config) {
     RETURN_IF_ERROR(parse_credential(*credential, config.credentials));
     return check_private_mode(config.path);
   }
-  const auto key = load_key(config.key_file);
-  RETURN_IF_ERROR(key);
-  config.credentials.secret = *key;
-  return {};
+  return read_key_file(config.key_file, config.credentials);
 }
 
 Status parse_config(std::string_view text, Config& config) {
@@ -285,13 +246,28 @@ Result<Config> load_config(const fs::path& path) {
   return config;
 }
 
+CredentialLoader make_credential_loader(const Config& config) {
+  return [path = config.path, key_file = config.key_file,
+          original = config.credentials]() -> Result<Credentials> {
+    if (!key_file.empty()) {
+      Credentials credentials = original;
+      RETURN_IF_ERROR(read_key_file(key_file, credentials));
+      return credentials;
+    }
+    const Result<Config> loaded = load_config(path);
+    RETURN_IF_ERROR(loaded);
+    if (loaded->credentials.has_same_identity(original)) return loaded->credentials;
+    return make_error(ErrorCode::kConflict, "{} now holds another credential", path.native());
+  };
+}
+
 Status save_config(const Config& config) {
   RETURN_IF_ERROR(validate_settings(config.settings));
   if (config.key_file.empty()) {
     EPOCHSTORE_CHECK(config.credentials.principal.access != Access::kCluster);
-    return replace_file(config.path, format_config(config), kSecretMode);
+    return replace_private_file(config.path, format_config(config));
   }
-  RETURN_IF_ERROR(ensure_key_file(config.key_file, config.credentials.secret));
+  RETURN_IF_ERROR(ensure_key_file(config.key_file, config.credentials));
   return replace_file(config.path, format_config(config), 0644);
 }
 

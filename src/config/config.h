@@ -41,6 +41,9 @@ struct Config {
 // An empty `path` means the value of EPOCHSTORE_CONFIG. The result's paths are absolute.
 Result<Config> load_config(const std::filesystem::path& path);
 
+// The loader reads the file that holds the secrets of `config`.
+CredentialLoader make_credential_loader(const Config& config);
+
 // Atomically replaces `config.path`. Creates `config.key_file` if it is missing.
 Status save_config(const Config& config);
 

@@ -98,6 +98,25 @@ TEST_F(ConfigTest, KeyIsPrivate) {
   EXPECT_EQ(load_config(config_.path).status().code(), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(ConfigTest, KeyFileHasOneOrTwoKeys) {
+  const auto load_keys = [&](const std::string& text) -> Result<std::vector<Secret>> {
+    RETURN_IF_ERROR(replace_file(config_.key_file, text, 0600));
+    const Result<Credentials> credentials = make_credential_loader(config_)();
+    RETURN_IF_ERROR(credentials);
+    return credentials->list_secrets();
+  };
+  const std::string first = "01" + std::string(62, '0');
+  const std::string second = "02" + std::string(62, '0');
+  EXPECT_THAT(*load_keys(first), ElementsAre(Secret{1}));
+  EXPECT_THAT(*load_keys("\xEF\xBB\xBF" + first + " \r\n\r\n" + second + "\r\n"),
+              ElementsAre(Secret{1}, Secret{2}));
+  for (const std::string& text :
+       {std::string(), first + "00", first + "#", first + second + first}) {
+    EXPECT_THAT(load_keys(text).status().message(),
+                HasSubstr("cluster.key must hold 64 hexadecimal digits"));
+  }
+}
+
 TEST_F(ConfigTest, NewConfigNeverReplacesAConfigOrKey) {
   Config other = config_;
   other.credentials = generate_cluster_credentials();
@@ -120,6 +139,10 @@ TEST_F(ConfigTest, CredentialFileIsSelfContainedAndPrivate) {
   EXPECT_EQ(loaded->credentials.principal.container, ContainerId(4));
   EXPECT_EQ(loaded->credentials.principal.credential_id, 9);
   EXPECT_EQ(validate_topology(*loaded).code(), ErrorCode::kPermissionDenied);
+  Config other = client;
+  EXPECT_TRUE(make_credential_loader(other)().is_ok());
+  other.credentials.principal.credential_id = 10;
+  EXPECT_EQ(make_credential_loader(other)().status().code(), ErrorCode::kConflict);
   fs::permissions(client.path, fs::perms(0644));
   EXPECT_EQ(load_config(client.path).status().code(), ErrorCode::kPermissionDenied);
 }

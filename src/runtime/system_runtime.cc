@@ -58,7 +58,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   EpollRuntime(SystemRuntimeOptions options, std::unique_ptr<EventLoop> loop)
       : options_(std::move(options)),
         loop_(std::move(loop)),
-        network_(*loop_, options_.credentials, metrics_, buffer_pool_, options_.is_library,
+        network_(*loop_, key_ring_, metrics_, buffer_pool_, options_.is_library,
                  options_.max_socket_count) {
     metrics_.set_collector(collect_process_metrics);
     release_idle_memory();
@@ -100,6 +100,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   void stop() override { loop_->stop(); }
   void post(Callback<> callback) override { loop_->post(std::move(callback)); }
   EventLoop& get_event_loop() override { return *loop_; }
+  void set_secrets(const Credentials& credentials) override { key_ring_.set_secrets(credentials); }
 
   void set_termination_handler(Callback<> callback) override {
     on_termination_ = std::move(callback);
@@ -136,6 +137,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   Metrics metrics_;
   BufferPool buffer_pool_{kBufferPoolBytes};
   std::unique_ptr<Timer> release_timer_;
+  KeyRing key_ring_{options_.credentials, options_.credential_loader, metrics_};
   TcpNetwork network_;
   std::mt19937_64 random_ = make_random_generator();
   Callback<> on_termination_;

@@ -19,6 +19,8 @@ struct SystemRuntimeOptions {
   bool should_try_io_uring = true;  // False uses the threads that replace a blocked io_uring.
   bool is_library = false;          // See TcpNetwork.
   uint64_t max_socket_count = UINT64_MAX;  // For runtimes that share a descriptor limit.
+  // Called when a peer has none of the secrets in `credentials`, as after a key rotation.
+  CredentialLoader credential_loader;
 };
 
 // The Runtime over real sockets and clocks.
@@ -35,6 +37,8 @@ class SystemRuntime : public Runtime {
   virtual void post(Callback<> callback) = 0;
   // For descriptors other than those of the network and the disk.
   virtual EventLoop& get_event_loop() = 0;
+  // Takes the secrets of `credentials`, and closes the connections that others authenticated.
+  virtual void set_secrets(const Credentials& credentials) = 0;
   // Runs `callback` on the loop at each SIGTERM or SIGINT.
   virtual void set_termination_handler(Callback<> callback) = 0;
 

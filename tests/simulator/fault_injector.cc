@@ -104,10 +104,14 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kBlockLinks:
       co_return co_await block_random_links();
     case FaultKind::kResetConnections: {
-      const std::vector<SimulatedNode*> nodes = list_all_nodes();
-      const SimulatedNode& node = *random_.pick_element(nodes);
-      log_fault("connections reset", node);
-      co_return environment_.simulation.get_network().reset_connections(node.get_host());
+      std::vector<SimulatedNode*> nodes = list_all_nodes();
+      // The end of a key rotation resets the connections of all nodes at once.
+      if (random_.pick_value({true, true, false})) nodes = {random_.pick_element(nodes)};
+      for (const SimulatedNode* node : nodes) {
+        log_fault("connections reset", *node);
+        environment_.simulation.get_network().reset_connections(node->get_host());
+      }
+      co_return;
     }
     case FaultKind::kJumpClock:
       co_return co_await jump_clock();

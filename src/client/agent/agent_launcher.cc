@@ -51,7 +51,8 @@ Result<fs::path> find_agent_executable() {
                     directories.back().native());
 }
 
-Result<pid_t> spawn_process(const fs::path& path, char* const* arguments, int listener) {
+Result<pid_t> spawn_process(const fs::path& path, char* const* arguments, char* const* environment,
+                            int listener) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, listener, kAgentListenerDescriptor);
@@ -72,7 +73,7 @@ Result<pid_t> spawn_process(const fs::path& path, char* const* arguments, int li
 
   pid_t pid = 0;
   const int error_number =
-      ::posix_spawn(&pid, path.c_str(), &actions, &attributes, arguments, environ);
+      ::posix_spawn(&pid, path.c_str(), &actions, &attributes, arguments, environment);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return make_system_error(error_number, "start " + path.native());
@@ -84,15 +85,20 @@ Result<pid_t> spawn_process(const fs::path& path, char* const* arguments, int li
 void use_own_executable_as_agent() { is_own_executable_agent = true; }
 
 Status launch_agent(const fs::path& config_path, std::chrono::milliseconds unreachable_timeout,
-                    std::string_view job_key, std::string_view name, int listener) {
+                    std::string_view job_key, const AgentIdentity& identity, int listener) {
   const Result<fs::path> path = find_agent_executable();
   RETURN_IF_ERROR(path);
   std::array texts{std::string(kAgentProgramName), config_path.native(),
                    std::to_string(unreachable_timeout.count()), std::string(job_key),
-                   std::string(name)};
+                   identity.name};
   std::array<char*, texts.size() + 1> arguments{};
   std::ranges::transform(texts, arguments.begin(), [](std::string& text) { return text.data(); });
-  const Result<pid_t> pid = spawn_process(*path, arguments.data(), listener);
+  // Other users can read a process's arguments, but not its environment.
+  std::string token_variable = fmt::format("{}={}", kAgentTokenVariable, identity.token);
+  std::vector<char*> environment{token_variable.data()};
+  for (char** entry = environ; entry && *entry; ++entry) environment.push_back(*entry);
+  environment.push_back(nullptr);
+  const Result<pid_t> pid = spawn_process(*path, arguments.data(), environment.data(), listener);
   RETURN_IF_ERROR(pid);
 
   // If the application ignores SIGCHLD or reaps the child, a failure shows as a closed socket.

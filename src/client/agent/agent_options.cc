@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/version.h"
+#include "config/key_file.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -26,6 +27,22 @@ Result<uint64_t> parse_variable(const char* name, uint64_t min_value, uint64_t m
   }
   return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected an integer from {} to {}",
                     name, quote_text(text), min_value, max_value);
+}
+
+// The fields have the job, because a scheduler kills an agent with the job step that started it.
+// They have the path of the secret, because the agent reads that file again after a key rotation,
+// and must not pass the new secret's access to a client whose own file has only the retired one.
+std::string format_identity_fields(const Config& config, const AgentOptions& options,
+                                   std::chrono::milliseconds unreachable_timeout) {
+  const std::filesystem::path secret_path =
+      config.key_file.empty() ? config.path : config.key_file.lexically_normal();
+  std::string fields =
+      fmt::format("{} {} {} {} {} {} {} {:?} ", get_build_version(), get_format_fingerprint(),
+                  ::geteuid(), options.job.job_key, config.credentials.cluster_id,
+                  config.get_cluster_definition().coordinator_addresses,
+                  unreachable_timeout.count(), secret_path.native());
+  append_principal(fields, config.credentials.principal);
+  return fields;
 }
 
 }  // namespace
@@ -58,19 +75,19 @@ Result<AgentOptions> read_agent_options() {
   return options;
 }
 
-// A scheduler kills an agent with the job step that started it.
 AgentIdentity compute_agent_identity(const Config& config, const AgentOptions& options,
                                      std::chrono::milliseconds unreachable_timeout) {
-  const Credentials& credentials = config.credentials;
-  std::string fields = fmt::format(
-      "{} {} {} {} {} {} {} ", get_build_version(), get_format_fingerprint(), ::geteuid(),
-      options.job.job_key, credentials.cluster_id,
-      config.get_cluster_definition().coordinator_addresses, unreachable_timeout.count());
-  append_principal(fields, credentials.principal);
-  const Secret name = compute_mac(credentials.secret, "agent name " + fields);
-  const Secret token = compute_mac(credentials.secret, "agent token " + fields);
-  return {fmt::format("epochstore-{:02x}", fmt::join(std::span(name).first(16), "")),
-          std::string(token.begin(), token.end())};
+  const Secret token =
+      compute_mac(config.credentials.secret,
+                  "agent token " + format_identity_fields(config, options, unreachable_timeout));
+  return {compute_agent_name(config, options, unreachable_timeout, token), encode_hex(token)};
+}
+
+std::string compute_agent_name(const Config& config, const AgentOptions& options,
+                               std::chrono::milliseconds unreachable_timeout, const Secret& token) {
+  const Secret name = compute_mac(
+      token, "agent name " + format_identity_fields(config, options, unreachable_timeout));
+  return "epochstore-" + encode_hex(std::span(name).first(16));
 }
 
 }  // namespace epochstore::client

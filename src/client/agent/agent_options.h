@@ -23,10 +23,13 @@ Result<AgentOptions> read_agent_options();
 // Equal for exactly the clients that may share an agent.
 struct AgentIdentity {
   std::string name;   // Public: the prefix of abstract socket names.
-  std::string token;  // Secret.
+  std::string token;  // Secret, in hexadecimal digits.
 };
 
 AgentIdentity compute_agent_identity(const Config& config, const AgentOptions& options,
                                      std::chrono::milliseconds unreachable_timeout);
+// Returns the AgentIdentity::name of the clients whose token encodes `token`.
+std::string compute_agent_name(const Config& config, const AgentOptions& options,
+                               std::chrono::milliseconds unreachable_timeout, const Secret& token);
 
 }  // namespace epochstore::client

@@ -75,8 +75,8 @@ bool SocketConnector::needs_agent(size_t server_count) {
 // its heartbeats. After a failure, the waiting processes get the reason in place of a hello.
 void SocketConnector::start_launch(ScopedDescriptor listener) const {
   Thread([listener = std::move(listener), config_path = config_path_,
-          timeout = unreachable_timeout_, job_key = options_.job.job_key, name = identity_.name] {
-    const Status status = launch_agent(config_path, timeout, job_key, name, listener.get());
+          timeout = unreachable_timeout_, job_key = options_.job.job_key, identity = identity_] {
+    const Status status = launch_agent(config_path, timeout, job_key, identity, listener.get());
     while (!status.is_ok()) {
       const ScopedDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!socket.is_open()) break;

@@ -149,8 +149,10 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   RETURN_IF_ERROR(validate_options(options));
   const Result<Config> config = load_config(config_path);
   RETURN_IF_ERROR(config);
-  auto runtime = SystemRuntime::create(
-      {.credentials = config->credentials, .log_name = "epochstore", .is_library = true});
+  auto runtime = SystemRuntime::create({.credentials = config->credentials,
+                                        .log_name = "epochstore",
+                                        .is_library = true,
+                                        .credential_loader = make_credential_loader(*config)});
   RETURN_IF_ERROR(runtime);
   client::CoreOptions core_options{options.write_buffer_bytes, options.unreachable_timeout,
                                    client::get_process_identity(), is_proven_dead};

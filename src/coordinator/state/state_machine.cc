@@ -278,6 +278,9 @@ Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& 
     }
     case Message::kSetServerState:
       return make_reply(membership_.set_server_state(request.set_server_state()));
+    case Message::kRenewCredential:
+      return make_reply(renew_credential(request.renew_credential()),
+                        &Message::mutable_credential_info);
     case Message::kRevokeCredential:
       return make_reply(revoke_credential(request.revoke_credential().credential(), context));
     default:
@@ -382,7 +385,20 @@ Result<wire::CredentialInfo> StateMachine::issue_credential(
   credential.set_container(request.container());
   credential.set_can_write(request.can_write());
   credential.set_label(request.label());
+  credential.set_key_id(request.key_id());
   return credential;
+}
+
+Result<wire::CredentialInfo> StateMachine::renew_credential(
+    const wire::RenewCredentialRequest& request) {
+  const uint64_t id = request.credential();
+  wire::CredentialInfo* credential = find_or_null(credentials_, id);
+  if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
+  if (credential->is_revoked()) {
+    return make_error(ErrorCode::kPermissionDenied, "credential {} is revoked", id);
+  }
+  if (request.has_key_id()) credential->set_key_id(request.key_id());
+  return *credential;
 }
 
 Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {

@@ -76,6 +76,7 @@ class StateMachine {
                                                ApplyContext& context);
   Status delete_container(const Container& container, ApplyContext& context);
   Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);
+  Result<wire::CredentialInfo> renew_credential(const wire::RenewCredentialRequest& request);
   Status revoke_credential(uint64_t id, ApplyContext& context);
 
   uint32_t format_version_ = kFormatVersion;  // Of the last entry applied.

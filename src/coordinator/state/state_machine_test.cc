@@ -388,9 +388,10 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
   for (const char* text :
        {"abort_epoch <container: 1 epoch: 1>", "create_container <name: 'x'>",
         "update_container <container: 1>", "delete_container <container: 1>",
-        "issue_credential <container: 1>", "revoke_credential <credential: 1>", "add_server <>",
-        "set_server_state <>", "list_credentials <>", "get_cluster_status <>", "get_node_status <>",
-        "register_server <>", "server_report <>", "consensus: 'x'"}) {
+        "issue_credential <container: 1>", "renew_credential <credential: 1>",
+        "revoke_credential <credential: 1>", "add_server <>", "set_server_state <>",
+        "list_credentials <>", "get_cluster_status <>", "get_node_status <>", "register_server <>",
+        "server_report <>", "consensus: 'x'"}) {
     expect_refusal(parse_text("{}", text), kPermissionDenied, writer);
   }
   expect_refusal(make_release(12, 8), kPermissionDenied, analyst);

@@ -2,10 +2,23 @@
 
 #include <sodium.h>
 
+#include <cstring>
+
 #include "common/coding.h"
 #include "common/error.h"
 
 namespace epochstore {
+
+std::vector<Secret> Credentials::list_secrets() const {
+  if (previous_secret) return {secret, *previous_secret};
+  return {secret};
+}
+
+bool Credentials::has_same_identity(const Credentials& other) const {
+  return cluster_id == other.cluster_id && principal.access == other.principal.access &&
+         principal.container == other.principal.container &&
+         principal.credential_id == other.principal.credential_id;
+}
 
 void generate_random_bytes(std::span<uint8_t> output) {
   EPOCHSTORE_CHECK(sodium_init() >= 0);
@@ -32,12 +45,22 @@ Credentials generate_cluster_credentials() {
   return credentials;
 }
 
-Credentials derive_credentials(const Credentials& cluster_credentials, const Principal& principal) {
-  if (principal.access == Access::kCluster) return cluster_credentials;
+uint64_t compute_key_id(const Secret& cluster_key) {
+  uint64_t id = 0;
+  std::memcpy(&id, compute_mac(cluster_key, "key id").data(), sizeof id);
+  return id;
+}
+
+Secret derive_secret(const Secret& cluster_key, const Principal& principal) {
+  if (principal.access == Access::kCluster) return cluster_key;
   std::string message = "credential";
   append_principal(message, principal);
+  return compute_mac(cluster_key, message);
+}
+
+Credentials derive_credentials(const Credentials& cluster_credentials, const Principal& principal) {
   return {cluster_credentials.cluster_id, principal,
-          compute_mac(cluster_credentials.secret, message)};
+          derive_secret(cluster_credentials.secret, principal)};
 }
 
 }  // namespace epochstore

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/version.h"
@@ -13,6 +15,7 @@ constexpr std::string_view kMagic = "EPOCHSTR";
 constexpr size_t kNonceBytes = 20;
 constexpr size_t kBuildVersionBytes = 8;
 constexpr size_t kMacBytes = sizeof(Secret);
+constexpr size_t kHalfMacBytes = kMacBytes / 2;
 constexpr size_t kPreambleBytes = kMagic.size() + sizeof(kWireVersion) + sizeof(ClusterId) +
                                   kBuildVersionBytes + sizeof(uint32_t);
 constexpr size_t kHelloBytes = kPreambleBytes + 17 + kNonceBytes;
@@ -37,17 +40,19 @@ void append_nonce(std::string& output) {
   append_fixed(output, nonce);
 }
 
-bool is_equal_mac(std::string_view received, const Secret& expected) {
-  return sodium_memcmp(received.data(), expected.data(), kMacBytes) == 0;
+// Compares bytes [offset, offset + size) in constant time.
+bool is_equal_mac(std::string_view received, const Secret& expected, size_t offset, size_t size) {
+  return sodium_memcmp(received.data() + offset, expected.data() + offset, size) == 0;
 }
 
 }  // namespace
 
-Handshake::Handshake(Role role, const Credentials& credentials)
-    : credentials_(credentials), expected_bytes_(kHelloBytes) {
+Handshake::Handshake(Role role, const Credentials& credentials, Callback<> reload_credentials)
+    : credentials_(credentials),
+      reload_credentials_(std::move(reload_credentials)),
+      expected_bytes_(kHelloBytes) {
   if (role == Role::kAcceptor) return;
   principal_ = credentials.principal;
-  secret_ = credentials.secret;
   output_ = make_preamble(credentials.cluster_id);
   append_principal(output_, principal_);
   append_nonce(output_);
@@ -111,34 +116,59 @@ Status Handshake::receive_hello() {
   principal_.access = static_cast<Access>(access);
   principal_.container = ContainerId(reader.read_fixed<uint64_t>());
   principal_.credential_id = reader.read_fixed<uint64_t>();
-  secret_ = derive_credentials(credentials_, principal_).secret;
 
   append_nonce(output_);
-  append_fixed(output_, compute_mac(secret_, "acceptor" + message_ + output_));
+  const std::string text = "acceptor" + message_ + output_;
+  Secret mac = compute_mac(derive_secret(credentials_.secret, principal_), text);
+  if (const auto& previous_key = credentials_.previous_secret) {
+    const Secret previous_mac = compute_mac(derive_secret(*previous_key, principal_), text);
+    std::copy_n(previous_mac.begin() + kHalfMacBytes, kHalfMacBytes, mac.begin() + kHalfMacBytes);
+  }
+  append_fixed(output_, mac);
   transcript_ = message_ + output_;
   expected_bytes_ = kMacBytes;
   return {};
 }
 
+std::optional<Secret> Handshake::find_challenge_secret() const {
+  const size_t mac_offset = kChallengeBytes - kMacBytes;
+  const std::string_view mac = std::string_view(message_).substr(mac_offset);
+  for (const Secret& secret : credentials_.list_secrets()) {
+    const Secret expected =
+        compute_mac(secret, "acceptor" + transcript_ + message_.substr(0, mac_offset));
+    if (is_equal_mac(mac, expected, 0, kHalfMacBytes) ||
+        is_equal_mac(mac, expected, kHalfMacBytes, kHalfMacBytes)) {
+      return secret;
+    }
+  }
+  return std::nullopt;
+}
+
 Status Handshake::receive_challenge() {
   RETURN_IF_ERROR(check_preamble(message_));
-  const size_t mac_offset = kChallengeBytes - kMacBytes;
-  const Secret expected =
-      compute_mac(secret_, "acceptor" + transcript_ + message_.substr(0, mac_offset));
-  if (!is_equal_mac(std::string_view(message_).substr(mac_offset), expected)) {
+  std::optional<Secret> secret = find_challenge_secret();
+  if (!secret && reload_credentials_) {
+    reload_credentials_();
+    secret = find_challenge_secret();
+  }
+  if (!secret) {
     return make_error(ErrorCode::kPermissionDenied, "wrong key: it does not match the peer's key");
   }
+  secret_ = *secret;
   append_fixed(output_, compute_mac(secret_, "initiator" + transcript_ + message_));
   expected_bytes_ = 0;
   return {};
 }
 
 Status Handshake::receive_proof() {
-  if (!is_equal_mac(message_, compute_mac(secret_, "initiator" + transcript_))) {
-    return make_error(ErrorCode::kPermissionDenied, "wrong key: the peer's proof is invalid");
+  for (const Secret& key : credentials_.list_secrets()) {
+    const Secret expected = compute_mac(derive_secret(key, principal_), "initiator" + transcript_);
+    if (!is_equal_mac(message_, expected, 0, kMacBytes)) continue;
+    secret_ = key;
+    expected_bytes_ = 0;
+    return {};
   }
-  expected_bytes_ = 0;
-  return {};
+  return make_error(ErrorCode::kPermissionDenied, "wrong key: the peer's proof is invalid");
 }
 
 }  // namespace epochstore

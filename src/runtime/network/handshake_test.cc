@@ -70,6 +70,39 @@ TEST_F(HandshakeTest, RefusesASecretOfAnotherPrincipal) {
   }
 }
 
+TEST_F(HandshakeTest, SucceedsExactlyIfBothEndsShareAKey) {
+  std::vector<Credentials> stages;  // Those of two rotations.
+  for (uint8_t key = 1; key <= 3; ++key) {
+    if (key > 1) stages.push_back({.secret = {key}, .previous_secret = stages.back().secret});
+    stages.push_back({.secret = {key}});
+  }
+  for (const Credentials& node : stages) {
+    const std::vector<Secret> keys = node.list_secrets();
+    for (const Credentials& peer : stages) {
+      const bool shares_key = std::ranges::find_first_of(keys, peer.list_secrets()) != keys.end();
+      EXPECT_EQ(run_handshake(peer, node).is_accepted, shares_key);
+      EXPECT_EQ(run_handshake(peer, node).initiator_status.is_ok(), shares_key);
+      EXPECT_EQ(run_handshake(derive_credentials(peer, reader_.principal), node).is_accepted,
+                std::ranges::count(keys, peer.secret) == 1);
+    }
+  }
+}
+
+TEST_F(HandshakeTest, RefusesAKeyThatIsRetiredBeforeTheProofArrives) {
+  Credentials node{cluster_.cluster_id, {}, Secret{1}, cluster_.secret};
+  Handshake initiator(Role::kInitiator, cluster_);
+  Handshake acceptor(Role::kAcceptor, node);
+  const auto deliver_output = [](Handshake& source, Handshake& target) {
+    const std::string output = source.take_output();
+    std::string_view input = output;
+    return target.receive_bytes(input).code();
+  };
+  ASSERT_EQ(deliver_output(initiator, acceptor), ErrorCode::kOk);
+  ASSERT_EQ(deliver_output(acceptor, initiator), ErrorCode::kOk);
+  node.previous_secret.reset();
+  EXPECT_EQ(deliver_output(initiator, acceptor), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(HandshakeTest, NamesAClusterIdMismatch) {
   const Outcome outcome = run_handshake(generate_cluster_credentials(), cluster_);
   EXPECT_FALSE(outcome.is_accepted);

@@ -76,9 +76,9 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
   std::unique_ptr<Timer> retry_timer_;
 };
 
-TcpNetwork::TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
+TcpNetwork::TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics,
                        BufferPool& buffer_pool, bool is_library, uint64_t max_socket_count)
-    : context_{loop, credentials, metrics, buffer_pool} {
+    : context_{loop, key_ring, metrics, buffer_pool} {
   context_.can_evict_initiators = is_library;
   max_socket_count_ = static_cast<double>(max_socket_count);
   if (is_library) return;

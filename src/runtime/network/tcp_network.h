@@ -12,8 +12,8 @@ class TcpNetwork final : public Network {
  public:
   // A library leaves the limit unchanged, since its application may use select(). At the limit it
   // closes its own least recently active connection, as it does at `max_socket_count`.
-  TcpNetwork(EventLoop& loop, const Credentials& credentials, Metrics& metrics,
-             BufferPool& buffer_pool, bool is_library, uint64_t max_socket_count);
+  TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics, BufferPool& buffer_pool,
+             bool is_library, uint64_t max_socket_count);
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(

@@ -125,6 +125,41 @@ class TcpNetworkTest : public ::testing::Test {
   std::list<Endpoint> connected_;
 };
 
+TEST_F(TcpNetworkTest, RetiringAKeyClosesOnlyItsConnections) {
+  const Credentials both_keys{credentials_.cluster_id, {}, Secret{1}, credentials_.secret};
+  const Credentials new_key{credentials_.cluster_id, {}, Secret{1}};
+  for (SystemRuntime* retiring_end : {server_.get(), client_.get()}) {
+    client_->set_secrets(credentials_);
+    server_->set_secrets(both_keys);
+    Endpoint& old_client = connect_client(get_address());
+    ASSERT_TRUE(exchange_frame(old_client));
+    client_->set_secrets(both_keys);
+    Endpoint& new_client = connect_client(get_address());
+    ASSERT_TRUE(exchange_frame(new_client));
+    ASSERT_TRUE(exchange_frame(old_client));
+
+    retiring_end->set_secrets(new_key);
+    EXPECT_EQ(wait_for_close(old_client).code(), ErrorCode::kUnavailable);
+    EXPECT_TRUE(exchange_frame(new_client));
+  }
+}
+
+TEST_F(TcpNetworkTest, LoadsTheSecretAgainOnlyAfterARefusal) {
+  const Credentials new_key{credentials_.cluster_id, {}, Secret{1}};
+  int load_count = 0;
+  client_ = *SystemRuntime::create({.credentials = credentials_, .credential_loader = [&] {
+                                      ++load_count;
+                                      return Result(new_key);
+                                    }});
+  ASSERT_TRUE(exchange_frame(connect_client(get_address())));
+  EXPECT_EQ(load_count, 0);
+  server_->set_secrets(new_key);
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+  EXPECT_EQ(load_count, 1);
+  server_->set_secrets(credentials_);
+  EXPECT_EQ(wait_for_close(connect_client(get_address())).code(), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(TcpNetworkTest, DeliversFramesOfAllSizesInOrder) {
   Endpoint& client = connect_client(get_address());
   const std::vector<size_t> sizes = {0, 1, 32 << 10, 7, 20 << 20, 0, (32 << 10) - 17, 100'001};

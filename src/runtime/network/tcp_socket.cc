@@ -90,7 +90,8 @@ TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string p
     : context_(context),
       role_(role),
       peer_name_(std::move(peer_name)),
-      handshake_(std::make_unique<Handshake>(role, context.credentials)),
+      handshake_(std::make_unique<Handshake>(role, context.key_ring.get_credentials(),
+                                             [&context] { context.key_ring.reload_secrets(); })),
       timer_(context.loop.start_timer(kHandshakeTimeout, [this] {
         fail({ErrorCode::kUnavailable, "the handshake timed out"});
       })) {}
@@ -118,6 +119,7 @@ void TcpSocket::close() {
   output_.clear();
   output_index_ = queued_bytes_ = 0;
   if (activity_position_) context_.evictable_sockets.erase(*std::exchange(activity_position_, {}));
+  if (secret_use_) context_.key_ring.remove_use(*std::exchange(secret_use_, {}));
   close_descriptor();
 }
 
@@ -246,6 +248,9 @@ void TcpSocket::advance_handshake(std::string_view& input) {
   }
   if (is_closed_ || !handshake_->is_complete()) return;
   principal_ = handshake_->get_principal();
+  secret_use_ = context_.key_ring.add_use({handshake_->get_secret(), [this] {
+                                             fail({ErrorCode::kUnavailable, "its key was retired"});
+                                           }});
   handshake_.reset();
   if (context_.can_evict_initiators && !activity_position_) {
     activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);

@@ -9,6 +9,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/network/frame_codec.h"
 #include "runtime/network/handshake.h"
+#include "runtime/network/key_ring.h"
 
 namespace epochstore {
 
@@ -17,7 +18,7 @@ class TcpSocket;
 // What all sockets of one event loop share.
 struct SocketContext {
   EventLoop& loop;
-  Credentials credentials;
+  KeyRing& key_ring;
   Metrics& metrics;
   BufferPool& buffer_pool;
   double& sent_bytes = metrics.get_series("network_sent_bytes_total");
@@ -76,6 +77,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
 
   std::unique_ptr<Handshake> handshake_;  // Null once complete.
   Principal principal_;
+  std::optional<KeyRing::UsePosition> secret_use_;
   Callback<int> on_connect_;
   Callback<bool> on_handshake_;
   ConnectionHandlers handlers_;
