@@ -14,11 +14,6 @@ Status make_injected_error(std::string_view operation, std::string_view name) {
   return make_error(ErrorCode::kIoError, "injected failure to {} '{}'", operation, name);
 }
 
-void overwrite_bytes(std::string& contents, uint64_t offset, std::string_view bytes) {
-  if (contents.size() < offset + bytes.size()) contents.resize(offset + bytes.size());
-  std::ranges::copy(bytes, contents.data() + offset);
-}
-
 }  // namespace
 
 template <typename T, typename Operation>
@@ -73,16 +68,18 @@ Completion<Status> SimulatedDisk::write_file(const std::string& name, uint64_t o
   }
   const Duration queue_delay = reserve_bandwidth(get_total_size(data));
   auto write = [this, name, offset, buffers = std::move(data)] {
-    const Buffer data = concatenate_buffers(buffers);
-    if (data.empty()) return find_file(name).status();
-    FileChange change{.offset = offset, .bytes = std::string(data.view())};
-    written_bytes_ += data.size();
+    const size_t size = get_total_size(buffers);
+    if (size == 0) return find_file(name).status();
+    FileChange change{.offset = offset};
+    for (const Buffer& buffer : buffers)
+      change.bytes.write_bytes(change.bytes.get_size(), buffer.view());
+    written_bytes_ += size;
     Random& random = queue_.get_random();
     if (!random.generate_bool(options_.write_failure_probability)) {
       return change_file(name, std::move(change));
     }
-    change.bytes.resize(random.generate_below(data.size() / kSectorBytes) * kSectorBytes);
-    if (!change.bytes.empty()) RETURN_IF_ERROR(change_file(name, std::move(change)));
+    change.bytes.resize(random.generate_below(size / kSectorBytes) * kSectorBytes);
+    if (change.bytes.get_size() != 0) RETURN_IF_ERROR(change_file(name, std::move(change)));
     return make_injected_error("write", name);
   };
   return start_operation<Status>(std::move(write), queue_delay);
@@ -96,11 +93,13 @@ Completion<Result<Buffer>> SimulatedDisk::read_file(const std::string& name, uin
     if (queue_.get_random().generate_bool(options_.read_failure_probability)) {
       return make_injected_error("read", name);
     }
-    const std::string_view contents = (*file)->contents;
-    const std::string_view bytes = contents.substr(std::min(offset, contents.size()), size);
+    const FileContents& contents = (*file)->contents;
+    const size_t start = std::min(offset, contents.get_size());
+    Buffer bytes = Buffer::allocate(std::min(size, contents.get_size() - start));
+    contents.copy_bytes(start, {bytes.data(), bytes.size()});
     read_bytes_ += bytes.size();
     ++read_count_;
-    return Buffer::copy_from(bytes);
+    return bytes;
   });
 }
 
@@ -126,7 +125,7 @@ Completion<Status> SimulatedDisk::allocate_file(const std::string& name, uint64_
   return start_operation<Status>([this, name, size] {
     const auto file = find_file(name);
     RETURN_IF_ERROR(file);
-    return size > (*file)->contents.size() ? change_file(name, {.offset = size}) : Status();
+    return size > (*file)->contents.get_size() ? change_file(name, {.offset = size}) : Status();
   });
 }
 
@@ -147,10 +146,11 @@ Completion<Status> SimulatedDisk::punch_holes(const std::string& name,
           queue_.get_random().generate_bool(options_.write_failure_probability)) {
         return make_injected_error("punch a hole in", name);
       }
-      const uint64_t end_offset = std::min(offset + size, file.contents.size());
+      const uint64_t end_offset = std::min(offset + size, file.contents.get_size());
       if (offset >= end_offset) continue;
-      RETURN_IF_ERROR(
-          change_file(name, {.offset = offset, .bytes = std::string(end_offset - offset, '\0')}));
+      FileChange change{.offset = offset};
+      change.bytes.resize(end_offset - offset);
+      RETURN_IF_ERROR(change_file(name, std::move(change)));
       for (uint64_t block = offset; block < end_offset; block += kDiskBlockBytes) {
         file.hole_offsets.insert(block);
       }
@@ -186,7 +186,7 @@ Completion<Result<std::vector<FileInfo>>> SimulatedDisk::list_files() {
   return start_operation<Result<std::vector<FileInfo>>>([this] {
     std::vector<FileInfo> files;
     files.reserve(directory_.size());
-    for (const auto& [name, file] : directory_) files.push_back({name, file->contents.size()});
+    for (const auto& [name, file] : directory_) files.push_back({name, file->contents.get_size()});
     return files;
   });
 }
@@ -201,7 +201,7 @@ Completion<Result<DiskSpace>> SimulatedDisk::get_space() {
 uint64_t SimulatedDisk::get_used_bytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [name, file] : directory_) {
-    used_bytes += round_up(file->contents.size(), kDiskBlockBytes) -
+    used_bytes += round_up(file->contents.get_size(), kDiskBlockBytes) -
                   file->hole_offsets.size() * kDiskBlockBytes;
   }
   return used_bytes;
@@ -209,14 +209,15 @@ uint64_t SimulatedDisk::get_used_bytes() const {
 
 DiskImage SimulatedDisk::capture_image() const {
   DiskImage image;
-  for (const auto& [name, file] : directory_) image[name] = file->contents;
+  for (const auto& [name, file] : directory_) image[name] = file->contents.read_bytes(0, SIZE_MAX);
   return image;
 }
 
 void SimulatedDisk::restore_image(const DiskImage& image) {
   EPOCHSTORE_CHECK(operations_in_flight_.empty());
   directory_.clear();
-  for (const auto& [name, contents] : image) {
+  for (const auto& [name, bytes] : image) {
+    const FileContents contents(bytes);
     directory_[name] = std::make_shared<File>(File{contents, contents});
   }
   durable_directory_ = directory_;
@@ -225,10 +226,11 @@ void SimulatedDisk::restore_image(const DiskImage& image) {
 
 void SimulatedDisk::flip_bit(const std::string& name, uint64_t offset, unsigned bit_index) {
   File& file = **find_file(name);
-  EPOCHSTORE_CHECK(offset < file.contents.size());
-  for (std::string* contents : {&file.contents, &file.durable_contents}) {
-    if (offset >= contents->size()) continue;
-    (*contents)[offset] = static_cast<char>((*contents)[offset] ^ (1 << bit_index));
+  EPOCHSTORE_CHECK(offset < file.contents.get_size());
+  for (FileContents* contents : {&file.contents, &file.durable_contents}) {
+    if (offset >= contents->get_size()) continue;
+    const auto byte = static_cast<char>(contents->read_bytes(offset, 1)[0] ^ (1 << bit_index));
+    contents->write_bytes(offset, {&byte, 1});
   }
 }
 
@@ -261,9 +263,9 @@ Status SimulatedDisk::change_file(const std::string& name, FileChange change) {
   const auto found = find_file(name);
   RETURN_IF_ERROR(found);
   File& file = **found;
-  const uint64_t end_offset = change.offset + change.bytes.size();
-  if (end_offset > file.contents.size() &&
-      get_used_bytes() + end_offset - file.contents.size() > options_.capacity_bytes) {
+  const uint64_t end_offset = change.offset + change.bytes.get_size();
+  if (end_offset > file.contents.get_size() &&
+      get_used_bytes() + end_offset - file.contents.get_size() > options_.capacity_bytes) {
     return make_error(ErrorCode::kNoSpace, "cannot extend '{}' to {} bytes: capacity_bytes is {}",
                       name, end_offset, options_.capacity_bytes);
   }
@@ -271,7 +273,7 @@ Status SimulatedDisk::change_file(const std::string& name, FileChange change) {
   apply_change(file.contents, change);
   std::set<uint64_t>& holes = file.hole_offsets;
   holes.erase(holes.lower_bound(change.offset),
-              change.bytes.empty() ? holes.end() : holes.lower_bound(end_offset));
+              change.bytes.get_size() == 0 ? holes.end() : holes.lower_bound(end_offset));
   file.unsynced_changes.push_back(std::move(change));
   return {};
 }
@@ -295,39 +297,40 @@ void SimulatedDisk::tear_unsynced_changes(File& file, double survival_probabilit
     apply_torn_change(file.durable_contents, change, survival_probability);
   }
   // The file size may reach the medium before the blocks do.
-  if (file.durable_contents.size() < file.contents.size() && queue_.get_random().generate_bool()) {
-    file.durable_contents.resize(file.contents.size());
+  if (file.durable_contents.get_size() < file.contents.get_size() &&
+      queue_.get_random().generate_bool()) {
+    file.durable_contents.resize(file.contents.get_size());
   }
   file.contents = file.durable_contents;
   std::erase_if(file.hole_offsets, [&](uint64_t offset) {
-    return offset >= file.contents.size() ||
-           file.contents.substr(offset, kDiskBlockBytes).find_first_not_of('\0') !=
+    return offset >= file.contents.get_size() ||
+           file.contents.read_bytes(offset, kDiskBlockBytes).find_first_not_of('\0') !=
                std::string::npos;
   });
 }
 
-void SimulatedDisk::apply_torn_change(std::string& contents, const FileChange& change,
+void SimulatedDisk::apply_torn_change(FileContents& contents, const FileChange& change,
                                       double survival_probability) {
   Random& random = queue_.get_random();
-  if (change.bytes.empty() && random.generate_bool(survival_probability)) {
+  if (change.bytes.get_size() == 0 && random.generate_bool(survival_probability)) {
     apply_change(contents, change);
   }
-  for (size_t start = 0; start < change.bytes.size(); start += kDiskBlockBytes) {
-    std::string_view block = std::string_view(change.bytes).substr(start, kDiskBlockBytes);
+  for (size_t start = 0; start < change.bytes.get_size(); start += kDiskBlockBytes) {
+    std::string block = change.bytes.read_bytes(start, kDiskBlockBytes);
     if (!random.generate_bool(survival_probability)) {
       if (!random.generate_bool(survival_probability / 2)) continue;
       block = block.substr(0, random.generate_below(kDiskBlockBytes));
     }
-    overwrite_bytes(contents, change.offset + start, block);
-    contents.resize(round_up(contents.size(), kSectorBytes));
+    contents.write_bytes(change.offset + start, block);
+    contents.resize(round_up(contents.get_size(), kSectorBytes));
   }
 }
 
-void SimulatedDisk::apply_change(std::string& contents, const FileChange& change) {
-  if (change.bytes.empty()) {
+void SimulatedDisk::apply_change(FileContents& contents, const FileChange& change) {
+  if (change.bytes.get_size() == 0) {
     contents.resize(change.offset);
   } else {
-    overwrite_bytes(contents, change.offset, change.bytes);
+    contents.write_contents(change.offset, change.bytes);
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "runtime/disk/disk.h"
 #include "simulated_runtime/event_queue.h"
+#include "simulated_runtime/file_contents.h"
 
 namespace epochstore::simulation {
 
@@ -83,11 +84,11 @@ class SimulatedDisk final : public Disk {
   struct FileChange {
     uint64_t sequence = 0;
     uint64_t offset = 0;
-    std::string bytes;
+    FileContents bytes;
   };
   struct File {
-    std::string contents;
-    std::string durable_contents;
+    FileContents contents;
+    FileContents durable_contents;
     std::deque<FileChange> unsynced_changes;
     std::set<uint64_t> hole_offsets;  // Of the deallocated blocks.
   };
@@ -110,9 +111,9 @@ class SimulatedDisk final : public Disk {
   Status move_file(const std::string& source, const std::string& target);
   void change_directory(DirectoryChange change);
   void tear_unsynced_changes(File& file, double survival_probability);
-  void apply_torn_change(std::string& contents, const FileChange& change,
+  void apply_torn_change(FileContents& contents, const FileChange& change,
                          double survival_probability);
-  static void apply_change(std::string& contents, const FileChange& change);
+  static void apply_change(FileContents& contents, const FileChange& change);
   static void apply_change(Directory& directory, const DirectoryChange& change);
 
   EventQueue& queue_;
