@@ -14,6 +14,7 @@ from harness import (
     kill_server,
     list_pins,
     run_command,
+    wait_until,
 )
 from numpy.testing import assert_array_equal
 
@@ -129,7 +130,7 @@ def test_killed_mpi_model_restarts_bit_identically(client, install_prefix, outpu
     run_model(restarted, 4, 30, should_succeed=False)
     assert (restarted.get_committed_epoch(), restarted.get_next_epoch()) == (2, 4)
     run_model(reference, 1)
-    assert get_compression_ratio(restarted) > 1.1
+    wait_until(lambda: get_compression_ratio(restarted) > 1.1)
     with kill_server():
         assert "Resuming after step 20" in run_model(restarted, 3)
     assert list_pins(restarted) == []

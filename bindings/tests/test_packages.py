@@ -18,6 +18,8 @@ assert all(sys.argv[2] in line for line in maps if "libepochstore" in line)
 """
 # The build requirements are in the test environment, so that no package index is needed.
 PIP_INSTALL = [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-cache-dir"]
+# A wheel's build occupies every processor, while other tests depend on timeouts.
+LOW_PRIORITY = ["nice", "--adjustment=19"]
 
 
 def get_environment(**variables):
@@ -42,7 +44,7 @@ def check_python_package(container, site_directory):
 def test_wheel_built_from_the_source_distribution(container, output_directory):
     source_directory = copy_sources(output_directory / "source")
     build_command = [sys.executable, "-m", "build", "--no-isolation", "--outdir", output_directory]
-    run_command(*build_command, source_directory, env=get_environment())
+    run_command(*LOW_PRIORITY, *build_command, source_directory, env=get_environment())
     shutil.rmtree(source_directory)
     (wheel,) = output_directory.glob("*.whl")
     run_command(*PIP_INSTALL, "--target", output_directory / "site", wheel, env=get_environment())
@@ -59,6 +61,7 @@ def test_pip_install_from_a_git_url(container, output_directory):
     ):
         run_command(*git, *arguments)
     run_command(
+        *LOW_PRIORITY,
         *(*PIP_INSTALL, "--no-build-isolation", "--target", output_directory / "site"),
         f"git+{repository.as_uri()}",
         env=get_environment(),

@@ -12,6 +12,7 @@ from harness import (
     kill_server,
     run_command,
     start_process,
+    wait_until,
 )
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples/veros"
@@ -41,7 +42,7 @@ def test_killed_model_restarts_bit_identically_while_it_is_plotted(client, outpu
         run_model(restarted, output_directory, "--kill-step", 9, should_succeed=False)
         assert (restarted.get_committed_epoch(), restarted.get_next_epoch()) == (2, 4)
         run_model(reference, output_directory)
-        assert get_compression_ratio(restarted) > 1.1
+        wait_until(lambda: get_compression_ratio(restarted) > 1.1)
         with kill_server():
             assert "Resuming after step 6" in run_model(restarted, output_directory)
         _, error = plotter.communicate(timeout=TIMEOUT_SECONDS)

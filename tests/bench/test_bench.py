@@ -33,12 +33,6 @@ DEFAULTS = {
 }
 
 
-def find_free_address():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
-
-
 def format_options(options):
     return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
@@ -56,6 +50,13 @@ class BenchTestCase(unittest.TestCase):
         directory = tempfile.TemporaryDirectory(dir="/var/tmp")
         self.addCleanup(directory.cleanup)
         self.directory = Path(directory.name)
+
+    def reserve_address(self):
+        """The kernel assigns a bound port to no other socket, but a listener can share it."""
+        reservation = self.enterContext(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{reservation.getsockname()[1]}"
 
     def start_command(self, *words, **options):
         command = [BENCH, *words, "--directory", self.directory, *format_options(options)]
@@ -245,13 +246,13 @@ class DriverTest(BenchTestCase):
         subprocess.run(
             [*cluster, "up", *location, "--servers", "4", "--coordinators", "1"], check=True
         )
-        sink_address = find_free_address()
+        sink_address = self.reserve_address()
         sink = self.enterContext(subprocess.Popen([BENCH, "link-sink", "--listen", sink_address]))
         self.addCleanup(sink.terminate)
         options = {
             "config": self.directory / "cluster/cluster.toml",
             "host_count": 3,
-            "rendezvous": find_free_address(),
+            "rendezvous": self.reserve_address(),
             "writer_processes": 8,
             "fields": 12,
             "link_sink_port": sink_address.split(":")[1],
@@ -271,7 +272,7 @@ class DriverTest(BenchTestCase):
 
     def test_roofline(self):
         options = {
-            "hosts": ",".join(find_free_address() for _ in range(3)),
+            "hosts": ",".join(self.reserve_address() for _ in range(3)),
             "network_seconds": 2,
             "exchange_bytes": 3 << 20,
             "disk_bytes": 8 << 20,
