@@ -41,8 +41,15 @@ endfunction()
 
 # Builds the current directory's sources as the library `epochstore_<name>`, and its *_test.cc
 # files as the test `<name>_test`. Each *_fuzzer.cc is a fuzzer; main.cc is left to the caller.
+# DETERMINISTIC, TEST_COST (of one shard) and TEST_SHARD_COUNT are explained in testing.cmake.
+# TEST_FILTER is a --gtest_filter.
 function(epochstore_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
+  cmake_parse_arguments(PARSE_ARGV 1 module "DETERMINISTIC" "TEST_COST;TEST_SHARD_COUNT;TEST_FILTER"
+                        "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
+  if(module_DETERMINISTIC AND EPOCHSTORE_SANITIZERS STREQUAL "thread")
+    # This build runs none of the directory's tests, and so needs only what other targets link.
+    set_property(DIRECTORY PROPERTY EXCLUDE_FROM_ALL ON)
+  endif()
   epochstore_list_module_files(sources *.cc)
   epochstore_list_module_files(test_sources *_test.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|/main)\\.cc$")
@@ -50,6 +57,7 @@ function(epochstore_add_module name)
   if(sources OR module_GENERATED_SOURCES)
     add_library(epochstore_${name} STATIC ${sources} ${module_GENERATED_SOURCES})
     target_link_libraries(epochstore_${name} PUBLIC ${module_DEPENDS})
+    epochstore_use_precompiled_header(epochstore_${name} library)
   else()
     add_library(epochstore_${name} INTERFACE)
     target_link_libraries(epochstore_${name} INTERFACE ${module_DEPENDS})
@@ -63,8 +71,13 @@ function(epochstore_add_module name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
     target_link_libraries(${name}_test PRIVATE epochstore_${name} ${module_TEST_DEPENDS}
                           GTest::gmock GTest::gtest_main external::rapidcheck)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
-    set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+    epochstore_use_precompiled_header(${name}_test test)
+    set(test_options COST ${module_TEST_COST})
+    if(module_DETERMINISTIC)
+      list(APPEND test_options DETERMINISTIC)
+    endif()
+    epochstore_add_gtest(${name}_test ${test_options}
+                         SHARD_COUNT ${module_TEST_SHARD_COUNT} FILTER ${module_TEST_FILTER})
   endif()
 endfunction()
 

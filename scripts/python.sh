@@ -41,9 +41,12 @@ create_environment() {
 
 build_package() {
   cd "$repository"
+  [[ -f $build_directory/build.ninja ]] || scripts/build.sh schemas
+  # Two builds at once would corrupt the directory. build.sh takes the same lock.
+  exec 8>"$build_directory/build.lock"
+  flock 8
   if ! grep -qsx "EPOCHSTORE_PYTHON:FILEPATH=$python" "$build_directory/CMakeCache.txt"; then
     echo "Building the epochstore package"
-    [[ -f $build_directory/build.ninja ]] || scripts/build.sh schemas
     cmake --preset release --log-level=WARNING "-DEPOCHSTORE_PYTHON:FILEPATH=$python"
   fi
   local output

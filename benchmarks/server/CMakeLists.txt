@@ -3,5 +3,5 @@ target_include_directories(epochstore_server_benchmark PUBLIC ${PROJECT_SOURCE_D
 epochstore_add_executable(epochstore-server-benchmark epochstore_server_benchmark)
 add_dependencies(epochstore-server-benchmark epochstore)
 if(EPOCHSTORE_BUILD_TESTS)
-  add_test(NAME server_benchmark COMMAND epochstore-server-benchmark --bytes 50000000)
+  epochstore_add_test(server_benchmark COMMAND epochstore-server-benchmark --bytes 50000000)
 endif()

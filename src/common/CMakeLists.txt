@@ -19,6 +19,7 @@ target_include_directories(epochstore_common PUBLIC
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   set_source_files_properties(hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
   set_source_files_properties(hash_avx512.cc PROPERTIES COMPILE_OPTIONS -mavx512f)
+  set_source_files_properties(hash_avx2.cc hash_avx512.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 endif()
 # Abseil's containers are header-only, except for the iterator checks that a sanitizer turns on.
 if(EPOCHSTORE_SANITIZERS)

@@ -1,2 +1,2 @@
 epochstore_add_module(runtime DEPENDS epochstore_common external::sodium external::uring
-                      TEST_DEPENDS epochstore_simulated_runtime)
+                      TEST_DEPENDS epochstore_simulated_runtime TEST_COST 15)

@@ -9,17 +9,16 @@ set_target_properties(hang_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BI
 add_dependencies(epochstore-workload epochstore epochstore-agent hang_disk)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
-add_test(NAME history_checker
-         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_check_history.py)
-add_test(NAME launch_checker
-         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_check_launches.py)
-add_test(NAME fault_harness
-         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
-                 --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1)
-add_test(NAME fault_harness_five_coordinators
-         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
-                 --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 1 --coordinators 5 --episodes 1)
-add_test(NAME fault_harness_deferred_replication
-         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
-                 --bin-directory $<TARGET_FILE_DIR:epochstore> --seed 2 --replication deferred
-                 --episodes 12)
+set(python Python3::Interpreter -B)
+epochstore_add_test(history_checker DETERMINISTIC RELEASE_ONLY
+                    COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_check_history.py)
+epochstore_add_test(launch_checker DETERMINISTIC RELEASE_ONLY
+                    COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_check_launches.py)
+
+set(run_faults ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run_faults.py
+    --bin-directory $<TARGET_FILE_DIR:epochstore>)
+epochstore_add_test(fault_harness COST 180 COMMAND ${run_faults} --seed 1)
+epochstore_add_test(fault_harness_five_coordinators COST 15
+                    COMMAND ${run_faults} --seed 1 --coordinators 5 --episodes 1)
+epochstore_add_test(fault_harness_deferred_replication COST 80
+                    COMMAND ${run_faults} --seed 2 --replication deferred --episodes 12)

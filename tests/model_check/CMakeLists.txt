@@ -1,8 +1,7 @@
 # A missing spin fails these tests instead of skipping them.
 function(add_model_check name model expected_error_count)
-  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model}
-                                ${expected_error_count} ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS release_only)
+  epochstore_add_test(${name} DETERMINISTIC RELEASE_ONLY
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model} ${expected_error_count} ${ARGN})
 endfunction()
 
 foreach(model_name replication departure coded_commit)

@@ -1,6 +1,11 @@
 epochstore_add_module(simulator DEPENDS epochstore_simulated_agent epochstore_server
-                      epochstore_coordinator)
+                      epochstore_coordinator DETERMINISTIC)
 epochstore_add_executable(epochstore-simulator epochstore_simulator)
+# glibc's allocator takes a fifth of a seed's time. The sanitizers bring their own.
+if(NOT EPOCHSTORE_SANITIZERS)
+  epochstore_import_static_library(tcmalloc_minimal gperftools/tcmalloc.h)
+  target_link_libraries(epochstore-simulator PRIVATE external::tcmalloc_minimal)
+endif()
 
 include(ProcessorCount)
 ProcessorCount(processor_count)
@@ -12,12 +17,12 @@ else()
       --required-counters ${CMAKE_CURRENT_SOURCE_DIR}/required_counters.txt)
   set(membership_seed_count 500)
 endif()
-add_test(NAME simulator COMMAND epochstore-simulator ${simulator_arguments})
-add_test(NAME simulator_membership COMMAND epochstore-simulator --profile membership
-         --seed-count ${membership_seed_count})
-set_tests_properties(simulator simulator_membership
-                     PROPERTIES PROCESSORS ${processor_count} TIMEOUT 1800)
+epochstore_add_test(simulator DETERMINISTIC COST 100
+                    COMMAND epochstore-simulator ${simulator_arguments})
+epochstore_add_test(simulator_membership DETERMINISTIC COST 100
+  COMMAND epochstore-simulator --profile membership --seed-count ${membership_seed_count})
+set_tests_properties(simulator simulator_membership PROPERTIES PROCESSORS ${processor_count})
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
-add_test(NAME mutation_patterns COMMAND Python3::Interpreter -B
-         ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --patterns-only)
+epochstore_add_test(mutation_patterns DETERMINISTIC RELEASE_ONLY
+  COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --patterns-only)
