@@ -5,9 +5,9 @@
 
 #include "common/error.h"
 #include "common/hash.h"
-#include "config/address.h"
 #include "config/config.h"
 #include "epochstore/limits.h"
+#include "runtime/network/address.h"
 
 namespace epochstore::bench {
 namespace {

@@ -13,7 +13,7 @@
 
 #include "benchmarks/checkpoint/clock.h"
 #include "common/error.h"
-#include "config/address.h"
+#include "runtime/network/address.h"
 
 namespace epochstore::bench {
 namespace {

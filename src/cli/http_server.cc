@@ -10,7 +10,7 @@
 #include <boost/beast/http.hpp>
 
 #include "common/error.h"
-#include "config/address.h"
+#include "runtime/network/address.h"
 
 namespace epochstore::cli {
 namespace {

@@ -38,8 +38,8 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
   const CatalogVersion version{session.container->id, min_epoch, session.epoch};
-  co_return co_await session.catalog_reader.find_object(context, cache, version, name,
-                                                        rank.writer_count);
+  co_return co_await session.catalog_reader.find_object(context, context.dispatcher, cache, version,
+                                                        name, rank.writer_count);
 }
 
 RankWriter::Object make_object(const RankSession& rank, std::string_view name,

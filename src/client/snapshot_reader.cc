@@ -109,7 +109,7 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
   CO_RETURN_IF_ERROR(validate_name("object name", name));
   if (epoch_ != 0) {
     Result<ObjectState> state = co_await catalog_reader_.find_object(
-        context_, container_->catalog, {container_->id, epoch_}, name);
+        context_, context_.dispatcher, container_->catalog, {container_->id, epoch_}, name);
     CO_RETURN_IF_ERROR(state);
     if (state->exists)
       co_return ReadableObject{container_->get_data_id(name), std::move(state->array)};

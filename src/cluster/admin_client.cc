@@ -83,23 +83,6 @@ std::vector<NodeHealth> list_expected_nodes(const Config& config,
 
 }  // namespace
 
-bool ClusterHealth::is_redundant() const {
-  return std::ranges::all_of(problems, &wire::Problem::allows_restart);
-}
-
-std::optional<NodeId> ClusterHealth::find_leader() const {
-  for (const NodeHealth& node : nodes) {
-    if (node.status.is_ok() && node.status->is_leader()) return node.id;
-  }
-  return std::nullopt;
-}
-
-std::string summarize_problems(const ClusterHealth& health) {
-  if (health.problems.size() == 1) return health.problems.front().cause();
-  return fmt::format("{} (and {} more problems)", health.problems.at(0).cause(),
-                     health.problems.size() - 1);
-}
-
 Result<std::unique_ptr<AdminClient>> AdminClient::create(Config config) {
   CredentialLoader loader = make_credential_loader(config);
   return create(std::move(config), std::move(loader));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_health.h"
 #include "cluster/node.h"
 #include "config/config.h"
 #include "protocol/rpc/leader_channel.h"
@@ -16,26 +17,6 @@ struct NodeCall {
   std::string address;
   wire::Message request;
 };
-
-struct NodeHealth {
-  NodeId id;
-  std::string address;
-  Result<wire::NodeStatus> status;  // An error if the node did not answer.
-};
-
-struct ClusterHealth {
-  Result<wire::ClusterStatus> cluster_status;  // An error if no leader answered.
-  std::vector<NodeHealth> nodes;               // Coordinators, then servers that are not removed.
-  std::vector<wire::Problem> problems;
-
-  bool is_healthy() const { return problems.empty(); }
-  // Every node is up, and every group has three complete replicas.
-  bool is_redundant() const;
-  std::optional<NodeId> find_leader() const;
-};
-
-// Returns the first problem and the number of others. `health` must have a problem.
-std::string summarize_problems(const ClusterHealth& health);
 
 // Blocking requests to a cluster, for operators and tests. It runs an event loop on the calling
 // thread during each call. Not thread-safe.

@@ -8,8 +8,8 @@
 #include "cluster/admin_client.h"
 #include "common/error.h"
 #include "common/file.h"
-#include "config/address.h"
 #include "protocol/quorum.h"
+#include "runtime/network/address.h"
 
 namespace epochstore::cluster {
 namespace {

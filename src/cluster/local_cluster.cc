@@ -11,8 +11,8 @@
 #include "cluster/process.h"
 #include "common/error.h"
 #include "common/file.h"
-#include "config/address.h"
 #include "config/spelling.h"
+#include "runtime/network/address.h"
 
 namespace epochstore::cluster {
 namespace {

@@ -116,7 +116,7 @@ void add_domain_problem(const wire::ClusterStatus& status, Problems& problems) {
     if (server.entry().state() != wire::ServerEntry::ACTIVE) continue;
     domains.insert(to_lower_case(server.entry().failure_domain()));
   }
-  if (domains.empty() || domains.size() >= 3) return;
+  if (domains.empty() || domains.size() >= kReplicaCount) return;
   problems
       .emplace_back(make_problem(
           "too_few_failure_domains",

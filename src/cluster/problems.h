@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cluster/admin_client.h"
+#include "cluster/cluster_health.h"
 
 namespace epochstore::cluster {
 

@@ -135,7 +135,9 @@ class TaskScope {
 };
 
 // Bridges a callback to one awaiting coroutine. The callback may run before the co_await, or
-// after the Completion was destroyed with its cancelled coroutine.
+// after the Completion was destroyed with its cancelled coroutine. It resumes the coroutine before
+// it returns, so its caller must first restore its own invariants, and may have been destroyed
+// afterwards. Where that is impractical, call it from a timer with a zero delay.
 template <typename T>
 class [[nodiscard]] Completion {
  public:

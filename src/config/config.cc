@@ -7,12 +7,13 @@
 
 #include "common/error.h"
 #include "common/file.h"
-#include "config/address.h"
 #include "config/key_depth.h"
 #include "config/key_file.h"
 #include "config/setting_table.h"
 #include "config/spelling.h"
 #include "config/table_reader.h"
+#include "protocol/quorum.h"
+#include "runtime/network/address.h"
 
 namespace epochstore {
 namespace {
@@ -284,7 +285,7 @@ Status validate_topology(const Config& config) {
   RETURN_IF_ERROR(check_spellings(config.servers));
   std::set<std::string_view> failure_domains;
   for (const NodeConfig& server : config.servers) failure_domains.insert(server.failure_domain);
-  if (failure_domains.size() < 3) {
+  if (failure_domains.size() < kReplicaCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "three replicas need at least 3 servers in distinct failure domains: found "
                       "{} servers in {} failure domains",

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "config/node_config.h"
 #include "epochstore/status.h"
 #include "protocol/settings.h"
 #include "runtime/network/credentials.h"
@@ -14,15 +15,6 @@ namespace epochstore {
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
 inline constexpr uint32_t kMaxServerCount = 10'000;
 inline constexpr uint32_t kMaxGroupCount = uint32_t{1} << 20;
-
-struct NodeConfig {
-  std::string address;  // "host:port", where others reach the node.
-  std::filesystem::path data_directory;
-  std::string failure_domain;  // Servers only.
-  std::string listen_address;  // Empty: `address`.
-  bool is_removed = false;     // The entry only reserves a retired server id.
-  uint64_t generation = 0;     // Coordinators only: the number of replacements.
-};
 
 // The contents of cluster.toml and of the key file that it names.
 struct Config {

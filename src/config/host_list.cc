@@ -6,8 +6,8 @@
 #include <sstream>
 
 #include "common/error.h"
-#include "config/address.h"
 #include "config/spelling.h"
+#include "runtime/network/address.h"
 
 namespace epochstore {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "common/error.h"
 #include "common/letter_case.h"
-#include "config/address.h"
+#include "runtime/network/address.h"
 
 namespace epochstore {
 namespace {

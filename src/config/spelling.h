@@ -5,7 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "config/config.h"
+#include "config/node_config.h"
+#include "epochstore/status.h"
 
 // Two spellings of one host or rack would count as two failure domains, and put two replicas of a
 // group where they fail together.

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "consensus/log_options.h"
 #include "consensus/log_state.h"
-#include "consensus/replicated_log.h"
 #include "protocol/rpc/adaptive_timeout.h"
 
 struct raft;

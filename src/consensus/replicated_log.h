@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/task.h"
+#include "consensus/log_options.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
@@ -30,15 +31,6 @@ class LogListener {
   virtual void send_message(uint32_t voter, std::string message) = 0;
   // While this is false, a voter with an empty log starts no election.
   virtual bool may_create_log() const = 0;
-};
-
-struct LogOptions {
-  uint32_t voter = 0;  // This voter's index.
-  uint32_t voter_count = 0;
-  Duration election_timeout{};
-  uint64_t snapshot_entry_count = 0;
-  // Of the snapshot state or the commands in one message; a larger command is sent alone.
-  size_t max_message_bytes = size_t{4} << 20;
 };
 
 // Raft over a fixed set of voters, with a durable log, compaction, and recovery from a disk that

@@ -3,7 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/coordinator.h"
+#include "common/task.h"
+#include "coordinator/coordinator_options.h"
+#include "runtime/disk/disk.h"
+#include "runtime/runtime.h"
 
 namespace epochstore::coordinator {
 

@@ -94,7 +94,7 @@ class ConnectionTable {
   Handlers handlers_;
   // Every rank of an open epoch pings all the time. 10,000 pings a second saturated coordinators
   // with two cores (journal/flow-control.md).
-  PingPacer ping_pacer_{10 * PingPacer::kPingSpacing};
+  PingPacer ping_pacer_{std::chrono::microseconds(500)};
   std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;
   Time relay_recovery_time_ = Time::min();  // Follows the close of a link with clients.

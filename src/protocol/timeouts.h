@@ -18,7 +18,7 @@ struct PeerTimeouts {
 struct Timeouts {
   explicit Timeouts(const Settings& settings);
 
-  // Connections, by their two ends.
+  // Of each kind of connection, named by its two ends.
   PeerTimeouts client_to_server;
   PeerTimeouts client_to_gateway;
   PeerTimeouts gateway_to_leader;
@@ -32,11 +32,11 @@ struct Timeouts {
   Duration writer_heartbeat_interval;  // While the client has an open epoch.
   Duration idle_client_heartbeat_interval;
   Duration max_gateway_silence;  // The longest wait before a client probes other gateways.
-  Duration max_leader_wait;      // For which a client asks a leaderless gateway to hold its calls.
+  Duration max_leader_wait;      // How long a gateway without a leader may hold a client's calls.
   Duration max_leaderless_hold;  // A gateway that holds a call for longer has a leader.
-  Duration agent_silence;  // After which a process abandons its agent, unless a lease is shorter.
+  Duration agent_silence;        // A process then abandons its agent, unless a lease is shorter.
   Duration write_tick_interval;
-  Duration lag_penalty;  // For which writers do not wait for a server that has lagged.
+  Duration lag_penalty;  // How long writers skip a server after it has lagged.
   Duration min_hedge_delay;
   Duration max_hedge_delay;
   Duration catalog_listing;  // The longest wait for a shared listing.

@@ -19,7 +19,7 @@ class EventHandler {
  public:
   virtual ~EventHandler() = default;
   virtual void handle_events(uint32_t epoll_events) = 0;
-  // Whether its events are long to handle and can wait behind all others.
+  // Whether its events take long to handle, and may wait until all others are handled.
   virtual bool is_bulk() const { return false; }
 };
 

@@ -7,7 +7,7 @@
 
 namespace epochstore {
 
-// Cuts background work into slices, since a slice delays every message that arrives during it.
+// Divides background work into slices, since a slice delays every message that arrives during it.
 // Costs are in bytes copied rather than in time, which does not advance in a simulation.
 class WorkSlicer {
  public:

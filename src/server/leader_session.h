@@ -6,7 +6,7 @@
 
 #include "protocol/rpc/leader_search.h"
 #include "server/context.h"
-#include "server/server.h"
+#include "server/server_options.h"
 
 namespace epochstore::server {
 

@@ -46,7 +46,7 @@ class RequestRouter {
   ReadService reads_;
   ReplicationService replication_;
   // Clients also learn of a failure from the leader, so pings get only 2% of the core.
-  PingPacer ping_pacer_{20 * PingPacer::kPingSpacing};
+  PingPacer ping_pacer_{std::chrono::milliseconds(1)};
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
   uint64_t next_connection_id_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -1,23 +1,13 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
-#include "common/identifiers.h"
 #include "common/task.h"
-#include "protocol/schema/common.pb.h"
-#include "protocol/settings.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
+#include "server/server_options.h"
 
 namespace epochstore::server {
-
-struct ServerOptions {
-  ClusterDefinition cluster;
-  ServerId id;
-  std::string listen_address;
-  wire::NodeStatus identity;  // pid, host and data_directory, for status requests.
-};
 
 // A storage server. Destroying it without shut_down() is equivalent to a crash.
 class Server {

@@ -134,7 +134,7 @@ Task<Status> register_batches(Recovery& recovery, std::shared_ptr<Segment> segme
         "storage_recovered_batches_total", static_cast<double>(section.digest.batch_count));
     recovery.pending.add_recovered_batches(segment, group, std::move(section));
   }
-  if (segment->pending_group_count != 0) recovery.table.list_pending_segment(segment);
+  if (segment->has_pending_groups()) recovery.table.list_pending_segment(segment);
   co_return Status();
 }
 
@@ -193,7 +193,7 @@ Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segmen
     if (status.code() == ErrorCode::kNoSpace) co_return Status();
     CO_RETURN_IF_ERROR(status);
   }
-  segment->is_durable = true;
+  segment->mark_durable();
   co_return co_await register_batches(recovery, segment, std::move(scan->table));
 }
 
@@ -206,7 +206,7 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
     const auto segment = std::make_shared<Segment>(context, stored.info());
     const auto file = std::ranges::lower_bound(files, segment->get_name(), {}, &FileInfo::name);
     if (file != files.end() && file->name == segment->get_name()) segment->set_size(file->size);
-    segment->is_durable = true;
+    segment->mark_durable();
     segments[stored.info().id()] = segment;
   }
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
@@ -236,7 +236,7 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
 // Frees what a crash has left preallocated, or storage format 4 has left of a reused file.
 Task<> truncate_unused_bytes(StoreContext& context, Segment& segment) {
   const disk::SegmentInfo& info = segment.info;
-  if (!segment.is_durable || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) co_return;
+  if (!segment.is_durable() || (info.batch_epoch() != 0 && info.batch_table_size() == 0)) co_return;
   // The trailer ends with a SegmentInfo of less than a block.
   const uint64_t max_size = round_up(segment.get_end_offset(), kDiskBlockBytes) + kDiskBlockBytes;
   if (segment.get_size() <= max_size) co_return;
@@ -253,7 +253,7 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
   CO_RETURN_IF_ERROR(files);
   const Result<disk::Manifest> manifest = co_await table.load_manifest(*files);
   CO_RETURN_IF_ERROR(manifest);
-  context.next_segment_id = std::max<uint64_t>(1, manifest->next_segment_id());
+  context.segment_ids.advance_to(manifest->next_segment_id());
   const auto segments = restore_replicas(context, table, *manifest, *files);
   CO_RETURN_IF_ERROR(segments);
 
@@ -261,7 +261,7 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
   for (const FileInfo& file : *files) {
     const std::optional<disk::SegmentInfo> info = parse_segment_name(file.name);
     if (!info) continue;
-    context.next_segment_id = std::max(context.next_segment_id, info->id() + 1);
+    context.segment_ids.advance_to(info->id() + 1);
     const auto named = segments->find(info->id());
     if (named != segments->end() && named->second->get_name() == file.name) continue;
     unnamed_segments.push_back(std::make_shared<Segment>(context, *info));

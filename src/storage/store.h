@@ -16,6 +16,7 @@
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 #include "storage/batch_export.h"
+#include "storage/store_options.h"
 
 namespace epochstore::storage {
 
@@ -34,22 +35,6 @@ struct ReplicaState {
   // Installed data failed a checksum or is missing. Reads that need it fail with kCorruption, and
   // a full import clears the flag. So does a periodic recheck that finds no damage.
   bool is_damaged = false;
-};
-
-// Of a server. It holds the erasing records of a few thousand objects and groups.
-inline constexpr uint64_t kReserveFileBytes = uint64_t{256} << 10;
-
-struct StoreOptions {
-  uint64_t memory_bytes = 0;    // Budget for indexes and caches, without write buffers.
-  uint64_t capacity_bytes = 0;  // 0: the whole file system.
-  uint64_t segment_bytes = 0;
-  uint64_t reserve_file_bytes = 0;  // A multiple of kDiskBlockBytes; see SpaceReserve.
-  Duration scrub_interval{};
-  // Runs from the event loop after `durable_through` or `is_damaged` changed, a pending batch was
-  // lost, or get_retained_bytes() changed.
-  Callback<ContainerId> on_change;
-  // Runs from the event loop after get_buffered_bytes() fell.
-  Callback<> on_drain;
 };
 
 using Metadata = std::map<std::string, std::string>;

@@ -280,7 +280,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "hold_release_without_space": [
         Edit(
-            "src/storage/store.cc",
+            "src/storage/segment_store.cc",
             "if (status.code() == ErrorCode::kNoSpace) installed_.release_holds();",
             "",
         )
@@ -310,7 +310,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "hole_in_pending_batches": [
-        Edit("src/storage/aggregation/aggregator.cc", "segment->pending_group_count != 0 || ", "")
+        Edit("src/storage/aggregation/aggregator.cc", "segment->has_pending_groups() || ", "")
     ],
     "entry_in_hole": [
         Edit("src/storage/read/version_cursor.h", "segment.info.holes().empty() ||", "true ||")
@@ -341,7 +341,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "object_id_separation": [
         Edit(
-            "src/protocol/data/placement.cc",
+            "src/protocol/data/object_id.cc",
             "return {reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>()};",
             'return compute_hash128(name, domain.ends_with("data") ? 1 : 2);',
         )

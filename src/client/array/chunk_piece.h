@@ -30,6 +30,14 @@ struct ChunkPiece {
   absl::InlinedVector<Loop, 4> loops;
 };
 
+// Yields the pieces of a selection, which do not overlap: normally one per chunk that it touches.
+class SelectionSplitter {
+ public:
+  virtual ~SelectionSplitter() = default;
+  // Returns false after the last piece.
+  virtual bool get_next_piece(ChunkPiece& piece) = 0;
+};
+
 // `memory` is the first selected element, and `data` has `piece.byte_count` bytes.
 void gather_piece(const ChunkPiece& piece, const void* memory, char* data);
 void scatter_piece(const ChunkPiece& piece, const char* data, void* memory);

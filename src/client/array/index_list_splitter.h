@@ -3,7 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "client/array/selection.h"
+#include "client/array/chunk_piece.h"
+#include "epochstore/types.h"
 #include "protocol/data/region.h"
 
 namespace epochstore::client {

@@ -21,14 +21,6 @@ struct MemoryLayout {
   std::span<const int64_t> strides;
 };
 
-// Yields the pieces of a selection, which do not overlap: normally one per chunk that it touches.
-class SelectionSplitter {
- public:
-  virtual ~SelectionSplitter() = default;
-  // Returns false after the last piece.
-  virtual bool get_next_piece(ChunkPiece& piece) = 0;
-};
-
 // Validates `selection` against `spec`, which must be valid, and against `memory`, which is empty
 // for a punch. `spec` and `selection` must outlive the result.
 Result<std::unique_ptr<SelectionSplitter>> split_selection(const ArraySpec& spec,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/context.h"
+#include "client/cluster_context.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
 #include "protocol/data/placement.h"
@@ -75,7 +75,8 @@ Task<> CatalogLister::run_request(Request& request) {
   request.timer = context_.runtime.start_timer({}, [&request] { request.end_wait(); });
 }
 
-Task<Result<ObjectState>> CatalogReader::find_object(Context& context, CatalogCache& cache,
+Task<Result<ObjectState>> CatalogReader::find_object(ClusterContext& context,
+                                                     Dispatcher& dispatcher, CatalogCache& cache,
                                                      CatalogVersion version, std::string_view name,
                                                      uint32_t rank_count) {
   std::unique_lock lock(mutex_);
@@ -88,7 +89,7 @@ Task<Result<ObjectState>> CatalogReader::find_object(Context& context, CatalogCa
   lock.unlock();
 
   if (!listing && should_list) {
-    auto result = co_await context.dispatcher.call(context.catalogs.get_listing(version));
+    auto result = co_await dispatcher.call(context.catalogs.get_listing(version));
     CO_RETURN_IF_ERROR(result);
     listing = *std::move(result);
     if (listing) cache.add_listing(version.epoch, listing);
@@ -97,12 +98,12 @@ Task<Result<ObjectState>> CatalogReader::find_object(Context& context, CatalogCa
   }
   if (auto state = find_listed_object(listing, name)) co_return *std::move(state);
 
-  const auto value = co_await context.reads.get_value(
-      context.dispatcher, make_catalog_target(version), std::string(name));
+  const auto value =
+      co_await context.reads.get_value(dispatcher, make_catalog_target(version), std::string(name));
   Result<ObjectState> state = value.is_ok() ? decode_object_state(name, *value) : value.status();
   if (value.status().code() == ErrorCode::kDataLost) {
-    state = co_await resolve_lost_name(context, make_catalog_target(version), std::string(name),
-                                       value.status());
+    state = co_await resolve_lost_name(context, dispatcher, make_catalog_target(version),
+                                       std::string(name), value.status());
   }
   if (state.is_ok()) cache.add_object(name, version.epoch, *state);
   co_return state;

@@ -6,24 +6,13 @@
 #include <string_view>
 
 #include "client/session/catalog_cache.h"
+#include "client/session/dispatcher.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 
 namespace epochstore::client {
 
 struct ClusterContext;
-struct Context;
-
-// The catalog of one container at one epoch; see wire::ReadView.
-struct CatalogVersion {
-  ContainerId container;
-  EpochNumber epoch = 0;
-  // 0 for a snapshot. Otherwise the open epoch that needs the catalog, for which `epoch` is a lower
-  // bound. Open epochs share no listing, since a stale one can be the cause of an abort.
-  EpochNumber open_epoch = 0;
-
-  bool operator==(const CatalogVersion&) const = default;
-};
 
 // Asks the servers for the first page of a catalog. Returns null if that fails. Runs on the loop.
 Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version);
@@ -51,9 +40,9 @@ class CatalogLister {
 class CatalogReader {
  public:
   // `rank_count` ranks are expected to make the same lookup. What it reads is added to `cache`.
-  Task<Result<ObjectState>> find_object(Context& context, CatalogCache& cache,
-                                        CatalogVersion version, std::string_view name,
-                                        uint32_t rank_count = 1);
+  Task<Result<ObjectState>> find_object(ClusterContext& context, Dispatcher& dispatcher,
+                                        CatalogCache& cache, CatalogVersion version,
+                                        std::string_view name, uint32_t rank_count = 1);
 
  private:
   std::mutex mutex_;

@@ -1,17 +1,17 @@
 #include "client/read/lost_names.h"
 
-#include "client/context.h"
+#include "client/cluster_context.h"
 #include "client/read/key_lister.h"
 #include "common/coding.h"
 #include "common/error.h"
 
 namespace epochstore::client {
 
-Task<Result<ObjectState>> resolve_lost_name(Context& context, ReadTarget catalog, std::string name,
-                                            Status error) {
+Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher& dispatcher,
+                                            ReadTarget catalog, std::string name, Status error) {
   ReadTarget replacement = catalog;
   replacement.object = get_replacement_object_id();
-  const auto value = co_await context.reads.get_value(context.dispatcher, std::move(replacement),
+  const auto value = co_await context.reads.get_value(dispatcher, std::move(replacement),
                                                       std::string(kReplacementKey));
   CO_RETURN_IF_ERROR(value);
   const EpochNumber epoch = ByteReader(value->value_or("")).read_varint();
@@ -21,8 +21,7 @@ Task<Result<ObjectState>> resolve_lost_name(Context& context, ReadTarget catalog
   catalog.min_lost_name_epoch = epoch;
   const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};
   const ListOptions options{.prefix = name, .limit = 1, .include_values = true};
-  const auto page =
-      co_await context.dispatcher.call(list_key_page(context, catalog, groups, options));
+  const auto page = co_await dispatcher.call(list_key_page(context, catalog, groups, options));
   if (page.status().code() == ErrorCode::kDataLost) co_return error;
   CO_RETURN_IF_ERROR(page);
   if (page->entries.empty() || page->entries.front().key != name) {

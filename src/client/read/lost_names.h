@@ -4,6 +4,7 @@
 
 #include "client/read/read_target.h"
 #include "client/session/catalog_cache.h"
+#include "client/session/dispatcher.h"
 #include "common/task.h"
 #include "protocol/data/placement.h"
 
@@ -15,7 +16,7 @@
 // earlier losses hide is absent, and the rank that creates it first erases what is left of it.
 namespace epochstore::client {
 
-struct Context;
+struct ClusterContext;
 
 // The record with that number, as a varint. No object has a name with a NUL.
 inline ObjectId get_replacement_object_id() { return get_object_id({"\0", 1}); }
@@ -23,7 +24,7 @@ inline constexpr std::string_view kReplacementKey = "replacement_epoch";
 
 // The lookup of `name` in the view of `catalog` has failed with kDataLost. Returns that error
 // again, unless a replacement has followed the loss. Runs on the caller's side.
-Task<Result<ObjectState>> resolve_lost_name(Context& context, ReadTarget catalog, std::string name,
-                                            Status error);
+Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher& dispatcher,
+                                            ReadTarget catalog, std::string name, Status error);
 
 }  // namespace epochstore::client

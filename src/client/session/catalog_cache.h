@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/identifiers.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
 
@@ -23,6 +24,17 @@ using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 // `value` is the catalog entry of `name`, or empty if there is none.
 Result<ObjectState> decode_object_state(std::string_view name,
                                         const std::optional<std::string>& value);
+
+// The catalog of one container at one epoch; see wire::ReadView.
+struct CatalogVersion {
+  ContainerId container;
+  EpochNumber epoch = 0;
+  // 0 for a snapshot. Otherwise the open epoch that needs the catalog, for which `epoch` is a lower
+  // bound. Open epochs share no listing, since a stale one can be the cause of an abort.
+  EpochNumber open_epoch = 0;
+
+  bool operator==(const CatalogVersion&) const = default;
+};
 
 // The first page of a container's catalog, with encoded values. It has every name below its
 // next_start_key, which is the empty name if a loss may hide some.

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/read/catalog_reader.h"
+#include "client/session/catalog_cache.h"
 #include "client/write/outgoing_batch.h"
 #include "protocol/rpc/channel.h"
 

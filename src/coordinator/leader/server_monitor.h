@@ -149,7 +149,7 @@ class ServerMonitor {
   const Replica* find_replica(uint64_t container, GroupId group, const wire::Member& member) const;
 
   LeaderContext& context_;
-  SpaceMonitor space_{context_, *this};
+  SpaceMonitor space_{context_, [this](ServerId server) { return is_up(server); }};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
   IdVector<ServerId, Server> servers_;
   std::vector<ServerId> suspected_servers_;

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "common/lookup.h"
-#include "coordinator/leader/server_monitor.h"
 #include "coordinator/state/age_rules.h"
 #include "coordinator/state/request_traits.h"
 
@@ -53,7 +52,7 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
   std::map<EpochNumber, uint64_t> sums;
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
-    if (!space || !servers_.is_up(server)) continue;
+    if (!space || !is_up_(server)) continue;
     for (const auto& [epoch, byte_count] : space->retained_bytes) sums[epoch] += byte_count;
   }
   return sums;
@@ -62,7 +61,7 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
 void SpaceMonitor::describe_usage(wire::ContainerInfo& info) const {
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, info.id());
-    if (!space || !servers_.is_up(server)) continue;
+    if (!space || !is_up_(server)) continue;
     info.set_stored_bytes(info.stored_bytes() + space->stored_bytes);
     info.set_logical_bytes(info.logical_bytes() + space->logical_bytes);
   }
@@ -137,8 +136,7 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   const Membership& membership = context_.get_membership();
   forecasts_.assign(membership.get_server_count(), {});
   for (const ServerId server : spaces_.get_ids()) {
-    if (servers_.is_up(server) &&
-        membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
+    if (is_up_(server) && membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -7,8 +8,6 @@
 #include "coordinator/leader/leader_context.h"
 
 namespace epochstore::coordinator {
-
-class ServerMonitor;
 
 // Forecasts from the servers' reports how much space each needs for the next checkpoint, and from
 // that, how many further epochs and replicas fit. No safety property depends on the estimates.
@@ -24,8 +23,8 @@ class SpaceMonitor {
     double unfilled_bytes = 0;  // What containers add until they reach their policies' limits.
   };
 
-  SpaceMonitor(const LeaderContext& context, const ServerMonitor& servers)
-      : context_(context), servers_(servers) {}
+  SpaceMonitor(const LeaderContext& context, std::function<bool(ServerId)> is_up)
+      : context_(context), is_up_(std::move(is_up)) {}
 
   void record_report(ServerId server, const wire::ServerReport& report);
   void handle_container_deletion(uint64_t container);
@@ -65,7 +64,7 @@ class SpaceMonitor {
                                                bool is_retention_change) const;
 
   const LeaderContext& context_;
-  const ServerMonitor& servers_;
+  const std::function<bool(ServerId)> is_up_;
   IdVector<ServerId, ServerSpace> spaces_;
   // Requests that arrive together share one computation.
   mutable IdVector<ServerId, Forecast> forecasts_;

@@ -13,7 +13,6 @@
 
 namespace epochstore::coordinator {
 
-inline constexpr int kReplicaCount = 3;
 inline constexpr int kMaxMemberCount = 8;  // Of one group, learners included.
 inline constexpr int kMaxServerCount = 1 << 16;
 

@@ -6,7 +6,6 @@
 #include "common/coding.h"
 #include "epochstore/limits.h"
 #include "protocol/compression/payload_codec.h"
-#include "protocol/data/placement.h"
 
 namespace epochstore {
 namespace {

@@ -6,13 +6,11 @@
 #include <string>
 #include <string_view>
 
-#include "common/hash.h"
 #include "epochstore/types.h"
+#include "protocol/data/object_id.h"
 #include "protocol/data/region.h"
 
 namespace epochstore {
-
-using ObjectId = Hash128;
 
 // Where updates overlap, the highest key wins. `sequence` counts a rank's records in one epoch.
 struct OrderKey {

@@ -87,7 +87,8 @@ TEST_F(ChannelTest, MeasuresTheSilenceOfAWaitingCaller) {
 
 TEST_F(ChannelTest, PacerBoundsThePingRateOfManyCallers) {
   constexpr size_t kCallerCount = 20'000;
-  PingPacer pacer;
+  constexpr Duration kPingSpacing = 50us;
+  PingPacer pacer(kPingSpacing);
   std::deque<Channel> accepted_channels;
   const auto listener = *server_node_.get_network().listen("paced", [&](auto connection) {
     accepted_channels.emplace_back(server_node_, std::move(connection), settings_,
@@ -110,9 +111,9 @@ TEST_F(ChannelTest, PacerBoundsThePingRateOfManyCallers) {
   }
   const uint64_t ping_count =
       (simulation_.get_network().get_frame_count() - previous_frame_count) / 2;
-  EXPECT_NEAR(ping_count, 2s / PingPacer::kPingSpacing, 2000);
+  EXPECT_NEAR(ping_count, 2s / kPingSpacing, 2000);
   server_node_.pause();
-  simulation_.run_for(kCallerCount * PingPacer::kPingSpacing + settings_.suspect_timeout);
+  simulation_.run_for(kCallerCount * kPingSpacing + settings_.suspect_timeout);
   for (const Channel& caller : callers) ASSERT_GE(caller.get_silence(), settings_.suspect_timeout);
 }
 

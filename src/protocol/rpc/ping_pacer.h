@@ -7,14 +7,13 @@
 namespace epochstore {
 
 // Bounds the rate at which all peers together ping one node, by giving each the time of its next
-// ping. Up to 4,000 waiting peers are never delayed with the defaults.
+// ping. Those times are at least `spacing` apart, until the delay reaches kMaxDelay.
 class PingPacer {
  public:
-  static constexpr Duration kPingSpacing = std::chrono::microseconds(50);
   // Bounds the time until a waiting peer detects that this node has failed.
   static constexpr Duration kMaxDelay = std::chrono::seconds(2);
 
-  explicit PingPacer(Duration spacing = kPingSpacing) : spacing_(spacing) {}
+  explicit PingPacer(Duration spacing) : spacing_(spacing) {}
 
   // Returns the time before which the peer that just pinged should not ping again.
   Time reserve_ping_time(Time now) {

@@ -47,7 +47,7 @@ class Connection {
   // calls. The receiver gets `payload` as one contiguous buffer.
   virtual void send_frame(std::string header, BufferList payload) = 0;
   virtual size_t get_queued_bytes() const = 0;
-  // Counts bytes of incomplete frames too, so a large frame in transit shows that the peer lives.
+  // Counts bytes of incomplete frames too, so a large frame in transit shows that the peer is up.
   virtual uint64_t get_received_bytes() const = 0;
   // The total of the outbound bytes that were sent again. It costs a system call.
   virtual uint64_t get_retransmitted_bytes() const { return 0; }

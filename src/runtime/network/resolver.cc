@@ -4,34 +4,15 @@
 #include <netinet/in.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 
 #include "common/error.h"
+#include "runtime/network/address.h"
 
 namespace epochstore {
 namespace {
 
 constexpr auto kAddressCacheDuration = std::chrono::seconds(10);
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-Result<HostAndPort> split_host_and_port(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  HostAndPort parts{.host = address.substr(0, colon)};
-  const char* end = address.data() + address.size();
-  if (colon == std::string::npos ||
-      std::from_chars(&address[colon + 1], end, parts.port) != std::from_chars_result{end, {}}) {
-    return make_error(ErrorCode::kInvalidArgument, "address {:?} is not host:port", address);
-  }
-  if (parts.host.starts_with('[') && parts.host.ends_with(']')) {
-    parts.host = parts.host.substr(1, parts.host.size() - 2);
-  }
-  return parts;
-}
 
 void set_port(SocketAddress& address, uint16_t port) {
   static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
@@ -66,14 +47,14 @@ Result<SocketAddresses> look_up_host(const std::string& host, int flags) {
 }  // namespace
 
 Result<SocketAddresses> resolve_address(const std::string& address) {
-  const Result<HostAndPort> parts = split_host_and_port(address);
+  const Result<HostAndPort> parts = split_address(address);
   RETURN_IF_ERROR(parts);
   return add_port(look_up_host(parts->host, 0), parts->port);
 }
 
 void Resolver::resolve_address(const std::string& address,
                                Callback<Result<SocketAddresses>> on_result) {
-  const Result<HostAndPort> parts = split_host_and_port(address);
+  const Result<HostAndPort> parts = split_address(address);
   if (!parts.is_ok()) return on_result(parts.status());
   const auto [position, is_new] = hosts_.try_emplace(parts->host);
   Host& host = position->second;
@@ -92,7 +73,10 @@ void Resolver::resolve_address(const std::string& address,
 }
 
 void Resolver::record_connection(const std::string& address, const SocketAddress& reached) {
-  Host& host = hosts_.at(split_host_and_port(address)->host);
+  prefer_address(hosts_.at(split_address(address)->host), reached);
+}
+
+void Resolver::prefer_address(Host& host, const SocketAddress& reached) {
   SocketAddress preferred = reached;
   set_port(preferred, 0);
   host.has_connected = true;
@@ -104,12 +88,12 @@ void Resolver::record_connection(const std::string& address, const SocketAddress
 void Resolver::start_lookup(const std::string& name, Host& host) {
   host.is_lookup_running = true;
   threads_.submit_job([this, name, &host] {
-    loop_.post([this, name, &host, addresses = look_up_host(name, 0)] {
+    loop_.post([&host, addresses = look_up_host(name, 0)] {
       host.is_lookup_running = false;
       if (addresses.is_ok()) {
         host.expiry_time = std::chrono::steady_clock::now() + kAddressCacheDuration;
         const Result<SocketAddresses> previous = std::exchange(host.addresses, addresses);
-        if (host.has_connected) record_connection(name + ":0", previous->front());
+        if (host.has_connected) prefer_address(host, previous->front());
       } else if (!host.addresses.is_ok()) {  // Known addresses outlast a name server's outage.
         host.addresses = addresses;
       }

@@ -270,7 +270,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   for (const ReplicaId id : list_replicas(container)) {
     const std::set<uint64_t>& ids = scanned_ids[id];
     for (const auto& segment : table_.get_replica(id).segments) {
-      if (segment->pending_group_count != 0 || !ids.contains(segment->info.id())) {
+      if (segment->has_pending_groups() || !ids.contains(segment->info.id())) {
         incomplete_ids.insert(segment->info.id());
       }
     }

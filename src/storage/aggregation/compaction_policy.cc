@@ -180,7 +180,7 @@ std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
   std::vector<SegmentUsage> chosen;
   for (const SegmentUsage& usage : sorted) {
     if (excess_bytes <= 0 || get_dead_fraction(usage) < kMinDeadFraction) break;
-    if (usage.segment->pending_group_count != 0) continue;
+    if (usage.segment->has_pending_groups()) continue;
     chosen.push_back(usage);
     excess_bytes -= get_dead_bytes(usage);
   }
@@ -194,7 +194,7 @@ std::set<uint64_t> choose_small_segments(const StoreContext& context,
   std::vector<SegmentUsage> index_segments;
   for (const SegmentUsage& usage : usages) {
     const disk::SegmentInfo& info = usage.segment->info;
-    if (usage.segment->pending_group_count != 0) continue;
+    if (usage.segment->has_pending_groups()) continue;
     // A merge of a whole tier must yield fewer segments than it consumes.
     if (usage.segment->get_stored_bytes() * kTierWidth <= context.options.segment_bytes &&
         info.entry_memory_bytes() * kTierWidth <= context.get_max_entry_memory_bytes()) {

@@ -150,10 +150,10 @@ void ReplicaTable::raise_tombstone_horizon(ReplicaId id, EpochNumber epoch) {
 }
 
 void ReplicaTable::describe_segment(const std::shared_ptr<Segment>& segment) {
-  EPOCHSTORE_CHECK(segment->is_durable);
+  EPOCHSTORE_CHECK(segment->is_durable());
   const uint64_t segment_id = segment->info.id();
   if (changes_.segments.try_emplace(segment_id, segment->info).second &&
-      segment->pending_group_count != 0) {
+      segment->has_pending_groups()) {
     pending_segments_.try_emplace(segment_id, segment);
   }
 }
@@ -171,7 +171,7 @@ void ReplicaTable::add_segments(ReplicaId id, SegmentList segments) {
       update_byte_counts(installed);
     }
     change.add_segments(segment->info.id());
-    segment->was_installed = true;
+    segment->mark_installed();
     replica.segments.push_back(std::move(segment));
   }
 }
@@ -321,10 +321,10 @@ Task<> ReplicaTable::run_persistence() {
 disk::Manifest ReplicaTable::take_edit() {
   Changes changes = std::exchange(changes_, {});
   disk::Manifest edit;
-  edit.set_next_segment_id(context_.next_segment_id);
+  edit.set_next_segment_id(context_.segment_ids.get_next_id());
   std::erase_if(pending_segments_, [&](const auto& entry) {
     const std::shared_ptr<Segment> segment = entry.second.lock();
-    const bool is_decided = !segment || segment->pending_group_count == 0;
+    const bool is_decided = !segment || !segment->has_pending_groups();
     if (is_decided) edit.add_decided_segments(entry.first);
     return is_decided;
   });
@@ -346,7 +346,7 @@ disk::Manifest ReplicaTable::take_edit() {
 
 disk::Manifest ReplicaTable::make_snapshot() const {
   disk::Manifest snapshot;
-  snapshot.set_next_segment_id(context_.next_segment_id);
+  snapshot.set_next_segment_id(context_.segment_ids.get_next_id());
   for (const auto& [key, value] : metadata_) add_metadata_entry(key, value, snapshot);
   std::map<uint64_t, const Segment*> segments;
   for (const auto& [id, segment] : pending_segments_) segments.emplace(id, segment.lock().get());
@@ -360,7 +360,7 @@ disk::Manifest ReplicaTable::make_snapshot() const {
   }
   for (const auto& [id, segment] : segments) {
     EPOCHSTORE_CHECK(segment != nullptr);  // take_edit() has removed the released ones.
-    add_segment_entry(segment->info, segment->pending_group_count != 0, snapshot);
+    add_segment_entry(segment->info, segment->has_pending_groups(), snapshot);
   }
   for (const ReleasedFile& file : deletable_files_) snapshot.add_released_segments(file.segment_id);
   return snapshot;

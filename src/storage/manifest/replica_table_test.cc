@@ -23,12 +23,12 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
 
   std::shared_ptr<Segment> make_segment() {
     disk::SegmentInfo info;
-    info.set_id(context_.next_segment_id++);
+    info.set_id(context_.segment_ids.allocate_id());
     info.set_container(kContainer.value);
     info.set_index_offset(1 << 20);
     info.set_directory_offset(1 << 20);
     auto segment = std::make_shared<Segment>(context_, info);
-    segment->is_durable = true;
+    segment->mark_durable();
     return segment;
   }
 
@@ -51,18 +51,18 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
         if (segment) table_.remove_segments(id, {segment->info.id()});
         return;
       case 5:
-        if (segment && segment->pending_group_count == 0) {
+        if (segment && !segment->has_pending_groups()) {
           table_.add_holes(*segment, segment->info.holes() + '\1');
         }
         return;
       case 6:
         pending_segments_.push_back(make_segment());
-        pending_segments_.back()->pending_group_count = 1;
+        pending_segments_.back()->add_pending_group();
         if (draw_number(2) == 0) return table_.add_segments(id, {pending_segments_.back()});
         return table_.list_pending_segment(pending_segments_.back());
       case 7:
         if (pending_segments_.empty()) return;
-        pending_segments_.back()->pending_group_count = 0;
+        pending_segments_.back()->remove_pending_group();
         pending_segments_.pop_back();
         return;
       default:
@@ -75,7 +75,7 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
     for (uint64_t count = draw_number(6); count != 0; --count) apply_random_change();
     table_.set_metadata("update", std::to_string(++update_count_));
     disk::Manifest expected;
-    expected.set_next_segment_id(context_.next_segment_id);
+    expected.set_next_segment_id(context_.segment_ids.get_next_id());
     std::map<uint64_t, const Segment*> segments;
     for (const auto& segment : pending_segments_) segments[segment->info.id()] = segment.get();
     for (const auto& [id, replica] : table_.get_replicas()) {
@@ -92,7 +92,7 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
     for (const auto& [id, segment] : segments) {
       disk::Manifest::Segment& entry = *expected.add_segments();
       *entry.mutable_info() = segment->info;
-      entry.set_has_pending_batches(segment->pending_group_count != 0);
+      entry.set_has_pending_batches(segment->has_pending_groups());
     }
     for (const auto& [key, value] : table_.get_metadata()) {
       disk::Manifest::Metadata& entry = *expected.add_metadata();

@@ -77,4 +77,12 @@ Task<Status> ChunkAssembler::read_data(SegmentReader& reader, char* output,
   co_return co_await reader.visit_payloads(ranges_, pattern, copy_range);
 }
 
+Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
+                        const RunList& output_runs, char* output, AccessPattern pattern) {
+  ChunkAssembler assembler;
+  assembler.begin_region(output_runs);
+  for (const VisiblePart& part : parts) assembler.add_part(part);
+  co_return co_await assembler.read_data(reader, output, pattern);
+}
+
 }  // namespace epochstore::storage

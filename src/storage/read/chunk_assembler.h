@@ -42,4 +42,9 @@ class ChunkAssembler {
   Status status_;
 };
 
+// Reads the visible bytes of the kWrite `parts` into `output`, which holds the data of
+// `output_runs`.
+Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
+                        const RunList& output_runs, char* output, AccessPattern pattern);
+
 }  // namespace epochstore::storage

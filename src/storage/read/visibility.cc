@@ -4,7 +4,6 @@
 
 #include "common/error.h"
 #include "protocol/data/region_slice.h"
-#include "storage/read/chunk_assembler.h"
 
 namespace epochstore::storage {
 namespace {
@@ -240,14 +239,6 @@ void track_object(const KeyVersions& versions, ObjectRangeTombstones& object_ver
   } else if (versions.get_object_prefix() != object_versions.get_versions().sort_key) {
     object_versions = {};
   }
-}
-
-Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
-                        const RunList& output_runs, char* output, AccessPattern pattern) {
-  ChunkAssembler assembler;
-  assembler.begin_region(output_runs);
-  for (const VisiblePart& part : parts) assembler.add_part(part);
-  co_return co_await assembler.read_data(reader, output, pattern);
 }
 
 }  // namespace epochstore::storage

@@ -99,9 +99,4 @@ std::optional<ElementLayout> find_layout(std::span<const VisiblePart> parts, con
 // Keeps `object_versions` current while a scan passes `versions` in sort key order.
 void track_object(const KeyVersions& versions, ObjectRangeTombstones& object_versions);
 
-// Reads the visible bytes of the kWrite `parts` into `output`, which holds the data of
-// `output_runs`.
-Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
-                        const RunList& output_runs, char* output, AccessPattern pattern);
-
 }  // namespace epochstore::storage

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "storage/read/chunk_assembler.h"
 #include "storage/read/visibility.h"
 #include "storage/salvage/salvage_stream.h"
 #include "storage/transfer.h"

@@ -23,7 +23,7 @@ Segment::~Segment() {
     return;
   }
   context_.on_release({info.id(), name_, size_ - hole_bytes_,
-                       was_installed || (is_durable && info.batch_epoch() != 0)});
+                       was_installed() || (is_durable() && info.batch_epoch() != 0)});
 }
 
 uint64_t Segment::get_end_offset() const {
@@ -31,11 +31,11 @@ uint64_t Segment::get_end_offset() const {
 }
 
 std::shared_ptr<Segment> Segment::make_successor(std::string hole_map) {
-  EPOCHSTORE_CHECK(is_durable && !successor_ && pending_group_count == 0);
+  EPOCHSTORE_CHECK(is_durable() && !successor_ && !has_pending_groups());
   new_hole_bytes_ = count_hole_bytes(hole_map, info) - count_hole_bytes(info.holes(), info);
   successor_ = std::make_shared<Segment>(context_, info);
   successor_->info.set_holes(std::move(hole_map));
-  successor_->is_durable = successor_->was_installed = true;
+  successor_->state_ = State::kInstalled;
   successor_->size_ = size_;
   successor_->hole_bytes_ = hole_bytes_ + new_hole_bytes_;
   return successor_;
@@ -54,6 +54,16 @@ void Segment::restore_hole_bytes(uint64_t byte_count) {
   EPOCHSTORE_CHECK(byte_count <= hole_bytes_);
   hole_bytes_ -= byte_count;
   if (successor_) successor_->restore_hole_bytes(byte_count);
+}
+
+void Segment::mark_installed() {
+  EPOCHSTORE_CHECK(is_durable());
+  state_ = State::kInstalled;
+}
+
+void Segment::remove_pending_group() {
+  EPOCHSTORE_CHECK(has_pending_groups());
+  --pending_group_count_;
 }
 
 void Segment::set_size(uint64_t size) {

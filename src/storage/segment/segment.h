@@ -1,58 +1,17 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "runtime/disk/disk_queue.h"
 #include "storage/format/storage.pb.h"
-#include "storage/segment/space_account.h"
-#include "storage/segment/space_reserve.h"
+#include "storage/segment/store_context.h"
 #include "storage/store.h"
 
 namespace epochstore::storage {
 
-class Segment;
-
-struct ReleasedFile {
-  uint64_t segment_id = 0;
-  std::string name;
-  uint64_t size = 0;
-  bool may_be_needed = false;  // By a restart from the manifest that is durable now.
-  // If set, the file stays, and only the `size` bytes of this segment's new holes are released.
-  std::shared_ptr<Segment> punched_segment;
-};
-
-// What all parts of one store share.
-struct StoreContext {
-  Runtime& runtime;
-  Disk& disk;
-  StoreOptions options;
-  uint64_t next_segment_id = 1;
-  SpaceAccount space{disk, options};
-  // Segments are read and written through it.
-  DiskQueue disk_queue{runtime, disk, std::min(options.memory_bytes, uint64_t{8} << 20)};
-  Time earliest_punch_time = Time::min();  // Postponed when punching holes fails.
-  SpaceReserve reserve{*this};
-  Time last_append_time = Time::min();
-  Time last_read_time = Time::min();
-  Callback<ReleasedFile> on_release;  // Empty while the store is being destroyed.
-  Callback<> on_drain;
-  Callback<ContainerId> on_failed_punch;
-  double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
-
-  void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
-  // Whether clients are writing, in which case aggregation tolerates more dead space.
-  bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
-  // Limits the index entries that a segment holds in memory while it is written.
-  uint64_t get_max_entry_memory_bytes() const {
-    return std::min(options.memory_bytes / 16, uint64_t{1} << 30);
-  }
-};
-
-// One file, whose live bytes never change. It is deleted after its last reference has gone.
+// One file, whose live bytes never change. It is deleted when its last reference is released.
 class Segment : public std::enable_shared_from_this<Segment> {
  public:
   Segment(StoreContext& context, disk::SegmentInfo segment_info);
@@ -79,14 +38,30 @@ class Segment : public std::enable_shared_from_this<Segment> {
     return info.max_epoch() != 0 ? info.max_epoch() : ~EpochNumber{0};
   }
 
+  bool is_durable() const { return state_ != State::kWriting; }
+  bool was_installed() const { return state_ == State::kInstalled; }
+  void mark_durable() { state_ = std::max(state_, State::kDurable); }
+  void mark_installed();
+  // A group is pending until it installs or discards its batches in this segment. Other groups may
+  // have installed theirs already.
+  bool has_pending_groups() const { return pending_group_count_ != 0; }
+  void add_pending_group() { ++pending_group_count_; }
+  void remove_pending_group();
+
   disk::SegmentInfo info;
-  bool is_durable = false;
-  bool was_installed = false;
-  uint32_t pending_group_count = 0;
 
  private:
+  // Only advances. A segment whose write or sync failed stays in kWriting.
+  enum class State : uint8_t {
+    kWriting,
+    kDurable,
+    kInstalled,  // At least one replica has installed it, so a manifest may name it.
+  };
+
   StoreContext& context_;
   const std::string name_;
+  State state_ = State::kWriting;
+  uint32_t pending_group_count_ = 0;
   uint64_t size_ = 0;
   uint64_t hole_bytes_ = 0;  // Released, or charged to a predecessor.
   std::shared_ptr<Segment> successor_;

@@ -19,7 +19,7 @@ constexpr auto kStagingDelay = std::chrono::milliseconds(100);
 std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
                                       EpochNumber batch_epoch) {
   disk::SegmentInfo info;
-  info.set_id(context.next_segment_id++);
+  info.set_id(context.segment_ids.allocate_id());
   info.set_container(container.value);
   info.set_batch_epoch(batch_epoch);
   return std::make_shared<Segment>(context, std::move(info));
@@ -185,7 +185,7 @@ Task<Status> SegmentFile::finish() {
   }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
   while (!is_name_durable_) co_await progress_.wait();
-  segment_->is_durable = !has_failed();
+  if (!has_failed()) segment_->mark_durable();
   if (has_failed()) context_.count_event("storage_failed_segments_total");
   co_return status_;
 }

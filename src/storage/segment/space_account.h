@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "storage/store.h"
+#include "runtime/disk/disk.h"
+#include "storage/store_options.h"
 
 namespace epochstore::storage {
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/data/placement.h"
-#include "storage/segment/segment.h"
 
 namespace epochstore::storage {
 
@@ -33,31 +32,29 @@ SpaceUse classify_batch(const BatchView& batch) {
 
 bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
   if (use != SpaceUse::kObjectDeletion) {
-    const uint64_t reserve_bytes = context_.space.get_reserve_bytes();
+    const uint64_t reserve_bytes = space_.get_reserve_bytes();
     const uint64_t usable_bytes =
         use == SpaceUse::kData ? 0 : reserve_bytes / (use == SpaceUse::kCatchUp ? 4 : 2);
-    return byte_count + reserve_bytes - usable_bytes <= context_.space.get_free_bytes();
+    return byte_count + reserve_bytes - usable_bytes <= space_.get_free_bytes();
   }
   // For a segment's index, trailer and padding.
   constexpr uint64_t kOverheadBytes = 4 * kDiskBlockBytes;
-  const uint64_t required_bytes = context_.space.get_used_bytes() + byte_count + kOverheadBytes;
-  if (required_bytes + context_.options.reserve_file_bytes >
-          context_.space.get_file_system_bytes() &&
+  const uint64_t required_bytes = space_.get_used_bytes() + byte_count + kOverheadBytes;
+  if (required_bytes + file_bytes_ > space_.get_file_system_bytes() &&
       file_state_ == FileState::kPresent) {
     tasks_.spawn(remove_file());
   }
-  const uint64_t released_bytes =
-      file_state_ == FileState::kRemoving ? context_.options.reserve_file_bytes : 0;
-  return required_bytes <= context_.space.get_file_system_bytes() + released_bytes;
+  const uint64_t released_bytes = file_state_ == FileState::kRemoving ? file_bytes_ : 0;
+  return required_bytes <= space_.get_file_system_bytes() + released_bytes;
 }
 
 Task<> SpaceReserve::remove_file() {
   file_state_ = FileState::kRemoving;
-  context_.count_event("storage_reserve_releases_total");
-  const Status status = co_await context_.disk.remove_file(kFileName);
+  runtime_.get_metrics().increment("storage_reserve_releases_total");
+  const Status status = co_await disk_.remove_file(kFileName);
   // A journaling file system reuses freed blocks only after its transaction has committed.
-  std::ignore = co_await context_.disk.sync_directory();
-  co_await context_.space.measure_file_system();
+  std::ignore = co_await disk_.sync_directory();
+  co_await space_.measure_file_system();
   file_state_ = status.is_ok() ? FileState::kMissing : FileState::kUnknown;
   on_removal_.notify_all();
 }
@@ -67,20 +64,19 @@ Task<> SpaceReserve::wait_for_release() {
 }
 
 Task<> SpaceReserve::restore_file() {
-  const uint64_t size = context_.options.reserve_file_bytes;
-  if (size == 0) co_return;
+  if (file_bytes_ == 0) co_return;
   if (file_state_ == FileState::kUnknown) {
-    const Result<Buffer> last_byte = co_await context_.disk.read_file(kFileName, size - 1, 1);
+    const Result<Buffer> last_byte = co_await disk_.read_file(kFileName, file_bytes_ - 1, 1);
     if (!last_byte.is_ok() && last_byte.status().code() != ErrorCode::kNotFound) co_return;
     file_state_ =
         last_byte.is_ok() && !last_byte->empty() ? FileState::kPresent : FileState::kMissing;
   }
-  if (file_state_ != FileState::kMissing || context_.space.get_available_bytes() < size) co_return;
-  if (!(co_await context_.disk.create_file(kFileName)).is_ok()) co_return;
+  if (file_state_ != FileState::kMissing || space_.get_available_bytes() < file_bytes_) co_return;
+  if (!(co_await disk_.create_file(kFileName)).is_ok()) co_return;
   // Not every file system can allocate without writing.
-  const Buffer contents = context_.runtime.get_buffer_pool().allocate_aligned(size);
-  std::fill_n(contents.data(), size, 'R');
-  if ((co_await context_.disk.write_file(kFileName, 0, {contents})).is_ok())
+  const Buffer contents = runtime_.get_buffer_pool().allocate_aligned(file_bytes_);
+  std::fill_n(contents.data(), file_bytes_, 'R');
+  if ((co_await disk_.write_file(kFileName, 0, {contents})).is_ok())
     file_state_ = FileState::kPresent;
 }
 

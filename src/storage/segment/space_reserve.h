@@ -4,10 +4,9 @@
 
 #include "common/task.h"
 #include "protocol/data/batch.h"
+#include "storage/segment/space_account.h"
 
 namespace epochstore::storage {
-
-struct StoreContext;
 
 // What a write is for, in ascending order of the share of the reserve that it may use.
 enum class SpaceUse : uint8_t {
@@ -27,7 +26,8 @@ class SpaceReserve {
  public:
   static constexpr const char* kFileName = "RESERVE";
 
-  explicit SpaceReserve(StoreContext& context) : context_(context) {}
+  SpaceReserve(Runtime& runtime, Disk& disk, const StoreOptions& options, SpaceAccount& space)
+      : runtime_(runtime), disk_(disk), file_bytes_(options.reserve_file_bytes), space_(space) {}
 
   bool admit_write(uint64_t byte_count, SpaceUse use);
   // Waits until the blocks that admit_write() counted on are free.
@@ -40,7 +40,10 @@ class SpaceReserve {
 
   Task<> remove_file();
 
-  StoreContext& context_;
+  Runtime& runtime_;
+  Disk& disk_;
+  const uint64_t file_bytes_;
+  SpaceAccount& space_;
   FileState file_state_ = FileState::kUnknown;
   Notifier on_removal_;
   TaskScope tasks_;

@@ -20,10 +20,7 @@ constexpr auto kPackedSegmentDelay = std::chrono::seconds(2);
 constexpr size_t kMaxPackBytes = size_t{1} << 20;
 constexpr size_t kMaxPackRecordCount = 8192;
 
-void remove_pending_group(Segment& segment) {
-  EPOCHSTORE_CHECK(segment.pending_group_count != 0);
-  segment.pending_group_count -= 1;
-}
+void remove_pending_group(Segment& segment) { segment.remove_pending_group(); }
 
 }  // namespace
 
@@ -160,7 +157,7 @@ SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch,
     return *epoch.writer;
   if (const auto [part, is_new] = group.parts.try_emplace(segment->info.id()); is_new) {
     part->second.segment = segment;
-    ++segment->pending_group_count;
+    segment->add_pending_group();
   }
   return *epoch.writer;
 }
@@ -199,7 +196,7 @@ void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segme
   }
   Part& part = group.parts[segment->info.id()];
   part.segment = segment;
-  ++segment->pending_group_count;
+  segment->add_pending_group();
   part.set_summary(section);
   if (segment->info.batch_table_size() == 0) {
     part.section = std::make_shared<BatchSection>(std::move(section));
@@ -302,7 +299,7 @@ Digest PendingBatches::get_durable_digest(ReplicaId replica, EpochNumber epoch) 
   Digest digest;
   if (const Group* const group = find_group(replica, epoch)) {
     for (const auto& [id, part] : group->parts) {
-      if (part.segment->is_durable) digest += part.digest;
+      if (part.segment->is_durable()) digest += part.digest;
     }
   }
   return digest;
@@ -354,7 +351,7 @@ std::vector<BatchSource> PendingBatches::list_sources(ReplicaId replica, EpochNu
   std::vector<BatchSource> sources;
   if (const Group* const group = find_group(replica, epoch)) {
     for (const auto& [id, part] : group->parts) {
-      if (part.segment->is_durable) sources.push_back({part.segment, part.section});
+      if (part.segment->is_durable()) sources.push_back({part.segment, part.section});
     }
   }
   return sources;
@@ -365,7 +362,7 @@ std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_up
   std::map<std::string, std::vector<CatalogUpdate>> updates;
   if (const Group* const group = find_group(replica, epoch)) {
     for (const auto& [id, part] : group->parts) {
-      if (!part.segment->is_durable) continue;
+      if (!part.segment->is_durable()) continue;
       for (const auto& [name, update] : part.catalog_updates) updates[name].push_back(update);
     }
   }

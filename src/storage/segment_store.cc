@@ -1,10 +1,9 @@
-#include "storage/store.h"
-
 #include "common/error.h"
 #include "storage/aggregation/aggregator.h"
 #include "storage/read/view_cache.h"
 #include "storage/recovery.h"
 #include "storage/salvage/salvage_export.h"
+#include "storage/store.h"
 #include "storage/transfer.h"
 #include "storage/write/checkpoint_estimator.h"
 #include "storage/write/segment_batch_export.h"
@@ -87,10 +86,10 @@ class SegmentStore final : public Store {
     std::optional<SegmentList> segments = pending_.find_matching_segments(id, epoch, expected);
     if (!segments || epoch <= get_replica_state(id).installed_through) return false;
     // Active readers move to the new epoch, and a hedge must not find this replica's index cold.
-    const bool has_readers = context_.runtime.get_time() < context_.last_read_time + kReaderTimeout;
+    const bool has_readers = context_.runtime.get_time() < last_read_time_ + kReaderTimeout;
     for (const auto& segment : *segments) {
-      if (has_readers && !segment->was_installed) reader_.prefetch_index(segment);
-      if (!segment->was_installed) {
+      if (has_readers && !segment->was_installed()) reader_.prefetch_index(segment);
+      if (!segment->was_installed()) {
         checkpoints_[id.container].add_segment(
             epoch, segment->get_size(), segment->info.saved_bytes(), context_.runtime.get_time());
       }
@@ -129,7 +128,7 @@ class SegmentStore final : public Store {
   }
 
   std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) override {
-    context_.last_read_time = context_.runtime.get_time();
+    last_read_time_ = context_.runtime.get_time();
     return views_.open_view(replica, epoch);
   }
   BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const override {
@@ -283,6 +282,7 @@ class SegmentStore final : public Store {
   InstalledBatches installed_{context_, table_};
   Aggregator aggregator_{context_, table_, reader_};
   std::map<ContainerId, CheckpointEstimator> checkpoints_;
+  Time last_read_time_ = Time::min();
   std::unique_ptr<Timer> drain_timer_;
   TaskScope tasks_;
 };

@@ -1,4 +1,4 @@
-#include "config/address.h"
+#include "runtime/network/address.h"
 
 #include <algorithm>
 #include <cctype>

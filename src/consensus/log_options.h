@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace epochstore::consensus {
+
+struct LogOptions {
+  uint32_t voter = 0;  // This voter's index.
+  uint32_t voter_count = 0;
+  Duration election_timeout{};
+  uint64_t snapshot_entry_count = 0;
+  // Of the snapshot state or the commands in one message; a larger command is sent alone.
+  size_t max_message_bytes = size_t{4} << 20;
+};
+
+}  // namespace epochstore::consensus

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/schema/common.pb.h"
+#include "protocol/settings.h"
+
+namespace epochstore::coordinator {
+
+struct CoordinatorOptions {
+  ClusterDefinition cluster;
+  uint32_t index = 0;  // Into cluster.coordinator_addresses.
+  std::string listen_address;
+  wire::NodeStatus identity;  // pid, host and data_directory, for status requests.
+  // By coordinator; see CoordinatorAddressTable. Missing ones are 0.
+  std::vector<uint64_t> generations;
+};
+
+}  // namespace epochstore::coordinator

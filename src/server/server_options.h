@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "common/identifiers.h"
+#include "protocol/schema/common.pb.h"
+#include "protocol/settings.h"
+
+namespace epochstore::server {
+
+struct ServerOptions {
+  ClusterDefinition cluster;
+  ServerId id;
+  std::string listen_address;
+  wire::NodeStatus identity;  // pid, host and data_directory, for status requests.
+};
+
+}  // namespace epochstore::server

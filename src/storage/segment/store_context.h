@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <string>
+
+#include "runtime/disk/disk_queue.h"
+#include "storage/segment/space_account.h"
+#include "storage/segment/space_reserve.h"
+#include "storage/store_options.h"
+
+namespace epochstore::storage {
+
+class Segment;
+
+struct ReleasedFile {
+  uint64_t segment_id = 0;
+  std::string name;
+  uint64_t size = 0;
+  bool may_be_needed = false;  // By a restart from the manifest that is durable now.
+  // If set, the file stays, and only the `size` bytes of this segment's new holes are released.
+  std::shared_ptr<Segment> punched_segment;
+};
+
+// Segment ids are unique within a store, also across restarts.
+class SegmentIdAllocator {
+ public:
+  uint64_t allocate_id() { return next_id_++; }
+  // Excludes the ids below `id`, which the manifest or the data directory already uses.
+  void advance_to(uint64_t id) { next_id_ = std::max(next_id_, id); }
+  uint64_t get_next_id() const { return next_id_; }
+
+ private:
+  uint64_t next_id_ = 1;
+};
+
+// The services that all parts of one store share. SegmentStore owns it and sets the callbacks.
+struct StoreContext {
+  Runtime& runtime;
+  Disk& disk;
+  StoreOptions options;
+  SegmentIdAllocator segment_ids;
+  SpaceAccount space{disk, options};
+  SpaceReserve reserve{runtime, disk, options, space};
+  // Segments are read and written through it.
+  DiskQueue disk_queue{runtime, disk, std::min(options.memory_bytes, uint64_t{8} << 20)};
+  Time earliest_punch_time = Time::min();  // ReplicaTable postpones it when punching holes fails.
+  Time last_append_time = Time::min();     // Set by PendingBatches.
+  Callback<ReleasedFile> on_release;       // Empty while the store is being destroyed.
+  Callback<> on_drain;
+  Callback<ContainerId> on_failed_punch;
+  double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
+
+  void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
+  // Whether clients are writing, in which case aggregation tolerates more dead space.
+  bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
+  // Limits the index entries that a segment holds in memory while it is written.
+  uint64_t get_max_entry_memory_bytes() const {
+    return std::min(options.memory_bytes / 16, uint64_t{1} << 30);
+  }
+};
+
+}  // namespace epochstore::storage
