@@ -57,10 +57,10 @@ struct Measurements {
 // Returns the value below which `fraction` of `values` lie, by the nearest-rank method.
 std::optional<double> find_percentile(std::vector<double> values, double fraction);
 
-// docs/reference/benchmark.md defines the fields. Those that a failed run did not measure are null
-// or absent.
 // Returns the median, minimum and maximum, which are null without values.
 Json summarize_values(const std::vector<double>& values);
+// docs/reference/benchmark.md defines the fields. Those that a failed run did not measure are null
+// or absent.
 Json build_report(const CheckpointOptions& options, const Measurements& measurements);
 // Prints `report` as JSON, or its scalar fields as aligned text.
 void print_report(const Json& report, bool as_json);
