@@ -227,12 +227,17 @@ def test_names_of_a_lost_epoch_are_absent_after_recovery(
     run_command(EXECUTABLE, "export", "ocean", output_directory / "archive")
 
 
-def test_replacement_does_not_end_a_later_loss_of_names(ocean, output_directory):
-    with ocean.open_epoch(1) as epoch:
+def roll_back_lost_epoch(container, directory):
+    """Commits epoch 1, loses epoch 2, and rolls back to epoch 1 as epoch 3."""
+    with container.open_epoch(1) as epoch:
         write_objects(epoch, "old", 1)
-    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+    with lose_epoch(directory, 2), container.open_epoch(2) as epoch:
         write_objects(epoch, "old", 2)
-    ocean.rollback(1)
+    container.rollback(1)
+
+
+def test_replacement_does_not_end_a_later_loss_of_names(ocean, output_directory):
+    roll_back_lost_epoch(ocean, output_directory)
     with lose_epoch(output_directory, 4), ocean.open_epoch(4) as epoch:
         write_objects(epoch, "new", 4)
     # The next job declares the known objects again, and then some that never existed.
@@ -262,11 +267,7 @@ def test_names_of_older_epochs_are_empty_after_a_restart(ocean, output_directory
 
 
 def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_directory):
-    with ocean.open_epoch(1) as epoch:
-        write_objects(epoch, "old", 1)
-    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
-        write_objects(epoch, "old", 2)
-    ocean.rollback(1)
+    roll_back_lost_epoch(ocean, output_directory)
     first, second = (ocean.open_epoch(number, independent=True) for number in (4, 5))
     write_objects(first, "new", 4)
     write_objects(second, "new", 5)

@@ -22,7 +22,7 @@ Task<Status> end_run(Context& context, ContainerId container, std::string run_id
       make_end_run_request(container, std::move(run_id), owner_generation), wire::Message::kEmpty));
 }
 
-// Outlives a caller that stops waiting, and then gives up the pin and the ownership.
+// Outlives a caller that stops waiting, and then releases the pin and the ownership.
 Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::Message request) {
   const wire::TakeOverRequest& body = request.take_over();
   ContainerState& container = *call->container;

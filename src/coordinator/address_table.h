@@ -12,7 +12,7 @@ namespace epochstore::coordinator {
 
 // The address and generation of each coordinator. A replacement keeps the coordinator's id and
 // increments its generation. Coordinators exchange Raft messages only while their generations are
-// equal and durable, so every coordinator that helps the new host recover has shut out the old one.
+// equal and durable, so every coordinator that helps the new host recover refuses the old one.
 //
 // The table has a file of its own, because a replacement must work while the log has no leader.
 // Tables merge by taking the higher generation of each coordinator.

@@ -195,7 +195,7 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   record_heartbeat(heartbeat);
   std::ranges::for_each(heartbeat.merged(), record_heartbeat);
   for (const ServerId server : view_as_ids<ServerId>(heartbeat.silent_servers()))
-    prober_.handle_complaint(server);
+    prober_.handle_silence_report(server);
   wire::Message message;
   wire::HeartbeatResponse& response = *message.mutable_heartbeat_response();
   response.set_map_version(map_version_);

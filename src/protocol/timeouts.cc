@@ -34,7 +34,7 @@ void check_order(const Timeouts& timeouts, Duration heartbeat, Duration election
     EPOCHSTORE_CHECK(peer.silence <= peer.reconnect);
   }
   // A read tries another replica before the first counts as silent, and so does a shared listing
-  // before its waiters give up.
+  // before its waiters time out.
   EPOCHSTORE_CHECK(timeouts.max_hedge_delay < timeouts.client_to_server.silence);
   EPOCHSTORE_CHECK(timeouts.client_to_server.silence < timeouts.catalog_listing);
   // Clients wait at their gateway through an ordinary election.

@@ -11,7 +11,7 @@ namespace epochstore::server {
 
 // Forwards operations to a disk, and detects that the disk has failed while the process runs on:
 // its errors keep recurring, or an operation does not complete. A probe file tests the disk after
-// any error, and once a minute. A pause of the process is not taken for a hung disk.
+// any error, and once a minute. A pause of the process does not count as a hung disk.
 //
 // A caller that an operation's completion has resumed must not destroy the monitor.
 class DiskMonitor final : public Disk {

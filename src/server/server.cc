@@ -215,7 +215,7 @@ class StorageServer final : public Server {
     };
     disk_ = std::make_unique<DiskMonitor>(runtime, disk, settings);
     auto store = co_await storage::Store::open(runtime, *disk_, std::move(store_options));
-    // Leaves the stack of the monitor's task, so that an error may destroy the monitor.
+    // Resumes outside the monitor's task, so that an error may destroy the monitor.
     co_await runtime.sleep_for({});
     CO_RETURN_IF_ERROR(store);
     store_ = *std::move(store);

@@ -188,7 +188,7 @@ class SegmentStore final : public Store {
   Task<Status> flush_all() override {
     const Status batch_status = co_await pending_.flush_all();
     const Status manifest_status = co_await table_.persist_changes();
-    // Leaves the stack of the manifest's task, so that the caller may destroy the store.
+    // Resumes outside the manifest's task, so that the caller may destroy the store.
     co_await context_.runtime.sleep_for({});
     co_return batch_status.is_ok() ? manifest_status : batch_status;
   }

@@ -192,7 +192,7 @@ TEST_F(PartitionTest, ServerCutOffFromSomeWriters) {
   EXPECT_EQ(sum_metric("degraded_commits_total"), 0);
 }
 
-TEST_F(PartitionTest, ComplaintAloneSuspectsNoServer) {
+TEST_F(PartitionTest, SilenceReportAloneSuspectsNoServer) {
   start_cluster();
   block_links(*server_nodes_[0], writer_nodes_);
   size_t suspicion_count = 0;
@@ -204,7 +204,7 @@ TEST_F(PartitionTest, ComplaintAloneSuspectsNoServer) {
       });
   measure_max_added_seconds();
   simulation_.get_network().set_frame_observer(nullptr);
-  EXPECT_GT(sum_metric("complaint_probes_total"), 0);
+  EXPECT_GT(sum_metric("silence_report_probes_total"), 0);
   EXPECT_EQ(suspicion_count, 0);
 }
 

@@ -379,5 +379,21 @@ TEST(RebuildPropertyTest, KeepsAllDataWhileReplicasMove) {
   }
 }
 
+TEST(InventoryTest, GroupOrMemberOutsideTheClusterIsAnError) {
+  for (const auto& [group_id, member] : {std::pair(1, 0), std::pair(0, 3)}) {
+    wire::Inventory inventory;
+    wire::ClusterRecord& record = *inventory.mutable_cluster();
+    record.mutable_revision()->set_log_id(1);
+    record.set_server_count(3);
+    record.set_group_count(1);
+    wire::ClusterMapDelta::Group& group = *record.add_groups();
+    group.set_id(group_id);
+    group.mutable_entry()->add_members()->set_server(member);
+    const auto log =
+        coordinator::rebuild_log({inventory}, std::vector<wire::ServerEntry>(3), {}, 1);
+    EXPECT_EQ(log.status().code(), ErrorCode::kCorruption);
+  }
+}
+
 }  // namespace
 }  // namespace epochstore::log_loss

@@ -17,7 +17,7 @@
 namespace epochstore::server {
 
 // Four real servers under a scripted coordinator, with one container. Servers 0 to 2 are members of
-// both groups; server 3 is a spare.
+// both groups; server 3 is in neither.
 class ServerFixture : public testing::Test {
  public:
   using ServerList = std::vector<uint32_t>;

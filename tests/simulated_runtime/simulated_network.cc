@@ -265,7 +265,7 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
   }
   const EndpointPointer receiver = sender->peer.lock();
   if (!receiver || !receiver->is_open) {
-    reset_if_peer_is_gone(sender);
+    reset_if_peer_is_closed(sender);
     return;
   }
   if (random.generate_bool(options_.reset_probability)) {
@@ -402,13 +402,13 @@ void SimulatedNetwork::fail_endpoint(const EndpointPointer& endpoint, Duration d
 
 void SimulatedNetwork::resume_deliveries() {
   for (const EndpointPointer& endpoint : list_open_endpoints()) {
-    reset_if_peer_is_gone(endpoint);
+    reset_if_peer_is_closed(endpoint);
     schedule_delivery(endpoint);
   }
 }
 
 // TCP retransmits unacknowledged bytes, and a host that does not know the connection resets it.
-void SimulatedNetwork::reset_if_peer_is_gone(const EndpointPointer& endpoint) {
+void SimulatedNetwork::reset_if_peer_is_closed(const EndpointPointer& endpoint) {
   const EndpointPointer peer = endpoint->peer.lock();
   if (!endpoint->peer_host || endpoint->queued_bytes == 0 || (peer && peer->is_open)) return;
   if (endpoint->peer_host->has_power && !is_blocked(*endpoint->host, *endpoint->peer_host)) {

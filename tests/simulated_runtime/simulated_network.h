@@ -113,7 +113,7 @@ class SimulatedNetwork {
   void close_endpoint(Endpoint& endpoint);
   void fail_endpoint(const EndpointPointer& endpoint, Duration delay, std::string reason,
                      ErrorCode code = ErrorCode::kUnavailable);
-  void reset_if_peer_is_gone(const EndpointPointer& endpoint);
+  void reset_if_peer_is_closed(const EndpointPointer& endpoint);
   bool is_blocked(const Host& source, const Host& target) const;
   Duration generate_latency();
 

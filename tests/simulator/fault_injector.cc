@@ -96,7 +96,7 @@ Task<> FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::kIsolateCoordinator:
       co_return co_await isolate_node((co_await pick_coordinator())->get_node());
     case FaultKind::kCutOffCoordinator:
-      co_return co_await cut_off_coordinator(*co_await pick_coordinator());
+      co_return co_await partition_coordinator(*co_await pick_coordinator());
     case FaultKind::kRollBackCoordinatorDisk:
       co_return co_await roll_back_coordinator_disk();
     case FaultKind::kLoseClusterPower:
@@ -180,7 +180,7 @@ Task<> FaultInjector::isolate_node(SimulatedNode& node) {
   environment_.simulation.reconnect_node(node);
 }
 
-void FaultInjector::set_cut_off(const ClusterNode& coordinator, bool is_partitioned) {
+void FaultInjector::set_partitioned(const ClusterNode& coordinator, bool is_partitioned) {
   log_fault(is_partitioned ? "reaches only coordinators" : "reaches all nodes",
             coordinator.get_node());
   std::vector<SimulatedNode*> nodes = list_all_nodes();
@@ -194,12 +194,12 @@ void FaultInjector::set_cut_off(const ClusterNode& coordinator, bool is_partitio
   }
 }
 
-Task<> FaultInjector::cut_off_coordinator(const ClusterNode& coordinator) {
+Task<> FaultInjector::partition_coordinator(const ClusterNode& coordinator) {
   // Other faults unblock some of the links, which leaves a leader with servers and no writers.
   const AbortingFault fault(environment_.history);
-  set_cut_off(coordinator, true);
+  set_partitioned(coordinator, true);
   co_await wait_for_fault_duration();
-  set_cut_off(coordinator, false);
+  set_partitioned(coordinator, false);
   // The lease may still expire until the next heartbeat arrives.
   co_await environment_.controller.sleep_for(1s);
 }
@@ -313,7 +313,7 @@ Task<> FaultInjector::isolate_client(const ClientProcess& client) {
   for (const SimulatedNode* agent : agents) environment_.simulation.reconnect_node(*agent);
 }
 
-// Neither fault excuses an abort.
+// Neither fault justifies an abort.
 Task<> FaultInjector::disturb_agent(FaultKind kind) {
   const std::vector<SimulatedNode*> agents = environment_.agent_host.list_agents();
   if (agents.empty()) co_return;

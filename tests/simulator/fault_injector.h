@@ -27,7 +27,7 @@ class FaultInjector {
   void handle_commit();
 
   // Blocks or unblocks the coordinator's links to all nodes except the other coordinators.
-  void set_cut_off(const ClusterNode& coordinator, bool is_partitioned);
+  void set_partitioned(const ClusterNode& coordinator, bool is_partitioned);
 
   // Returns the server that may hold undetected damage, or null.
   ClusterNode* get_corrupted_server() const { return corrupted_server_; }
@@ -43,7 +43,7 @@ class FaultInjector {
   Task<> restart_server_gracefully(ClusterNode& server);
   Task<> pause_node(SimulatedNode& node);
   Task<> isolate_node(SimulatedNode& node);
-  Task<> cut_off_coordinator(const ClusterNode& coordinator);
+  Task<> partition_coordinator(const ClusterNode& coordinator);
   Task<> delay_catch_up(ClusterNode& server);
   Task<> probe_servers(EpochId id, SimulatedCluster::NodeList servers);
   Task<> block_random_links();

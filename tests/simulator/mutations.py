@@ -386,7 +386,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "probe_at_seal": [
         Edit(_SERVER_PROBER, "seal_wait >= heartbeat_interval", "seal_wait < Duration::zero()")
     ],
-    "probe_after_complaint": [
+    "probe_after_silence_report": [
         Edit(_SERVER_PROBER, "server.value >= monitor_.get_server_count() ||", "true ||")
     ],
 }

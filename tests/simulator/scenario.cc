@@ -118,7 +118,7 @@ FaultOptions generate_faults(Random& random) {
   return faults;
 }
 
-// Leaves out the faults that excuse an abort, so that an abort caused by a move is a violation.
+// Leaves out the faults that justify an abort, so that an abort caused by a move is a violation.
 void apply_membership_profile(Random& random, Scenario& scenario) {
   using enum FaultKind;
   ClusterDefinition& cluster = scenario.cluster;
@@ -197,7 +197,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "crash_coordinator",
       "pause_coordinator",
       "isolate_coordinator",
-      "cut_off_coordinator",
+      "partition_coordinator",
       "roll_back_coordinator_disk",
       "lose_cluster_power",
       "block_links",

@@ -52,7 +52,7 @@ class SeedRun {
     }
     if (environment_.cluster.list_coordinators().size() > 1 &&
         environment_.random.generate_bool(0.15)) {
-      run_phase("writing with the leader cut off", write_with_leader_cut_off());
+      run_phase("writing with a partitioned leader", write_with_partitioned_leader());
       run_phase("waiting for health", wait_for_health());
     }
     run_disk_failure_phases();
@@ -266,14 +266,14 @@ class SeedRun {
   }
 
   // A leader that reaches only its peers must serve through them, and abort no epoch.
-  Task<Status> write_with_leader_cut_off() {
+  Task<Status> write_with_partitioned_leader() {
     const ClusterNode* leader = co_await environment_.administrator.find_leader();
     if (!leader) co_return Status();
     const auto timer =
         environment_.controller.start_timer(environment_.random.generate_duration({}, 20ms),
-                                            [&] { faults_.set_cut_off(*leader, true); });
+                                            [&] { faults_.set_partitioned(*leader, true); });
     co_await write_healthy_epochs();
-    faults_.set_cut_off(*leader, false);
+    faults_.set_partitioned(*leader, false);
     co_return Status();
   }
 

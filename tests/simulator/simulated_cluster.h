@@ -25,7 +25,7 @@ class ClusterNode {
   void crash(CrashKind kind);
   // Begins a graceful shutdown of a server, which ends its process.
   void shut_down();
-  // Destroys the node for good.
+  // Destroys the node permanently.
   void retire();
   // Called periodically.
   void restart_if_failed();

@@ -73,7 +73,7 @@ class AgentConnection {
   std::vector<std::string> coordinator_addresses_;
   uint32_t generation_ = 0;
   size_t last_server_count_ = 0;
-  uint32_t failure_count_ = 0;  // Since the last quiet period.
+  uint32_t failure_count_ = 0;  // Reset after kFailureInterval without a failure.
   Time last_failure_time_;
   Time next_attempt_time_;
 };

@@ -24,7 +24,7 @@ void leak_object(T object) {
   new (storage) T(std::move(object));
 }
 
-// Shared by all handles of a client. The last one to go shuts the library thread down.
+// Shared by all handles of a client. Destroying the last one shuts the library thread down.
 struct Client::State {
  public:
   static Result<std::shared_ptr<State>> start(const std::filesystem::path& config_path,

@@ -121,7 +121,7 @@ class RunStarter {
       if (!status.is_ok()) failed_task_index_ = task_index;
       return status;
     };
-    // Consecutive epochs mostly lack the same data, which spares reading all of each.
+    // Consecutive epochs mostly lack the same data, which avoids reading each one whole.
     const bool has_failed_task = failed_task_index_ < source->plan.task_count;
     RETURN_IF_ERROR(
         share_error(communicator_, has_failed_task ? run_task(0, failed_task_index_) : Status()));

@@ -72,7 +72,8 @@ Task<Status> RankWriter::migrate_attributes() {
 Task<Status> RankWriter::migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects) {
   const auto lists = co_await context_.dispatcher.call(read_attribute_lists(view, objects));
   CO_RETURN_IF_ERROR(lists);
-  // The limit spares a key of the same name that a concurrent epoch has written since the upgrade.
+  // The limit preserves a key of the same name that a concurrent epoch has written since the
+  // upgrade.
   const std::string limit = encode_epoch_limit(session_->epoch->container->last_legacy_epoch);
   for (size_t index = 0; index < objects.size(); ++index) {
     const std::string& object_name = objects[index].key;

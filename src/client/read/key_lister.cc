@@ -200,7 +200,7 @@ class KeyLister {
     co_return status;
   }
 
-  // Gives up on a server that is bypassed and has had suspect_timeout to answer.
+  // Fails once the server is bypassed and has had suspect_timeout to answer.
   Task<Response> call_server(ServerId server, wire::Message request) {
     Completion<Response> completion;
     context_.transport.call_server(server, std::move(request), wire::Message::kListResponse,

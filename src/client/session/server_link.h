@@ -8,7 +8,7 @@
 
 namespace epochstore::client {
 
-// Only writers complain to the leader about a silent server. A reader turns to another replica.
+// Only writers report a silent server to the leader. A reader fails over to another replica.
 enum class LinkPurpose : uint8_t { kRead, kWrite };
 
 // Calls to one storage server, over a connection that is opened on demand, and this client's view

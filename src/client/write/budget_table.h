@@ -30,7 +30,7 @@ class BudgetTable {
   ~BudgetTable();
 
   void set_used_bytes(size_t byte_count);
-  // Sums the slots. A separate total would be wrong for good if a process died between two updates.
+  // Sums the slots. A separate total would stay wrong if a process exited between two updates.
   Usage get_usage() const;
   // Counts the host's rank `local_rank` as one that has reached this table.
   void add_rank(uint32_t local_rank);

@@ -295,6 +295,7 @@ void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
 
 void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& status) {
   RankSession& rank = *batch.allocation->rank;
+  EPOCHSTORE_CHECK(rank.pending_batch_count != 0);
   buffer_.release_batch(batch);
   rank.epoch->has_progress.store(true, std::memory_order_relaxed);
   --rank.epoch->pending_batch_count;
@@ -309,6 +310,8 @@ void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& s
 void EpochTracker::queue_finish(RankSession& rank) {
   const std::shared_ptr<EpochSession>& session = rank.epoch;
   if (session->is_closed || !rank.final_digest) return;
+  // The servers hold every batch of the digest, and the epoch counts this rank once.
+  EPOCHSTORE_CHECK(rank.pending_batch_count == 0 && !rank.is_finished);
   rank.is_finished = true;
   rank.acknowledgement_time = runtime_.get_time();
   runtime_.get_metrics().set_gauge(

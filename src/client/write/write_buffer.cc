@@ -4,6 +4,7 @@
 
 #include "client/write/batch_memory.h"
 #include "client/write/rank_buffer.h"
+#include "common/error.h"
 
 namespace epochstore::client {
 namespace {
@@ -75,7 +76,9 @@ void WriteBuffer::forward_batches() {
 }
 
 void WriteBuffer::release_batch(const OutgoingBatch& batch) {
+  EPOCHSTORE_CHECK(batch.allocation->batch_count != 0);
   if (--batch.allocation->batch_count != 0) return;
+  EPOCHSTORE_CHECK(batch.allocation->charged_bytes <= batch_bytes_);
   batch_bytes_ -= batch.allocation->charged_bytes;
   if (batch_bytes_ == 0) max_charge_bytes_ = 0;
   if (memory_ == nullptr) return handle_released_space();

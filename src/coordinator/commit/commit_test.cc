@@ -340,16 +340,16 @@ TEST_F(CommitTest, PausedLeaderIsLeftOnceAnotherIsElected) {
 }
 
 TEST_F(CommitTest, FollowersRelayServersThatAreCutOffFromTheLeader) {
-  for (const uint32_t cut_off_count : {1, 2, 3}) {
+  for (const uint32_t partitioned_count : {1, 2, 3}) {
     const uint32_t leader = find_leader();
-    for (uint32_t server = 0; server < cut_off_count; ++server) {
+    for (uint32_t server = 0; server < partitioned_count; ++server) {
       simulation_.get_network().block_link(servers_[server]->get_node().get_host(),
                                            nodes_[leader]->get_host());
     }
     const double election_count = sum_metric("raft_elections_total");
     simulation_.run_for(5s);
     EXPECT_EQ(find_leader(), leader);
-    EXPECT_EQ(commit_epoch(cut_off_count), 3);
+    EXPECT_EQ(commit_epoch(partitioned_count), 3);
     simulation_.run_for(60s);
     EXPECT_EQ(sum_metric("raft_elections_total"), election_count);
     simulation_.get_network().unblock_all_links();

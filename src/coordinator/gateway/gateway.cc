@@ -170,8 +170,8 @@ void Gateway::handle_link_loss() {
   }
 }
 
-// Clients wait through an ordinary election. After a longer silence, this coordinator may be cut
-// off from a leader that the others reach.
+// Clients wait through an ordinary election. After a longer silence, this coordinator may be
+// partitioned from a leader that the others reach.
 void Gateway::refuse_session_without_leader(ConnectionId connection, const Session& session) {
   if (!link_.is_leader_lost() || refusal_budget_ == 0 ||
       runtime_.get_time() < session.min_refusal_time)

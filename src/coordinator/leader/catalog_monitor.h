@@ -7,7 +7,7 @@
 
 namespace epochstore::coordinator {
 
-// Spares the servers the catalog traffic that all processes of a job would repeat: it tells clients
+// Avoids the catalog requests that all processes of a job would repeat: it tells clients
 // whether their cached entries are current, and selects the few ranks that send a set of
 // declarations. A new leader knows neither, which only causes more traffic.
 class CatalogMonitor {

@@ -164,7 +164,8 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(EpochId id,
   context_.increment_metric("writer_timeouts_total");
   stored::AbortEpoch abort = make_abort(
       fmt::format("writer_timeout of {} ms passed without a heartbeat", expired->timeout.count()));
-  // The processes of a lost job fall silent a heartbeat apart, and one abort names them all.
+  // The last heartbeats of a lost job's processes are up to one interval apart, and one abort names
+  // all of those processes.
   for (const Lease& lease : leases) {
     if (now - get_start_time(lease) < lease.timeout / 2) continue;
     if (!lease.absent_rank) {

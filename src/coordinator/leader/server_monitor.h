@@ -47,7 +47,7 @@ class ServerMonitor {
     return servers_[server].disk_failure_time.has_value();
   }
   // Its connection closed, its disk has failed, or its report is late by
-  // Timeouts::overdue_report; by more if it recently outlived that.
+  // Timeouts::overdue_report; after a recent false alarm, by a multiple of that.
   bool is_suspected(ServerId server) const;
   // It has reported in its current session, and is not suspected.
   bool is_up(ServerId server) const;

@@ -4,13 +4,13 @@ namespace epochstore::coordinator {
 
 // If the server has failed, each of its groups depends on the other two members. Probing them now
 // keeps the detection of a second failure from starting only at the seal.
-void ServerProber::handle_complaint(ServerId server) {
-  if (server.value >= monitor_.get_server_count() || !probe_quiet_server(server)) return;
-  context_.increment_metric("complaint_probes_total");
+void ServerProber::handle_silence_report(ServerId server) {
+  if (server.value >= monitor_.get_server_count() || !probe_unless_recently_heard(server)) return;
+  context_.increment_metric("silence_report_probes_total");
   const Membership& membership = context_.get_membership();
   for (const GroupId group : membership.get_groups_of(server)) {
     for (const wire::Member& member : membership.get_group(group).members())
-      probe_quiet_server(ServerId(member.server()));
+      probe_unless_recently_heard(ServerId(member.server()));
   }
 }
 
@@ -21,18 +21,18 @@ void ServerProber::handle_tick(Duration seal_wait) {
       // If a packet was lost, later ones make TCP resend it without a timeout.
       probe_server(server);
     } else if (seal_wait >= heartbeat_interval) {
-      probe_quiet_server(server);
+      probe_unless_recently_heard(server);
     }
   }
   if (monitor_.get_silence_of_all_servers() >= heartbeat_interval) probe_any_server();
 }
 
-bool ServerProber::probe_quiet_server(ServerId server) {
+bool ServerProber::probe_unless_recently_heard(ServerId server) {
   return monitor_.get_silence(server) >= context_.timeouts.min_probe_silence &&
          monitor_.get_report_delay(server) == Duration::zero() && probe_server(server);
 }
 
-// The heartbeats of a few servers are too rare to show whether the leader is cut off.
+// The heartbeats of a few servers are too rare to show whether the leader is partitioned.
 void ServerProber::probe_any_server() {
   for (size_t count = monitor_.get_server_count(); count > 0; --count) {
     last_probed_server_ = ServerId((last_probed_server_.value + 1) % monitor_.get_server_count());

@@ -14,14 +14,14 @@ class ServerProber {
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
   // A client waits for `server`. The id comes from the network.
-  void handle_complaint(ServerId server);
+  void handle_silence_report(ServerId server);
   // `seal_wait` is the longest time for which an undecided epoch has been sealed.
   void handle_tick(Duration seal_wait);
 
  private:
   // These two return whether they sent a probe.
   bool probe_server(ServerId server);
-  bool probe_quiet_server(ServerId server);
+  bool probe_unless_recently_heard(ServerId server);
   void probe_any_server();
 
   LeaderContext& context_;

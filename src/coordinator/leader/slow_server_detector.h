@@ -51,7 +51,7 @@ class SlowServerDetector {
   double peak_median_bytes_per_second_ = 0;  // Slow writers lower the median, but slow no repair.
   bool is_median_saturated_ = false;
   size_t new_sample_count_ = 0;  // Since the median was computed.
-  // Sums over all servers, in which old samples fade.
+  // Sums over all servers, with exponential decay.
   double recent_bytes_ = 0;
   double recent_batch_count_ = 0;
 };

@@ -16,7 +16,7 @@ constexpr double kSpaceAmplification = 1.1;
 constexpr uint64_t kActivityPeriodMs = uint64_t{48} * 3'600'000;
 constexpr double kUnlimitedCount = 1 << 30;
 
-// How many items of `item_bytes` fit into `free_bytes`; negative if that is.
+// How many items of `item_bytes` fit into `free_bytes`; negative if `free_bytes` is.
 double count_fitting_items(double free_bytes, double item_bytes) {
   return item_bytes > 0 ? std::floor(free_bytes / item_bytes) : kUnlimitedCount;
 }

@@ -89,11 +89,20 @@ Result<GroupSources> rebuild_groups(const Inventories& inventories, wire::Cluste
   while (std::cmp_less(map.groups_size(), sources.size())) map.add_groups();
   for (const wire::Inventory* inventory : inventories) {
     for (const wire::ClusterMapDelta::Group& group : inventory->cluster().groups()) {
-      EPOCHSTORE_CHECK(group.id() < sources.size());
+      const auto is_unknown = [&](const wire::Member& member) {
+        return std::cmp_greater_equal(member.server(), map.servers_size());
+      };
+      if (group.id() >= sources.size() ||
+          std::ranges::any_of(group.entry().members(), is_unknown)) {
+        return make_error(ErrorCode::kCorruption,
+                          "the record of server {} has an entry for group {} that does not fit a "
+                          "cluster of {} groups and {} servers",
+                          inventory->server(), group.id(), sources.size(), map.servers_size());
+      }
       wire::GroupEntry& entry = *map.mutable_groups(static_cast<int>(group.id()));
       if (entry.members().empty()) entry = group.entry();
-      if (find_member(entry, ServerId(inventory->server())))
-        sources[GroupId(group.id())].push_back(ServerId(inventory->server()));
+      const ServerId server(inventory->server());
+      if (find_member(entry, server)) sources[GroupId(group.id())].push_back(server);
     }
   }
   if (const auto count = std::ranges::count(sources, std::vector<ServerId>()); count != 0) {

@@ -61,7 +61,7 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<GroupId> grou
                                                        const Limits& limits) {
   std::vector<Move> moves;
   if (is_balanced()) return moves;
-  // The most loaded servers give first, so that no replica moves twice.
+  // Replicas move from the most loaded servers first, so that none moves twice.
   for (int load = std::get<0>(*candidates_.rbegin()); load >= std::get<0>(*candidates_.begin()) + 2;
        --load) {
     std::erase_if(groups, [&](GroupId group) {

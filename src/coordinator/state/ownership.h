@@ -28,7 +28,8 @@ class Ownership {
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
                         uint64_t credential);
-  // A timeout or an operator has aborted the epoch, so its run may be taken for dead and replaced.
+  // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
+  // replaced.
   void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
   // Requires check_takeover(). Sets the generation of `response`.
   void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,

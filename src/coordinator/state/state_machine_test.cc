@@ -366,7 +366,7 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
     expect_success(parse_text("issue_credential <container: 1>"));
   const Principal analyst{Access::kReadOnly, ContainerId(1), 1};
   const Principal writer{Access::kReadWrite, ContainerId(1), 2};
-  const Principal stranger{Access::kReadWrite, ContainerId(2), 3};
+  const Principal foreign_principal{Access::kReadWrite, ContainerId(2), 3};
   EXPECT_THAT(apply_request(make_join(1), writer), is_ok());
   EXPECT_THAT(apply_request(make_acquire(11), writer), is_ok());
   EXPECT_THAT(apply_request(make_acquire(12), analyst), is_ok());
@@ -377,13 +377,13 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
         parse_text("create_named_snapshot <container: 1 name: 'x'>"),
         parse_text("delete_named_snapshot <container: 1 name: 'x'>")}) {
     expect_refusal(request, kPermissionDenied, analyst);
-    expect_refusal(request, kPermissionDenied, stranger);
+    expect_refusal(request, kPermissionDenied, foreign_principal);
   }
   for (const char* text : {"get_container <container: 1>", "get_container <name: 'ocean'>",
                            "get_container <name: 'missing'>", "get_epoch <container: 1>",
                            "list_epochs <container: 1>", "list_pins <container: 1>",
                            "wait_for_epoch <container: 1>", "acquire_pin <container: 1>"}) {
-    expect_refusal(parse_text("{}", text), kPermissionDenied, stranger);
+    expect_refusal(parse_text("{}", text), kPermissionDenied, foreign_principal);
   }
   for (const char* text :
        {"abort_epoch <container: 1 epoch: 1>", "create_container <name: 'x'>",

@@ -12,7 +12,7 @@ constexpr int kSmoothedRoundCount = 4;
 constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
 // A faulty cable loses fewer packets than this, and an overflowing queue loses more.
 constexpr double kMaxRandomLossFraction = 0.02;
-// Per round, the loss limit grows and the peak rate fades by this factor: twofold in about 4 s.
+// Per round, the loss limit grows and the peak rate decays by this factor: twofold in about 4 s.
 constexpr double kRecoveryFactor = 1 + 1.0 / 128;
 
 double convert_to_seconds(Duration duration) {

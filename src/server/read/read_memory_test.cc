@@ -42,7 +42,7 @@ class ReadMemoryTest : public ServerFixture {
     for (int index = 0; index < request_count; ++index) std::ignore = start_call(channel, request);
   }
 
-  // Checks that stalled readers neither exceed the budget nor block `request` for good.
+  // Checks that stalled readers neither exceed the budget nor block `request` permanently.
   void check_read_beside_stalled_readers(const wire::Message& request,
                                          const std::string& expected) {
     for (int index = 0; index < 30; ++index) add_stalled_reader(request, 2);

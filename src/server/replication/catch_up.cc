@@ -122,8 +122,8 @@ void CatchUp::start_transfers() {
     if (running_jobs_.size() >= (is_urgent_job ? kMaxTransferCount : kMaxBackgroundTransferCount)) {
       return;
     }
-    // A transfer keeps segments alive on both servers, so large ones that would only divide the
-    // share which the writers leave run one after another.
+    // A transfer keeps segments alive on both servers. While clients write, concurrent large
+    // transfers would only share the same remaining bandwidth, so they run one at a time.
     if (!is_urgent_job && context_.inbound_link.has_client_transfers() &&
         estimate_running_bytes() >= context_.limits.part_bytes) {
       return;

@@ -21,7 +21,7 @@ Task<Response> PartStream::read_part() {
   Response response = co_await responses_.front();
   responses_.pop_front();
   if (response.is_ok()) received_bytes_ += response->payload.size();
-  // Leaves the stack of the stream's own tasks, so that the caller may destroy the stream.
+  // Resumes outside the stream's own tasks, so that the caller may destroy the stream.
   co_await context_.runtime.sleep_for({});
   co_return response;
 }

@@ -43,7 +43,7 @@ class Salvager {
 
   ServerContext& context_;
   PeerClient& peers_;
-  // Their last stream broke off, as that of a hung disk does. They are skipped while suspected.
+  // Servers whose last stream ended early, as with a hung disk. They are skipped while suspected.
   std::set<ServerId> failed_sources_;
 };
 

@@ -8,7 +8,8 @@
 namespace epochstore::server {
 namespace {
 
-// Like senders differ by up to the number of frames that each may have in transit.
+// The measured rates of equally fast senders differ by up to the number of frames that each may
+// have in transit.
 constexpr double kMinSlowdown = LinkScheduler::kTransfersPerWindow + 2;
 
 }  // namespace

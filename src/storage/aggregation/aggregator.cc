@@ -168,7 +168,7 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
   const std::vector<SegmentUsage> punched = choose_segments_to_punch(context_, usages);
   for (const SegmentUsage& usage : punched) table_.add_holes(*usage.segment, usage.live->hole_map);
   if (!punched.empty()) {
-    // A tombstone is obsolete once the versions that it hides are gone.
+    // A tombstone is obsolete once the versions that it hides are removed.
     state.needs_analysis |= state.has_tombstones;
     co_return true;
   }

@@ -153,7 +153,7 @@ bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsag
 
 std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages) {
-  // Below the limit, a segment may still die as a whole.
+  // Below the limit, waiting may leave a segment with no live version, which needs no copy.
   const SpaceTotals totals = sum_analyzed_space(usages);
   if (context.runtime.get_time() < context.earliest_punch_time ||
       totals.stored_bytes <= get_space_limit(context, totals)) {

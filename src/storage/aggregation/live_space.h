@@ -41,7 +41,7 @@ class LiveSpaceCounter {
   boost::unordered_flat_map<uint64_t, Counts> counts_;  // By segment id; never iterated.
 };
 
-// Spares an analysis after a compaction, whose `outputs` hold what was live in its inputs.
+// Avoids an analysis after a compaction, whose `outputs` hold what was live in its inputs.
 // `is_all_live` tells whether it dropped the dead versions.
 void transfer_live_space(LiveSpaceMap& spaces, const std::set<uint64_t>& input_ids,
                          const std::map<GroupId, SegmentList>& outputs, bool is_all_live);

@@ -18,7 +18,7 @@ struct RankSessionId {
 };
 using SessionTable = Interner<RankSessionId>;
 
-// A batch with the index of its sender in the epoch's SessionTable, which spares further lookups.
+// A batch with the index of its sender in the epoch's SessionTable, which avoids further lookups.
 struct NumberedBatch : BatchView {
   uint32_t session_index = 0;
 };

@@ -172,7 +172,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
 }
 
 // Ascends as the order key descends, for all but extreme keys. Readers do not rely on that, but it
-// spares them a sort.
+// saves them a sort.
 uint64_t IndexBuilder::get_order_word(const Slot& slot) const {
   ByteReader reader(slot.get_body());
   if ((reader.read_fixed<uint8_t>() & kKindMask) == 0) reader.read_bytes(1);

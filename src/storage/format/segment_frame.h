@@ -26,7 +26,7 @@ struct Frame {
 std::optional<size_t> get_element_size(std::string_view bytes);
 
 // A frame's hash depends on the segment's id and on all earlier elements. A valid trailer thus
-// proves that the whole segment was written, even over the old contents of a recycled file.
+// proves that the whole segment was written, even in a file that storage format 4 has reused.
 class FrameChain {
  public:
   explicit FrameChain(uint64_t segment_id) : seed_(segment_id) {}

@@ -186,10 +186,10 @@ double measure_bytes_per_commit(uint64_t idle_container_count) {
 }
 
 TEST(ManifestCostTest, BytesPerCommitDoNotGrowWithIdleContainers) {
-  const double crowded_bytes = measure_bytes_per_commit(1000);
-  EXPECT_LT(crowded_bytes, 1.5 * measure_bytes_per_commit(30));
+  const double many_container_bytes = measure_bytes_per_commit(1000);
+  EXPECT_LT(many_container_bytes, 1.5 * measure_bytes_per_commit(30));
   // A snapshot of a single block needs no edits.
-  EXPECT_LT(crowded_bytes, 3 * measure_bytes_per_commit(0));
+  EXPECT_LT(many_container_bytes, 3 * measure_bytes_per_commit(0));
 }
 
 }  // namespace

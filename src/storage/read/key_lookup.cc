@@ -146,7 +146,7 @@ class Lookup {
 
 Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
                            std::span<KeyVersions* const> keys, BufferList& blocks) {
-  // Newest first, which mostly spares the sort.
+  // Newest first, so that the versions are mostly sorted already.
   absl::InlinedVector<SegmentIndex, 4> indexes;
   for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
     if (!epochs.overlaps(**segment)) continue;

@@ -124,7 +124,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return co_await add_versions(scope, {&key, 1}, versions.blocks);
   }
 
-  // Most objects have no erasing record in any segment, which spares a lookup.
+  // Most objects have no erasing record in any segment, which avoids a lookup.
   Task<Result<ObjectRangeTombstones>> find_object_range_tombstones(const ObjectId& object) {
     if (!has_object_range_tombstones_) co_return ObjectRangeTombstones();
     KeyVersions versions = make_versions(object, {});

@@ -41,7 +41,7 @@ struct CacheValue {
 
 // Evicts the least recently used values. Every lookup starts at a directory, so
 // directories may keep seven eighths of the capacity. Extents and images take at most a third,
-// because they pin memory of the buffer pool. Otherwise the kind with the most bytes gives way.
+// because they pin memory of the buffer pool. Otherwise the kind with the most bytes is evicted.
 class SegmentCache {
  public:
   SegmentCache(uint64_t capacity_bytes, double& memory_gauge)

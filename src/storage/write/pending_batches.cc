@@ -152,7 +152,7 @@ SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch,
         std::make_unique<SegmentWriter>(context_, key.first, key.second, IoClass::kWrite);
   }
   const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
-  // The open segment usually has the highest id, which spares a search among hundreds of parts.
+  // The open segment usually has the highest id, which avoids a search among hundreds of parts.
   if (!group.parts.empty() && group.parts.rbegin()->first == segment->info.id())
     return *epoch.writer;
   if (const auto [part, is_new] = group.parts.try_emplace(segment->info.id()); is_new) {
