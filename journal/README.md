@@ -98,6 +98,12 @@ entry, or a part of it.
 | [copies](copies.md) | rollback, archives and restart files | |
 | [complete-copies](complete-copies.md) | relaunches, incomplete trees and damaged archives | |
 
+## Code
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [code-structure](code-structure.md) | include cycles, typed ids, and the mechanisms that were not unified | |
+
 ## Deployment
 
 | Entry | Subject | Superseded |
