@@ -49,16 +49,16 @@ entry, or a part of it.
 | [slow-servers](slow-servers.md) | the leader decides which server writers skip | |
 | [relayed-writes](relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](link-scheduler.md) |
 | [event-loop](event-loop.md) | the event loop, sockets and disk I/O | |
-| [data-path](data-path.md) | the server's CPU cost per written byte | recycled files, by [disk-queue](disk-queue.md) |
+| [data-path](data-path.md) | the server's CPU cost per written byte | recycled files, by [spare-space](spare-space.md) |
 | [compression](compression.md) | the numeric codec against Blosc | |
 
 ## Storage
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [storage-layout](storage-layout.md) | segments per epoch | recycled files, by [disk-queue](disk-queue.md); the manifest, by [manifest-log](manifest-log.md) |
-| [spare-space](spare-space.md) | spare files and their tails | wholly, by [disk-queue](disk-queue.md) |
-| [disk-queue](disk-queue.md) | one weighted queue for the disk | the link's shares, by [link-scheduler](link-scheduler.md) |
+| [storage-layout](storage-layout.md) | segments per epoch | recycled files, by [spare-space](spare-space.md); the manifest, by [manifest-log](manifest-log.md) |
+| [spare-space](spare-space.md) | overwriting the files of freed segments | |
+| [disk-queue](disk-queue.md) | one weighted queue for the disk | the link's shares, by [link-scheduler](link-scheduler.md); deleting every file, by [spare-space](spare-space.md) |
 | [manifest-log](manifest-log.md) | the manifest as a log of edits | |
 | [index-design](index-design.md) | an index per segment | |
 | [segment-locator](segment-locator.md) | finding a key among thousands of segments | |

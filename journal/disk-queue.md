@@ -105,7 +105,7 @@ The second series ran on another VM, in alternating order. `keys` had five epoch
   the agent. None of the switches restores the restart time; the benchmark's use of `read_many` had no switch.
   dfc10af has the link scheduler, which had no switch either, but not its fix for nodes that are short of CPU (f448781).
 
-The code stays as it is. Only spare files would restore the rate of back-to-back epochs, with the costs listed above.
+[Spare files returned](spare-space.md#the-second-design) in a simpler form.
 
 ## The link
 

@@ -1,8 +1,8 @@
-# Spare files and their tails
+# Spare files
 
-The mechanism described here was [removed](disk-queue.md).
+Release 0.2.0 had the first design, which was [removed](disk-queue.md). [The second](#the-second-design) is today's.
 
-## Problem
+## The first design: tails
 
 A recycled file was truncated to its new segment's size. With `discard`, that cost 1.2 GB/s of discards beside 3.1 GB/s
 of writes for `blocks`, a third of [the device's time](disk-roofline.md), and it was on the commit path. A server's
@@ -75,3 +75,37 @@ Dropping any replica forgets the container's sizes, so the epoch after it runs w
 The scan after a crash accepts any valid batch of the file's container and epoch. A segment that was discarded and whose
 file went to the same epoch could thus yield a batch twice, and a wrong digest that needed a repair. A file now never
 returns to its previous epoch; `ScanFindsNoDiscardedBatchOfTheSameEpoch` fails without that rule.
+
+## The second design
+
+Without spare files, back-to-back checkpoints [lost 20%](disk-queue.md#why-writes-are-slower-than-at-b2f0ae5) to deletions.
+With the first design, their footprint overflowed the disk's cache. A commit frees files only after the next epoch has begun, so
+the file for that epoch's first segment must wait from the epoch before. With 325 MB per server and segments of 256 MiB, that
+is most of a fourth checkpoint on the disk. **Ending each epoch's first segment at 64 MiB removes that cost.**
+
+12 servers, 2,000 ranks, 30 readers and eight epochs back to back on one idle 32-core VM: `tiles` with 1.3 GB, `blocks` with
+1 GB. The variants are switches in one build, run in one order and then in the reverse. No run had a violation.
+
+| Variant | `tiles`, MB/s | Worst checkpoint, s | Read p99, ms | Peak space | `blocks`, MB/s | Read p99, ms | Peak space |
+|---|---|---|---|---|---|---|---|
+| b2f0ae5 | 523, 463 | 4.4, 4.9 | 202, 223 | 2.0 | 1,006, 1,125 | 40, 30 | 2.1 |
+| delete every file | 798, 706 | 2.2, 2.4 | 61, 75 | 1.6 | 800, 783 | 75, 69 | 1.6 |
+| spare files | 529, 678 | 4.6, 4.4 | 39, 61 | 1.9 | 1,024, 1,016 | 11, 11 | 2.0 |
+| **spare files and a short first segment** | 915, 825 | 1.7, 2.8 | 14, 24 | 1.7 | 1,003, 1,040 | 13, 12 | 1.6 |
+| the same, with `FALLOC_FL_ZERO_RANGE` on each spare file | 647, 587 | 2.9, 3.4 | 46, 55 | 2.0 | | | |
+
+**Zeroing was the first choice, and failed.** It would make stale bytes impossible without any rule, and ext4 only marks the
+extents as unwritten. In a bare script on a busy machine, such files took 0.9 to 1.2 GB/s like new ones, and unzeroed ones 2.0 to 2.9.
+
+The design drops most of the first one's parts:
+
+| First design | Now |
+|---|---|
+| tails stay allocated, with their own accounting and expiry | The rest of a reused file is truncated once the flush has returned. |
+| sizes are predicted per container, and the nearest file is searched | The n-th segment takes the file of an earlier n-th segment. That also bounds the pool by one epoch. |
+| spare space is outside the used bytes | It counts as used until it is taken. |
+| a file never returns to its last epoch, which overlooked the epochs before that in its tail | A file stays in its container and moves only to higher epochs. Only files that this process finished are reused, so none of release 0.2.0 is. |
+| two settings, and a retention of 3 s | No setting. Files expire 1 s after the container's last write, so a longer pause still absorbs the deletions. |
+
+A value can itself contain an encoded batch of a later epoch of its container. A scan accepts that only if the new bytes end
+exactly where it starts, and it is then a pending batch that no commit's digest covers, so it never becomes visible.

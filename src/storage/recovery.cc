@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "protocol/data/placement.h"
+#include "storage/format/segment_name.h"
 #include "storage/write/batch_reader.h"
 
 namespace epochstore::storage {

@@ -404,7 +404,8 @@ TEST(StoreModelTest, MatchesModelWithoutFaults) {
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {
   run_scenarios({.has_crashes = true},
                 {"storage_punched_segments_total", "storage_recovered_batches_total",
-                 "storage_rebuilt_batches_total", "storage_reindexed_segments_total"});
+                 "storage_rebuilt_batches_total", "storage_reindexed_segments_total",
+                 "storage_reused_files_total"});
 }
 
 TEST(StoreModelTest, MatchesModelWithFailedWritesAndFullDisk) {

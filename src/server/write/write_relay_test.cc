@@ -51,7 +51,8 @@ TEST_F(WriteRelayTest, OmitsSilentPeersAndRefusedBatches) {
 TEST_F(WriteRelayTest, OmitsAPeerWhoseDiskLags) {
   auto& disk_options = get_node(2).get_disk().get_options();
   disk_options.min_latency = disk_options.max_latency = 1h;
-  const std::string value(1'000'000, 'x');
+  // It exceeds the write budget but fills no segment, so the first write is acknowledged at once.
+  const std::string value(200'000, 'x');
   write_to_servers({2}, make_put(1, "fills the write budget", value));
   simulation.run_for(200ms);
   const Batch batch = make_put(1, "key", value);

@@ -404,6 +404,7 @@ void ReplicaTable::start_deleting(const std::vector<ReleasedFile>& files) {
 }
 
 Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
+  if (co_await context_.spare_pool.add_file(file)) co_return;
   const Status status = co_await context_.disk.remove_file(file.name);
   const bool is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
   if (is_absent) context_.space.record_release(file.size);

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/data/placement.h"
+#include "storage/format/segment_name.h"
 #include "storage/salvage/salvage_merger.h"
 #include "storage/segment/segment.h"
 #include "storage/test_workload.h"

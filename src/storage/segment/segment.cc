@@ -1,14 +1,16 @@
 #include "storage/segment/segment.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "storage/format/hole_map.h"
+#include "storage/format/segment_name.h"
 
 namespace epochstore::storage {
 
 Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
-    : info(std::move(segment_info)), context_(context), name_(format_segment_name(info)) {
+    : info(std::move(segment_info)),
+      context_(context),
+      name_(format_segment_name(info.id(), ContainerId(info.container()), info.batch_epoch())) {
   context.runtime.get_metrics().increment("storage_segment_count");
 }
 
@@ -22,8 +24,12 @@ Segment::~Segment() {
                          .punched_segment = std::move(successor_)});
     return;
   }
-  context_.on_release({info.id(), name_, size_ - hole_bytes_,
-                       was_installed() || (is_durable() && info.batch_epoch() != 0)});
+  context_.on_release(
+      {.segment_id = info.id(),
+       .name = name_,
+       .size = size_ - hole_bytes_,
+       .may_be_needed = was_installed() || (is_durable() && info.batch_epoch() != 0),
+       .position = reusable_position});
 }
 
 uint64_t Segment::get_end_offset() const {
@@ -68,26 +74,6 @@ void Segment::remove_pending_group() {
 
 void Segment::set_size(uint64_t size) {
   context_.space.record_resize(std::exchange(size_, size), size);
-}
-
-std::string format_segment_name(const disk::SegmentInfo& info) {
-  return fmt::format("{}-{}-{}.segment", info.id(), info.container(), info.batch_epoch());
-}
-
-std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name) {
-  const char* position = name.data();
-  const char* const end = position + name.size();
-  const auto parse_number = [&] {
-    uint64_t number = 0;
-    position = std::from_chars(position, end, number).ptr;
-    if (position != end) ++position;
-    return number;
-  };
-  disk::SegmentInfo info;
-  info.set_id(parse_number());
-  info.set_container(parse_number());
-  info.set_batch_epoch(parse_number());
-  return format_segment_name(info) == name ? std::optional(info) : std::nullopt;
 }
 
 }  // namespace epochstore::storage

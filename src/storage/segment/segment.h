@@ -11,7 +11,7 @@
 
 namespace epochstore::storage {
 
-// One file, whose live bytes never change. It is deleted when its last reference is released.
+// One file, whose live bytes never change. It is freed when its last reference is released.
 class Segment : public std::enable_shared_from_this<Segment> {
  public:
   Segment(StoreContext& context, disk::SegmentInfo segment_info);
@@ -49,6 +49,9 @@ class Segment : public std::enable_shared_from_this<Segment> {
   void remove_pending_group();
 
   disk::SegmentInfo info;
+  // Set if SparePool may reuse the file: this process has finished it, so no write is in flight and
+  // it holds nothing but this segment of batches.
+  std::optional<SegmentPosition> reusable_position;
 
  private:
   // Only advances. A segment whose write or sync failed stays in kWriting.
@@ -69,9 +72,5 @@ class Segment : public std::enable_shared_from_this<Segment> {
 };
 
 using SegmentList = std::vector<std::shared_ptr<Segment>>;
-
-std::string format_segment_name(const disk::SegmentInfo& info);
-// Recovers `id`, `container` and `batch_epoch` from the name of a segment's file.
-std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name);
 
 }  // namespace epochstore::storage

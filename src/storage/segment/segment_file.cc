@@ -16,22 +16,21 @@ constexpr size_t kMaxBackgroundBufferedBytes = size_t{4} << 20;
 // Staged bytes are written after this long, so that little is left for the flush at seal.
 constexpr auto kStagingDelay = std::chrono::milliseconds(100);
 
-std::shared_ptr<Segment> make_segment(StoreContext& context, ContainerId container,
-                                      EpochNumber batch_epoch) {
+std::shared_ptr<Segment> make_segment(StoreContext& context, SegmentPosition position) {
   disk::SegmentInfo info;
   info.set_id(context.segment_ids.allocate_id());
-  info.set_container(container.value);
-  info.set_batch_epoch(batch_epoch);
+  info.set_container(position.container.value);
+  info.set_batch_epoch(position.epoch);
   return std::make_shared<Segment>(context, std::move(info));
 }
 
 }  // namespace
 
-SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-                         IoClass io_class)
+SegmentFile::SegmentFile(StoreContext& context, SegmentPosition position, IoClass io_class)
     : context_(context),
-      segment_(make_segment(context, container, batch_epoch)),
+      segment_(make_segment(context, position)),
       io_class_(io_class),
+      position_(position),
       write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
   tasks_.spawn(create_file());
 }
@@ -39,6 +38,13 @@ SegmentFile::SegmentFile(StoreContext& context, ContainerId container, EpochNumb
 SegmentFile::~SegmentFile() {
   context_.space.remove_buffered_bytes(buffered_bytes_);
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
+}
+
+// An epoch's first segment starts before the previous commit has freed any file, so it reuses one
+// that has waited for a whole epoch. A short one keeps that space small (journal/spare-space.md).
+uint64_t SegmentFile::get_target_bytes() const {
+  const bool is_first = position_.epoch != 0 && position_.index == 0;
+  return context_.options.segment_bytes / (is_first ? 4 : 1);
 }
 
 void SegmentFile::append_bytes(std::string_view bytes) {
@@ -117,8 +123,25 @@ void SegmentFile::record_result(const Status& status) {
   });
 }
 
+Task<bool> SegmentFile::reuse_spare_file() {
+  std::optional<ReleasedFile> spare = context_.spare_pool.take_file(position_);
+  if (!spare) co_return false;
+  // Like preallocated blocks, the file's blocks count as the segment grows into them.
+  context_.space.record_release(spare->size);
+  if (!(co_await context_.disk.rename_file(spare->name, segment_->get_name())).is_ok()) {
+    context_.space.record_resize(0, spare->size);
+    context_.on_release(*std::move(spare));
+    co_return false;
+  }
+  write_limit_ = spare_file_bytes_ = spare->size;
+  context_.count_event("storage_reused_files_total");
+  co_return true;
+}
+
 Task<> SegmentFile::create_file() {
-  record_result(co_await context_.disk.create_file(segment_->get_name()));
+  if (!co_await reuse_spare_file()) {
+    record_result(co_await context_.disk.create_file(segment_->get_name()));
+  }
   is_created_ = true;
   while (worker_count_ < kMaxWorkerCount && !waiting_writes_.empty()) tasks_.spawn(run_writes());
   record_result(co_await context_.disk.sync_directory());
@@ -127,9 +150,7 @@ Task<> SegmentFile::create_file() {
 
 uint64_t SegmentFile::choose_allocation_limit() const {
   // A full segment only adds its index.
-  if (size_ >= context_.options.segment_bytes) {
-    return round_up(size_, kDiskBlockBytes);
-  }
+  if (size_ >= get_target_bytes()) return round_up(size_, kDiskBlockBytes);
   const uint64_t step_bytes =
       std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
                 context_.space.get_available_bytes() / 16});
@@ -162,6 +183,7 @@ Task<> SegmentFile::run_writes() {
       status = co_await context_.disk_queue.write_file(io_class_, segment_->get_name(),
                                                        write.offset, write.data);
       context_.written_bytes += static_cast<double>(write.size);
+      if (position_.epoch != 0) context_.spare_pool.record_write(position_.container, size_);
     }
     buffered_bytes_ -= write.size;
     context_.space.remove_buffered_bytes(write.size);
@@ -188,6 +210,15 @@ Task<Status> SegmentFile::finish() {
   if (!has_failed()) segment_->mark_durable();
   if (has_failed()) context_.count_event("storage_failed_segments_total");
   co_return status_;
+}
+
+Task<> SegmentFile::truncate_stale_bytes() {
+  Status status;
+  if (spare_file_bytes_ > size_) {
+    status = co_await context_.disk.resize_file(segment_->get_name(), size_);
+  }
+  // After a failure, the bytes are freed with the file.
+  if (status.is_ok()) segment_->reusable_position = position_;
 }
 
 }  // namespace epochstore::storage

@@ -10,8 +10,7 @@ namespace epochstore::storage {
 // that was never reported as durable.
 class SegmentFile {
  public:
-  SegmentFile(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-              IoClass io_class);
+  SegmentFile(StoreContext& context, SegmentPosition position, IoClass io_class);
   ~SegmentFile();
 
   void append_bytes(std::string_view bytes);
@@ -19,6 +18,8 @@ class SegmentFile {
   // that of the end of the file.
   void append_without_copy(const Buffer& bytes);
   uint64_t get_size() const { return size_; }
+  // The size at which the segment is full.
+  uint64_t get_target_bytes() const;
   bool has_failed() const { return !status_.is_ok(); }
   const std::shared_ptr<Segment>& get_segment() const { return segment_; }
 
@@ -26,6 +27,9 @@ class SegmentFile {
   Task<Status> wait_for_capacity();
   // Makes the file durable. Its size must be a multiple of kDiskBlockBytes.
   Task<Status> finish();
+  // After finish() has succeeded, frees what remains of a spare file's previous segment, and makes
+  // the file reusable. That can take as long as writing those bytes, so no flush waits for it.
+  Task<> truncate_stale_bytes();
 
  private:
   struct Write {
@@ -38,6 +42,7 @@ class SegmentFile {
   void add_staged_blocks();
   void submit_write();
   void submit_whole_blocks();
+  Task<bool> reuse_spare_file();
   Task<> create_file();
   uint64_t choose_allocation_limit() const;
   Task<> allocate_through(uint64_t end_offset);
@@ -47,6 +52,8 @@ class SegmentFile {
   StoreContext& context_;
   std::shared_ptr<Segment> segment_;
   const IoClass io_class_;
+  const SegmentPosition position_;
+  uint64_t spare_file_bytes_ = 0;  // 0 for a new file.
   uint64_t size_ = 0;
   Buffer staging_;  // Starts at a block boundary, `staged_bytes_` before the end of the data.
   size_t staged_bytes_ = 0;

@@ -20,7 +20,7 @@ TEST(SegmentFileTest, FileEqualsTheAppendedBytes) {
                           .segment_bytes = uint64_t{1} << (seed % 2 == 0 ? 20 : 28)}};
     context.on_drain = [] {};
     simulation.run_task(context.space.measure_file_system());
-    SegmentFile file(context, ContainerId(1), 1, IoClass::kWrite);
+    SegmentFile file(context, {ContainerId(1), 1}, IoClass::kWrite);
 
     std::string expected;
     for (int step = 0; step < 4; ++step) {

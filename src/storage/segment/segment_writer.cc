@@ -113,7 +113,7 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record) 
 }
 
 bool SegmentWriter::is_full() const {
-  return file_.get_size() + run_bytes_.size() >= context_.options.segment_bytes ||
+  return file_.get_size() + run_bytes_.size() >= file_.get_target_bytes() ||
          index_.get_memory_bytes() + batch_table_bytes_ >= context_.get_max_entry_memory_bytes();
 }
 
@@ -124,7 +124,9 @@ Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
 }
 
 void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record) {
-  if (!writer_) writer_ = std::make_unique<SegmentWriter>(context_, container_, 0, io_class_);
+  if (!writer_) {
+    writer_ = std::make_unique<SegmentWriter>(context_, SegmentPosition{container_}, io_class_);
+  }
   SegmentList& segments = segments_[group];
   if (segments.empty() || segments.back() != writer_->get_segment()) {
     segments.push_back(writer_->get_segment());

@@ -9,10 +9,9 @@ namespace epochstore::storage {
 // Lays out one new segment, and builds its index.
 class SegmentWriter {
  public:
-  // `batch_epoch` is 0 for a segment that takes add_record() instead of add_batch().
-  SegmentWriter(StoreContext& context, ContainerId container, EpochNumber batch_epoch,
-                IoClass io_class)
-      : context_(context), file_(context, container, batch_epoch, io_class) {}
+  // `position.epoch` is 0 for a segment that takes add_record() instead of add_batch().
+  SegmentWriter(StoreContext& context, SegmentPosition position, IoClass io_class)
+      : context_(context), file_(context, position, io_class) {}
 
   // Stores `batch` verbatim.
   void add_batch(const NumberedBatch& batch);
@@ -34,6 +33,7 @@ class SegmentWriter {
   // Appends the index and any batch table, and makes the file durable.
   // While it encodes the index, it yields to the event loop whenever `should_yield` returns true.
   Task<Status> finish(std::function<bool()> should_yield);
+  Task<> truncate_stale_bytes() { return file_.truncate_stale_bytes(); }
 
  private:
   void index_verbatim_batch(const NumberedBatch& batch, uint64_t offset);

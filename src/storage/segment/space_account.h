@@ -30,6 +30,7 @@ class SpaceAccount {
     const Result<DiskSpace> space = co_await disk_.get_space();
     if (!space.is_ok()) co_return;
     file_system_bytes_ = space->available_bytes + subtract_saturating(used_bytes_, buffered_bytes_);
+    max_capacity_bytes_ = std::max(max_capacity_bytes_, get_capacity_bytes());
   }
 
   uint64_t get_used_bytes() const { return used_bytes_; }
@@ -41,6 +42,8 @@ class SpaceAccount {
     return options_.capacity_bytes == 0 ? file_system_bytes_
                                         : std::min(options_.capacity_bytes, file_system_bytes_);
   }
+  // The largest capacity that was measured.
+  uint64_t get_max_capacity_bytes() const { return max_capacity_bytes_; }
   uint64_t get_free_bytes() const { return subtract_saturating(get_capacity_bytes(), used_bytes_); }
   // The reserve lets deletions, aggregation and the manifest proceed on a full disk.
   uint64_t get_reserve_bytes() const {
@@ -65,6 +68,7 @@ class SpaceAccount {
   const StoreOptions& options_;
   uint64_t used_bytes_ = 0;
   uint64_t file_system_bytes_ = 0;
+  uint64_t max_capacity_bytes_ = 0;
   size_t buffered_bytes_ = 0;
   uint64_t drained_bytes_ = 0;
 };

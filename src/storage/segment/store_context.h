@@ -1,26 +1,15 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
-#include <string>
+#include <string_view>
 
 #include "runtime/disk/disk_queue.h"
 #include "storage/segment/space_account.h"
 #include "storage/segment/space_reserve.h"
+#include "storage/segment/spare_pool.h"
 #include "storage/store_options.h"
 
 namespace epochstore::storage {
-
-class Segment;
-
-struct ReleasedFile {
-  uint64_t segment_id = 0;
-  std::string name;
-  uint64_t size = 0;
-  bool may_be_needed = false;  // By a restart from the manifest that is durable now.
-  // If set, the file stays, and only the `size` bytes of this segment's new holes are released.
-  std::shared_ptr<Segment> punched_segment;
-};
 
 // Segment ids are unique within a store, also across restarts.
 class SegmentIdAllocator {
@@ -47,6 +36,7 @@ struct StoreContext {
   Time earliest_punch_time = Time::min();  // ReplicaTable postpones it when punching holes fails.
   Time last_append_time = Time::min();     // Set by PendingBatches.
   Callback<ReleasedFile> on_release;       // Empty while the store is being destroyed.
+  SparePool spare_pool{runtime, disk, options, space, on_release};
   Callback<> on_drain;
   Callback<ContainerId> on_failed_punch;
   double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");

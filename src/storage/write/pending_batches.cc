@@ -148,8 +148,8 @@ void PendingBatches::write_expired_windows() {
 SegmentWriter& PendingBatches::prepare_writer(const EpochKey& key, Epoch& epoch, Group& group) {
   if (epoch.writer && epoch.writer->has_failed()) close_segment(key, epoch);
   if (!epoch.writer) {
-    epoch.writer =
-        std::make_unique<SegmentWriter>(context_, key.first, key.second, IoClass::kWrite);
+    epoch.writer = std::make_unique<SegmentWriter>(
+        context_, SegmentPosition{key.first, key.second, epoch.segment_count++}, IoClass::kWrite);
   }
   const std::shared_ptr<Segment>& segment = epoch.writer->get_segment();
   // The open segment usually has the highest id, which avoids a search among hundreds of parts.
@@ -251,6 +251,7 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
   }
   auto waiters = closing_segments_.extract({key, segment.info.id()});
   for (Callback<Status>& waiter : waiters.mapped()) waiter(status);
+  if (status.is_ok()) co_await writer->truncate_stale_bytes();
   co_await context_.space.measure_file_system();
 }
 

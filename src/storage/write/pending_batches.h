@@ -70,6 +70,7 @@ class PendingBatches {
     SessionTable sessions;
     std::map<GroupId, Group> groups;
     std::unique_ptr<SegmentWriter> writer;
+    uint32_t segment_count = 0;
     std::unique_ptr<Timer> close_timer;  // Set while `writer` has packed batches.
   };
   using EpochKey = std::pair<ContainerId, EpochNumber>;
