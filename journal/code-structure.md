@@ -1,7 +1,7 @@
 # Code structure: what was unified, and what was not
 
 The module layers were tested, but nothing constrained the includes inside a module. A script that treats each source file and its
-header as one component found 13 cycles. The largest had 35 components, nearly all of `src/storage`.
+header as one component found 13 cycles. The largest had 34 components, most of `src/storage`.
 
 ## Include cycles
 
@@ -28,7 +28,7 @@ None of these was built or measured; the reasons come from reading the code.
 
 | Proposal | Reason |
 |---|---|
-| `Completion` resumes through the event loop | It has over 120 uses and no reference to a loop. `Notifier::notify_all()` and the read path rely on resuming within one loop step, for example between checking the retained set and opening a view. The change would reorder every simulation, and add a loop iteration to each disk request and call. `task.h` states the rule instead, and `Semaphore` and `LinkScheduler` already resume from the loop. |
+| `Completion` resumes through the event loop | It has over 120 uses and no reference to a loop. `Notifier::notify_all()` promises to resume its waiters before it returns, so each of its callers would need a review. The change would reorder every simulation, and add a loop iteration to each disk request and call. `task.h` states the rule instead, and `Semaphore` and `LinkScheduler` already resume from the loop. |
 | one table of outstanding calls | `Channel` has the only table for TCP, and `AgentConnection` the only one for the agent's socket. The others are one `std::map` each, with state of their own layer: the request to repeat, a deadline, or the thread to answer on. A shared template would only wrap the map. |
 | listings fail over through `ReadScheduler` | Its unit is one item of one group. A listing asks one server for the merged keys of many groups, and after a failure divides those groups and continues from a cursor. One request per group would be 4,000 on 400 servers. The two share their error rules (`read_target.h`) and the servers' health. |
 | a release that drops `client/legacy/` and `IndexVersion::k3` | Data of every released format must open. A container from before 0.3.0 keeps its object ids for as long as it exists, so only an export and import could end that. |
