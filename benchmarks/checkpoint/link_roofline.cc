@@ -13,13 +13,13 @@
 
 #include "benchmarks/checkpoint/run_concurrently.h"
 #include "benchmarks/checkpoint/socket.h"
+#include "protocol/quorum.h"
 
 namespace epochstore::bench {
 namespace {
 
 constexpr uint64_t kBlockBytes = uint64_t{128} << 10;
 constexpr uint32_t kGrantCount = 6;
-constexpr uint64_t kCopyCount = 3;
 constexpr double kLengthTimeoutSeconds = 10;
 
 class LinkSink {
@@ -136,7 +136,7 @@ Status LinkSource::send_shares() {
   std::vector<uint64_t> payload(kBlockBytes / sizeof(uint64_t));
   fill_payload(process_index_, 0, payload);
   const std::string_view block(reinterpret_cast<const char*>(payload.data()), kBlockBytes);
-  const uint64_t share_bytes = divide_rounding_up(kCopyCount * options_.workload.epoch_bytes,
+  const uint64_t share_bytes = divide_rounding_up(kReplicaCount * options_.workload.epoch_bytes,
                                                   get_source_count() * sockets.size());
   const double deadline = get_time() + options_.timeout_seconds;
   const auto send_share = [&](size_t index) {

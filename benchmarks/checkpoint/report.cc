@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/quorum.h"
+
 namespace epochstore::bench {
 namespace {
 
-constexpr double kCopyCount = 3;
 constexpr double kBytesPerGigabyte = 1e9;
 
 struct Interval {
@@ -188,7 +189,7 @@ void add_usage_fields(Json& report, const Measurements& measurements) {
   const Usage& final = *measurements.checkpoint_usage;
   const RoleUsage& idle = measurements.idle_usage->servers;
   const double user_bytes = sum_user_bytes(measurements);
-  const double retained_bytes = kCopyCount * static_cast<double>(measurements.retained_bytes);
+  const double retained_bytes = kReplicaCount * static_cast<double>(measurements.retained_bytes);
   double peak_used_bytes = idle.used_bytes;
   for (const UsageSample& sample : measurements.timeline) {
     peak_used_bytes = std::max(peak_used_bytes, sample.used_bytes);
@@ -198,7 +199,7 @@ void add_usage_fields(Json& report, const Measurements& measurements) {
   report["writer_cpu_seconds_per_gb"] =
       measurements.writer_cpu_seconds / user_bytes * kBytesPerGigabyte;
   report["write_amplification"] =
-      (idle.written_bytes - initial.servers.written_bytes) / (kCopyCount * user_bytes);
+      (idle.written_bytes - initial.servers.written_bytes) / (kReplicaCount * user_bytes);
   report["space_amplification"] = (idle.used_bytes - initial.servers.used_bytes) / retained_bytes;
   report["peak_space_amplification"] =
       (peak_used_bytes - initial.servers.used_bytes) / retained_bytes;

@@ -11,12 +11,12 @@
 #include "benchmarks/checkpoint/run_concurrently.h"
 #include "common/error.h"
 #include "common/file.h"
+#include "protocol/quorum.h"
 #include "runtime/process_limits.h"
 
 namespace epochstore::bench {
 namespace {
 
-constexpr double kCopyCount = 3;
 constexpr int kWritePassCount = 3;
 
 struct alignas(size_t{2} << 20) Block {
@@ -106,7 +106,7 @@ Result<Json> measure_roofline(const RooflineOptions& options,
       std::min({report.value("disk_write_bytes_per_second", unlimited),
                 report.value("network_send_bytes_per_second", unlimited),
                 report.value("network_receive_bytes_per_second", unlimited)}) /
-      kCopyCount;
+      kReplicaCount;
   return report;
 }
 

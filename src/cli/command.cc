@@ -18,4 +18,13 @@ CLI::Validator make_decimal_validator(uint64_t minimum, uint64_t maximum) {
   return {normalize, ""};
 }
 
+void add_node_argument(CLI::App& parser, const std::string& role, uint32_t& id) {
+  // CLI11 runs the transform that was added last first.
+  add_number(parser, role, id, fmt::format("Id or name, such as 2 or {}-2", role), 0, UINT32_MAX)
+      ->transform([prefix = role + "-"](const std::string& name) {
+        return name.starts_with(prefix) ? name.substr(prefix.size()) : name;
+      })
+      ->required();
+}
+
 }  // namespace epochstore::cli

@@ -85,6 +85,9 @@ CLI::Option* add_number(CLI::App& parser, const std::string& name, T& value,
       ->transform(make_decimal_validator(minimum, maximum));
 }
 
+// Adds the required argument `role`, which takes an id such as "3" or a name such as "server-3".
+void add_node_argument(CLI::App& parser, const std::string& role, uint32_t& id);
+
 // For timeouts, in any unit from milliseconds to seconds.
 inline constexpr uint64_t kMaxTimeoutValue = 4'000'000'000;
 

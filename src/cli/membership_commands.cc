@@ -171,14 +171,7 @@ void add_wait_options(CommandTable& table, CLI::App& parser, WaitOptions& option
 }
 
 void add_server_options(CommandTable& table, CLI::App& parser, ServerOptions& options) {
-  // CLI11 runs the transform that was added last first.
-  add_number(parser, "server", options.id, "Server id or name, such as 3 or server-3", 0,
-             UINT32_MAX)
-      ->transform([](const std::string& name) {
-        constexpr std::string_view kPrefix = "server-";
-        return name.starts_with(kPrefix) ? name.substr(kPrefix.size()) : name;
-      })
-      ->required();
+  add_node_argument(parser, "server", options.id);
   add_wait_options(table, parser, options.wait);
 }
 

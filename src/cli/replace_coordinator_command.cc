@@ -79,14 +79,7 @@ Status run_replace(Session& session, const ReplaceOptions& options) {
 void add_replace_coordinator_command(CommandTable& table, CLI::App& parent) {
   auto [parser, options] = table.add_json_command(
       parent, "replace", "Move a lost or running coordinator to a new host", run_replace);
-  // CLI11 runs the transform that was added last first.
-  add_number(parser, "coordinator", options.id, "Id or name, such as 2 or coordinator-2", 0,
-             UINT32_MAX)
-      ->transform([](const std::string& name) {
-        constexpr std::string_view kPrefix = "coordinator-";
-        return name.starts_with(kPrefix) ? name.substr(kPrefix.size()) : name;
-      })
-      ->required();
+  add_node_argument(parser, "coordinator", options.id);
   parser.add_option("--address", options.replacement.address, "host:port (default: unchanged)");
   parser.add_option("--listen-address", options.replacement.listen_address,
                     "Default: --address, or the previous wildcard address");

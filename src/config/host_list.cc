@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "common/error.h"
+#include "config/byte_order_mark.h"
 #include "config/spelling.h"
 #include "runtime/network/address.h"
 
@@ -58,8 +59,7 @@ Status validate_layout(const HostLayout& layout, size_t host_count) {
 }  // namespace
 
 Result<std::vector<Host>> parse_host_list(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = remove_byte_order_mark(text);
   std::istringstream lines{std::string(text)};
   std::vector<Host> hosts;
   std::multimap<std::string, std::string> names_by_first_label;

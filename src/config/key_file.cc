@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "common/file.h"
+#include "config/byte_order_mark.h"
 
 namespace epochstore {
 namespace {
@@ -16,7 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxKeyFileBytes = 4096;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 }  // namespace
 
@@ -25,7 +25,7 @@ Status read_key_file(const fs::path& path, Credentials& credentials) {
   RETURN_IF_ERROR(contents);
   RETURN_IF_ERROR(check_private_mode(path));
   std::string_view text = *contents;
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = remove_byte_order_mark(text);
   credentials.previous_secret.reset();
   if (decode_hex(text, credentials.secret)) return {};
   std::array<uint8_t, 2 * sizeof(Secret)> keys{};
