@@ -216,6 +216,26 @@ def test_ranks_that_start_late_find_space_for_a_record(job: Job) -> None:
     finish_ranks(ranks)
 
 
+def test_small_records_leave_space_for_the_large_ones_of_other_ranks(job: Job) -> None:
+    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES}
+    small = job.start_rank(value_bytes=MEBIBYTE // 8, value_count=600, **budget)[0]
+    large = [job.start_rank(value_bytes=8 * MEBIBYTE, value_count=8, **budget)[0] for _ in range(4)]
+    with job.pause_servers():
+        for ranks in (large[:1], [small], [small, *large]):
+            states = wait_until_blocked(ranks)
+        assert sum(state["shared_bytes"] for state in states) <= BUDGET_BYTES
+    finish_ranks([small, *large])
+
+
+def test_budget_below_one_record_per_process_is_refused(job: Job) -> None:
+    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": 2 * MEBIBYTE}
+    ranks = [job.start_rank(value_bytes=size, **budget)[0] for size in (MEBIBYTE, 1000, 1000)]
+    error = ranks[0].communicate(timeout=120)[1]
+    assert "LimitExceededError" in error
+    assert "BYTES is 2097152, but a record of 1052928 bytes in each of the host's 3" in error
+    finish_ranks(ranks[1:])
+
+
 def test_agent_survives_the_signals_that_announce_a_time_limit(job: Job) -> None:
     rank, state = job.start_rank()
     for signal_number in (signal.SIGUSR1, signal.SIGUSR2):

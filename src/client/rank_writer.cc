@@ -157,6 +157,9 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
     co_return Status();
   }
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
+    const size_t payload_bytes = source != nullptr ? piece.byte_count : 0;
+    CO_RETURN_IF_ERROR(context_.write_buffer.announce_record(piece.key.size() +
+                                                             piece.region.size() + payload_bytes));
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     const GroupId group = get_group(array.id, piece.key, group_count_);
     Record record{
@@ -190,6 +193,7 @@ Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
   CO_RETURN_IF_ERROR(validate_pair(key, value));
+  CO_RETURN_IF_ERROR(context_.write_buffer.announce_record(key.size() + value.size()));
   PartialUpdateGuard guard(*this);
   if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   add_key_record(object, RecordKind::kPut, key, value);
@@ -203,6 +207,7 @@ Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyVal
   for (const KeyValuePair& pair : pairs) CO_RETURN_IF_ERROR(validate_pair(pair.key, pair.value));
   PartialUpdateGuard guard(*this);
   for (const KeyValuePair& pair : pairs) {
+    CO_RETURN_IF_ERROR(context_.write_buffer.announce_record(pair.key.size() + pair.value.size()));
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     add_key_record(object, RecordKind::kPut, pair.key, pair.value);
   }

@@ -251,6 +251,8 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
     if (!*object) co_return make_missing_object_error(object_name, get_epoch());
     declare_object(*object);
   }
+  CO_RETURN_IF_ERROR(
+      context_.write_buffer.announce_record(record.key.size() + record.payload.size()));
   PartialUpdateGuard guard(*this);
   if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   writes_.add_attribute(object_name, record.key);

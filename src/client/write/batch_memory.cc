@@ -53,7 +53,7 @@ bool BatchMemory::is_budget_full(size_t used_bytes, size_t record_bytes) {
   if (!budget_) return false;
   const std::scoped_lock lock(mutex_);
   // Small records are charged by the block, so most of them need no look at the other processes.
-  if (used_bytes == used_bytes_ && !is_full_) return false;
+  if (used_bytes == used_bytes_ && record_bytes == record_bytes_ && !is_full_) return false;
   is_writing_ |= used_bytes > used_bytes_;
   used_bytes_ = used_bytes;
   record_bytes_ = record_bytes;

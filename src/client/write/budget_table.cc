@@ -62,6 +62,7 @@ struct BudgetTable::Counters {
   std::atomic<uint32_t> rank_count;
   std::atomic<bool> has_warned;
   std::atomic<uint64_t> wait_count;
+  std::atomic<uint64_t> max_record_bytes;
   std::atomic<int64_t> reclaim_nanoseconds;
   std::array<std::atomic<bool>, kSlotCount> has_rank;
   // 0 if free, or else the process's bytes plus 1. Only the holder of a slot's lock changes it.
@@ -154,6 +155,14 @@ BudgetTable::Usage BudgetTable::get_usage() const {
   }
   usage.process_count = std::max(usage.process_count, 1U);
   return usage;
+}
+
+size_t BudgetTable::update_max_record_bytes(size_t record_bytes) {
+  std::atomic<uint64_t>& max_bytes = get_counters().max_record_bytes;
+  uint64_t previous = max_bytes;
+  while (previous < record_bytes && !max_bytes.compare_exchange_weak(previous, record_bytes))
+    continue;
+  return std::max<size_t>(previous, record_bytes);
 }
 
 void BudgetTable::add_rank(uint32_t local_rank) {

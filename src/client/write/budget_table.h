@@ -32,6 +32,8 @@ class BudgetTable {
   void set_used_bytes(size_t byte_count);
   // Sums the slots. A separate total would stay wrong if a process exited between two updates.
   Usage get_usage() const;
+  // Records a record's size, and returns the largest that any process has recorded.
+  size_t update_max_record_bytes(size_t record_bytes);
   // Counts the host's rank `local_rank` as one that has reached this table.
   void add_rank(uint32_t local_rank);
   uint32_t get_rank_count() const;

@@ -69,10 +69,23 @@ bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_
   const auto [host_bytes, process_count] = table_->get_usage();
   const size_t table_bytes = compute_table_bytes();
   const size_t part_bytes = table_bytes / kPartCount;
-  // Every process may be adding a record right now.
+  // Every process has room for the largest record, which it may be adding right now.
+  const size_t max_record_bytes = table_->update_max_record_bytes(record_bytes);
   const size_t margin_bytes =
-      (free_bytes > record_bytes ? 1 : 2) * part_bytes + process_count * record_bytes;
-  return host_bytes + margin_bytes >= table_bytes && reported_bytes_ >= part_bytes / process_count;
+      (free_bytes > record_bytes ? 1 : 2) * part_bytes + process_count * max_record_bytes;
+  const bool is_within_reserve = reported_bytes_ < part_bytes / process_count ||
+                                 reported_bytes_ + record_bytes <= max_record_bytes;
+  return host_bytes + margin_bytes >= table_bytes && !is_within_reserve;
+}
+
+Status HostBudget::validate_record_size(size_t record_bytes) const {
+  const size_t share_bytes = get_share_bytes();
+  if (record_bytes <= share_bytes) return {};
+  const size_t process_count = budget_bytes_ / std::max<size_t>(share_bytes, 1);
+  return make_error(ErrorCode::kLimitExceeded,
+                    "EPOCHSTORE_HOST_BUFFER_BYTES is {}, but a record of {} bytes in each of the "
+                    "host's {} processes requires {}; raise it, or use smaller chunks or values",
+                    budget_bytes_, record_bytes, process_count, process_count * record_bytes);
 }
 
 size_t HostBudget::get_share_bytes() const {

@@ -24,6 +24,9 @@ class HostBudget {
   // Records that this process buffers `used_bytes` and keeps `free_bytes` of pages for reuse.
   // Returns whether it must wait. If not, it may add up to `record_bytes` before it asks again.
   bool check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes);
+  // Returns kLimitExceeded unless the budget has room for `record_bytes` in every process. A
+  // process must be able to buffer one record whatever the others hold, since they may be paused.
+  Status validate_record_size(size_t record_bytes) const;
   // Returns the budget divided by the number of processes.
   size_t get_share_bytes() const;
 

@@ -37,19 +37,23 @@ Record RankBuffer::StagedRecord::get_record() const {
 RankBuffer::~RankBuffer() { release_staged(); }
 
 void RankBuffer::add_record(GroupId group, Record record, std::optional<ElementLayout> layout) {
-  if (layout && try_add_compressed(group, record, *layout)) return;
+  if (const auto compressed = try_compress(record.payload, layout)) {
+    return add_compressed(group, record, *compressed);
+  }
   add_record(group, record, record.payload.size(),
              [&](char* payload) { write_bytes(payload, record.payload); });
 }
 
-bool RankBuffer::try_add_compressed(GroupId group, Record record, const ElementLayout& layout) {
-  const auto compressed =
-      compress_payload(record.payload, layout, buffer_.runtime_.get_buffer_pool());
-  if (!compressed) return false;
-  record.payload = compressed->payload.view();
-  record.block_table = compressed->block_table;
+std::optional<CompressedPayload> RankBuffer::try_compress(
+    std::string_view payload, const std::optional<ElementLayout>& layout) const {
+  if (!layout) return std::nullopt;
+  return compress_payload(payload, *layout, buffer_.runtime_.get_buffer_pool());
+}
+
+void RankBuffer::add_compressed(GroupId group, Record record, const CompressedPayload& compressed) {
+  record.payload = compressed.payload.view();
+  record.block_table = compressed.block_table;
   add_record(group, record);
-  return true;
 }
 
 void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
@@ -74,8 +78,12 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
     BatchBuilder builder(allocation);
     char* const payload = builder.add_record_with_space(record, payload_bytes);
     fill_payload(payload);
-    record.payload = {payload, payload_bytes};
-    if (layout && try_add_compressed(group, record, *layout)) return;
+    if (const auto compressed = try_compress({payload, payload_bytes}, layout)) {
+      // The compressed batch then reuses these pages, and a host budget needs room for only one.
+      builder = {};
+      allocation = {};
+      return add_compressed(group, record, *compressed);
+    }
     ++record_count_;
     const std::scoped_lock lock(mutex_);
     OutgoingBatch batch = finish_batch(group, builder);

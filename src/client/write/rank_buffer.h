@@ -55,8 +55,10 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   };
   using Entries = std::span<const StagedEntry>;
 
-  // Returns false, and adds nothing, unless the payload shrinks.
-  bool try_add_compressed(GroupId group, Record record, const ElementLayout& layout);
+  // Returns nothing unless there is a `layout` and the payload shrinks.
+  std::optional<CompressedPayload> try_compress(std::string_view payload,
+                                                const std::optional<ElementLayout>& layout) const;
+  void add_compressed(GroupId group, Record record, const CompressedPayload& compressed);
   // Returns the address of the payload.
   char* stage_record(GroupId group, const Record& record, size_t payload_bytes);
   void flush_staged();

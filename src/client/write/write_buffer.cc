@@ -15,6 +15,10 @@ constexpr size_t kBatchOverheadBytes = 256;
 constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
 
+size_t compute_charged_bytes(size_t allocation_bytes, size_t batch_count) {
+  return BufferPool::get_padded_bytes(allocation_bytes) + batch_count * kBatchOverheadBytes;
+}
+
 }  // namespace
 
 WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
@@ -30,6 +34,17 @@ size_t WriteBuffer::get_capacity_bytes() const {
   return memory_ != nullptr ? memory_->get_capacity_bytes() : capacity_bytes_;
 }
 
+Status WriteBuffer::announce_record(size_t field_bytes) {
+  if (host_budget_ == nullptr) return {};
+  const size_t charged_bytes =
+      compute_charged_bytes(BatchBuilder::get_max_bytes(1, field_bytes), 1);
+  if (charged_bytes <= max_charge_bytes_) return {};
+  RETURN_IF_ERROR(host_budget_->validate_record_size(charged_bytes));
+  const std::scoped_lock lock(mutex_);
+  if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
+  return {};
+}
+
 bool WriteBuffer::is_full() const {
   const size_t used_bytes = staged_bytes_ + batch_bytes_;
   return (memory_ != nullptr && memory_->is_budget_full(used_bytes, max_charge_bytes_)) ||
@@ -43,8 +58,7 @@ Buffer WriteBuffer::allocate_batches(size_t size) {
 
 void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
                                  std::span<OutgoingBatch> batches, Buffer memory) {
-  const size_t charged_bytes =
-      BufferPool::get_padded_bytes(memory.size()) + batches.size() * kBatchOverheadBytes;
+  const size_t charged_bytes = compute_charged_bytes(memory.size(), batches.size());
   const auto allocation = std::make_shared<BatchAllocation>(std::move(rank), std::move(memory),
                                                             charged_bytes, batches.size());
   for (OutgoingBatch& batch : batches) batch.allocation = allocation;

@@ -26,6 +26,9 @@ class WriteBuffer {
   WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
               Callback<std::vector<OutgoingBatch>> on_batches);
 
+  // Thread-safe. Precedes is_full() for a record whose key, region and payload have `field_bytes`,
+  // so that a host budget makes room for it. Returns kLimitExceeded if that cannot.
+  Status announce_record(size_t field_bytes);
   // Thread-safe. Each thread can exceed the capacity by one record.
   bool is_full() const;
 
@@ -60,7 +63,8 @@ class WriteBuffer {
   Callback<std::vector<OutgoingBatch>> on_batches_;
   std::atomic<size_t> staged_bytes_ = 0;
   std::atomic<size_t> batch_bytes_ = 0;
-  std::atomic<size_t> max_charge_bytes_ = 0;  // Of one submission, since the buffer was empty.
+  std::atomic<size_t> max_charge_bytes_ =
+      0;  // Of one submission or announced record, since the buffer was empty.
 
   std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next four fields.
   std::vector<OutgoingBatch> submitted_batches_;
