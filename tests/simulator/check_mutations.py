@@ -2,55 +2,43 @@
 """Removes each safeguard in a scratch copy of the sources, and reports which check notices.
 
 Needs the dependencies that scripts/build.sh --tests installs. Prints a Markdown table, and exits
-with status 1 if a mutation passes the simulator, the unit tests of the edited modules and
-tests/client_faults.
+with status 1 if a mutation passes all checks. The scratch directory keeps the build, and the check
+that noticed each mutation, which the next run tries first.
 """
 
 import argparse
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from mutations import MUTATIONS, Edit
+from mutation_checks import PYTEST, Check, CheckRunner, Failure, make_seed_check, require_success
+from mutations import MUTATIONS, PROCESS_TESTS, Edit
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-BINARY_DIRECTORY = Path("build/release/bin")
-TEST_TIMEOUT_SECONDS = 1800
-
-
-def run_command(directory: Path, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(
-        arguments,
-        cwd=directory,
-        env={**os.environ, "RC_PARAMS": "seed=1"},  # As under ctest.
-        capture_output=True,
-        text=True,
-        errors="replace",
-        timeout=TEST_TIMEOUT_SECONDS,
-        check=False,
-    )
-
-
-def require_success(result: subprocess.CompletedProcess[str]) -> str:
-    if result.returncode != 0:
-        sys.exit(f"{result.args} failed:\n{result.stdout[-4000:]}{result.stderr[-4000:]}")
-    return result.stdout
+# The seeds that ctest runs. The first ones notice most of what the simulator can notice.
+FIRST_SEED_COUNT, SEED_COUNT, MEMBERSHIP_SEED_COUNT = 100, 2000, 500
+SYSTEM_TESTS = ["client_faults", "log_loss", "server", "scale", "flow_control"]
 
 
 def copy_sources(directory: Path) -> None:
     """Leaves unchanged files untouched, so that a reused directory builds incrementally."""
-    listing = run_command(REPOSITORY, "git", "ls-files", "-co", "--exclude-standard")
-    for name in require_success(listing).splitlines():
+    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
+    names = set(subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines())
+    names = {name for name in names if (REPOSITORY / name).is_file()}
+    listing = directory / "copied_files.txt"
+    for name in set(listing.read_text().splitlines() if listing.exists() else []) - names:
+        (directory / name).unlink(missing_ok=True)
+    directory.mkdir(parents=True, exist_ok=True)
+    listing.write_text("\n".join(sorted(names)))
+    for name in names:
         source, target = REPOSITORY / name, directory / name
-        if source.is_file() and not (
-            target.exists() and target.read_bytes() == source.read_bytes()
-        ):
+        if not (target.exists() and target.read_bytes() == source.read_bytes()):
             target.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(source, target)
     dependencies = Path("build/dependencies")
@@ -86,82 +74,76 @@ def apply_mutation(directory: Path, edits: list[Edit]) -> Iterator[None]:
             (directory / name).write_text(text)
 
 
-def build_target(directory: Path, target: str, job_count: int) -> Path:
-    require_success(
-        run_command(directory, "ninja", "-C", "build/release", f"-j{job_count}", target)
-    )
-    return directory / BINARY_DIRECTORY / target
+def list_checks(name: str) -> list[Check]:
+    """The cheap checks come first."""
+    if name in PROCESS_TESTS:
+        return [Check(PYTEST, [PROCESS_TESTS[name]])]
+    modules = sorted({Path(edit.path).parts[1] for edit in MUTATIONS[name]})
+    tested_modules = [m for m in modules if any((REPOSITORY / "src" / m).rglob("*_test.cc"))]
+    return [
+        make_seed_check("general", 1, FIRST_SEED_COUNT),
+        *(Check(f"{module}_test") for module in dict.fromkeys(tested_modules + SYSTEM_TESTS)),
+        make_seed_check("general", 1 + FIRST_SEED_COUNT, SEED_COUNT - FIRST_SEED_COUNT),
+        make_seed_check("membership", 1, MEMBERSHIP_SEED_COUNT),
+    ]
 
 
-def run_simulator(directory: Path, seed_count: int, job_count: int) -> str | None:
-    """Returns the violation of the lowest failing seed."""
-    simulator = build_target(directory, "epochstore-simulator", job_count)
-    options = (f"--seed-count={seed_count}", f"--workers={job_count}", "--max-failures=1")
-    result = run_command(directory, simulator, *options)
-    failures = re.findall(r"^seed (\d+): (.*)", result.stdout, re.MULTILINE)
-    if not failures:
-        require_success(result)
-        return None
-    seed, violation = min(failures, key=lambda failure: int(failure[0]))
-    return f"simulator, seed {seed}: {violation[:110]}"
+def find_failure(runner: CheckRunner, name: str, checks: list[Check]) -> Failure | None:
+    """Returns the first failure that the mutation `name` causes."""
+    with apply_mutation(runner.directory, MUTATIONS[name]):
+        failure = next(filter(None, map(runner.run_check, checks)), None)
+    if failure and runner.run_check(failure.check):
+        sys.exit(f"the unmodified sources fail too: {failure.description}")
+    return failure
 
 
-def run_unit_tests(directory: Path, edits: list[Edit], job_count: int) -> str | None:
-    """Returns the first failing test of the edited modules, or of tests/client_faults."""
-    for module in [*sorted({Path(edit.path).parts[1] for edit in edits}), "client_faults"]:
-        test = build_target(directory, f"{module}_test", job_count)
-        result = run_command(directory, test, "--gtest_fail_fast")
-        if result.returncode != 0:
-            # A test that crashes is the last one started.
-            failed_names = re.findall(r"^\[ +FAILED +\] (\S+)", result.stdout, re.MULTILINE)
-            started_names = re.findall(r"^\[ RUN +\] (\S+)", result.stdout, re.MULTILINE)
-            return f"{module}_test: {(failed_names or started_names[-1:])[0]}"
-    return None
-
-
-def run_checks(directory: Path, edits: list[Edit], seed_count: int, job_count: int) -> str | None:
-    failure = run_simulator(directory, seed_count, job_count)
-    return failure or run_unit_tests(directory, edits, job_count)
-
-
-def check_mutations(directory: Path, names: list[str], seed_count: int, job_count: int) -> bool:
-    copy_sources(directory)
-    require_success(run_command(directory, "cmake", "--preset", "release"))
-    all_edits = [edit for name in names for edit in MUTATIONS[name]]
-    if failure := run_checks(directory, all_edits, seed_count, job_count):
-        sys.exit(f"the unmodified sources fail: {failure}")
-
+def check_mutations(runner: CheckRunner, names: list[str]) -> bool:
+    path = runner.directory / "failed_checks.json"
+    failed_checks = json.loads(path.read_text()) if path.exists() else {}
     print("| Safeguard removed | Caught by |\n|---|---|", flush=True)
     survivor_count = 0
     for name in names:
-        with apply_mutation(directory, MUTATIONS[name]):
-            failure = run_checks(directory, MUTATIONS[name], seed_count, job_count)
+        known_checks = [Check(*failed_checks[name])] if name in failed_checks else []
+        failure = find_failure(runner, name, known_checks + list_checks(name))
+        if failure:
+            failed_checks[name] = failure.check
+            path.write_text(json.dumps(failed_checks))
         survivor_count += failure is None
-        print(f"| `{name}` | {(failure or 'NOTHING').replace('|', '/')} |", flush=True)
+        description = failure.description.replace("|", "/") if failure else "NOTHING"
+        print(f"| `{name}` | {description} |", flush=True)
     return survivor_count == 0
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="MUTATION", help="default: all")
-    parser.add_argument("--seed-count", type=int, default=2000)
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--scratch-directory", type=Path, help="kept for the next run")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--scratch-directory", type=Path, default=REPOSITORY / "build/mutations")
+    parser.add_argument(
+        "-D",
+        action="append",
+        default=[],
+        dest="definitions",
+        metavar="NAME=VALUE",
+        help="a CMake variable of the scratch build, such as CCACHE_PROGRAM",
+    )
     parser.add_argument(
         "--patterns-only", action="store_true", help="only check that each pattern matches once"
     )
     options = parser.parse_args()
-    if unknown_names := set(options.names) - set(MUTATIONS):
+    if unknown_names := {*options.names, *PROCESS_TESTS} - set(MUTATIONS):
         parser.error(f"unknown mutations {sorted(unknown_names)}; expected {sorted(MUTATIONS)}")
     names = options.names or list(MUTATIONS)
     check_patterns(names)
     if options.patterns_only:
         return 0
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        directory = (options.scratch_directory or Path(temporary_directory)).resolve()
-        if directory == REPOSITORY:
-            parser.error("--scratch-directory must not be the repository")
-        return 0 if check_mutations(directory, names, options.seed_count, options.jobs) else 1
+    runner = CheckRunner(options.scratch_directory.resolve(), options.jobs)
+    if runner.directory == REPOSITORY:
+        parser.error("--scratch-directory must not be the repository")
+    copy_sources(runner.directory)
+    definitions = [f"-D{definition}" for definition in options.definitions]
+    require_success(runner.run_command("cmake", "--preset", "release", *definitions))
+    return 0 if check_mutations(runner, names) else 1
 
 
 if __name__ == "__main__":

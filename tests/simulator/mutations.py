@@ -389,4 +389,192 @@ MUTATIONS: dict[str, list[Edit]] = {
     "probe_after_silence_report": [
         Edit(_SERVER_PROBER, "server.value >= monitor_.get_server_count() ||", "true ||")
     ],
+    "third_copy_wait_limit": [
+        Edit(
+            "src/coordinator/commit/certifier.cc",
+            "context.timeouts.max_third_copy_wait",
+            "Duration::max()",
+        )
+    ],
+    "wait_after_a_missed_commit": [
+        Edit(
+            "src/coordinator/commit/certifier.cc",
+            "!rates.is_slow(server) && monitor_.has_missed_commit(",
+            "false && monitor_.has_missed_commit(",
+        )
+    ],
+    "replicated_epoch_after_log_rebuild": [
+        Edit(
+            "src/coordinator/log_restore/container_rebuild.cc",
+            "retention.set_replicated_epoch(0);",
+            ";",
+        )
+    ],
+    "owner_fence_after_log_rebuild": [
+        Edit(
+            "src/coordinator/log_restore/log_rebuild.cc",
+            "set_owner_generation(revision.number());",
+            "set_owner_generation(0);",
+        )
+    ],
+    "epoch_gap_after_log_rebuild": [
+        Edit(
+            "src/coordinator/log_restore/log_rebuild.cc",
+            "info.next_epoch() + kSkippedIdCount",
+            "info.next_epoch()",
+        )
+    ],
+    "client_fence_after_log_rebuild": [
+        Edit(
+            "src/coordinator/state/container_runs.cc",
+            "if (rebuild_id == get_rebuild_id(info_)) return {};",
+            "if (true) return {};",
+        )
+    ],
+    "epoch_lost_in_log_rebuild": [
+        Edit(
+            "src/coordinator/state/container_runs.cc",
+            "is_lost = epoch > rebuild.highest_committed_epoch();",
+            "is_lost = false;",
+        )
+    ],
+    "epoch_lost_in_log_backup": [
+        Edit(
+            "src/coordinator/state/container_runs.cc",
+            "current.open_unix_ms() != origin.open_unix_ms();",
+            "false;",
+        )
+    ],
+    "lost_dependency": [
+        Edit(
+            "src/coordinator/state/container.cc",
+            "if (describe_lost_epoch(dependency, origin)) {",
+            "if (false) {",
+        )
+    ],
+    "abort_of_a_lost_epoch": [
+        Edit("src/coordinator/state/container.cc", "if (request.has_origin()) {", "if (false) {")
+    ],
+    "release_of_fenced_pin": [
+        Edit("src/coordinator/state/container_runs.cc", "retention_.release_pin(fenced_pin);", "")
+    ],
+    "restart_below_lost_names": [
+        Edit(
+            "src/coordinator/state/container_runs.cc",
+            "if (!snapshot.has_lost_names()) continue;",
+            "continue;",
+        )
+    ],
+    "restart_below_an_earlier_loss": [
+        Edit(
+            "src/coordinator/state/container_runs.cc",
+            "(snapshot.last_lost_epoch() == 0 || context.format_version < 4)",
+            "true",
+        )
+    ],
+    "copy_of_restart_epoch": [
+        Edit(
+            "src/client/api/restart.cc",
+            "if (*epoch == committed_epoch_) return {};",
+            "if (true) return {};",
+        )
+    ],
+    "erasure_conflict_of_lost_name": [
+        Edit("src/protocol/data/catalog.cc", "committed && change->expects_no_object", "false")
+    ],
+    "remains_of_lost_name": [
+        Edit(
+            "src/client/read/lost_names.cc", ".may_have_remains = true", ".may_have_remains = false"
+        )
+    ],
+    "later_loss_of_names": [
+        Edit(
+            "src/client/read/lost_names.cc",
+            "catalog.min_lost_name_epoch = epoch;",
+            "catalog.min_lost_name_epoch = kMaxEpoch;",
+        )
+    ],
+    "cursor_stops_at_range_end": [
+        Edit(
+            "src/storage/read/version_cursor.cc",
+            "if (!is_in_range(directory.get_block(block_index).last_key)) {",
+            "if (false) {",
+        )
+    ],
+    "region_slices": [
+        Edit(
+            "src/server/read/region_reader.cc",
+            "estimate_run_count(region) <= kMaxSliceRunCount &&",
+            "",
+        )
+    ],
+    "piece_memory_of_stalled_sender": [
+        Edit("src/server/write/piece_memory.cc", "if (is_stalled(sender)) return true;", "")
+    ],
+    "heartbeat_held_by_agent": [
+        Edit(
+            "src/client/agent/agent_session.cc",
+            "if (is_lease_too_short()) repeat_heartbeats_directly();",
+            "",
+        )
+    ],
+    "deferral_through_agent": [
+        Edit(
+            "src/client/agent/agent_transport.cc",
+            "if (epoch->deferral) *body.mutable_deferral() = *epoch->deferral;",
+            "",
+        )
+    ],
+    "verify_waits_for_third_copy": [
+        Edit(
+            "src/cli/verify_command.cc", "RETURN_IF_ERROR(wait_for_replication(session, view));", ""
+        )
+    ],
+    "lock_holder_check": [
+        Edit(
+            "src/cluster/local_cluster.cc", "RETURN_IF_ERROR(check_runs_node(*process, node));", ""
+        )
+    ],
+    "connections_of_retired_key": [
+        Edit(
+            "src/runtime/network/key_ring.cc",
+            "std::ranges::count(secrets, use.secret) == 0",
+            "false",
+        )
+    ],
+    "tree_change_during_upload": [
+        Edit("src/archive/put_files.cc", "RETURN_IF_ERROR(check_unchanged(directory, scan));", "")
+    ],
+    "file_open_for_writing": [
+        Edit(
+            "src/archive/directory_scan.cc",
+            "if (errno != EAGAIN) return false;",
+            "if (true) return false;",
+        )
+    ],
+    "tree_without_files": [
+        Edit("src/archive/directory_scan.cc", "compute_totals(scan.tree).file_count > 0", "true")
+    ],
+    "checksums_of_repeated_export": [
+        Edit(
+            "src/archive/archive_writer.cc",
+            "*recorded, Check::kChecksum)",
+            "*recorded, Check::kVersion)",
+        )
+    ],
+}
+
+# The tests for the safeguards that only real processes reach.
+PROCESS_TESTS: dict[str, str] = {
+    "copy_of_restart_epoch": "bindings/tests/test_losses.py",
+    "restart_below_an_earlier_loss": "bindings/tests/test_losses.py",
+    "erasure_conflict_of_lost_name": "bindings/tests/test_losses.py",
+    "remains_of_lost_name": "bindings/tests/test_losses.py",
+    "later_loss_of_names": "bindings/tests/test_losses.py",
+    "verify_waits_for_third_copy": "tests/cli/test_disk_failures.py",
+    "lock_holder_check": "tests/cli/test_hosts.py",
+    "tree_change_during_upload": "bindings/tests/test_restart_files.py",
+    "file_open_for_writing": "bindings/tests/test_restart_files.py",
+    "tree_without_files": "bindings/tests/test_restart_files.py",
+    "checksums_of_repeated_export": "bindings/tests/test_archives.py",
 }
