@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -68,6 +69,7 @@ class Session {
   virtual Result<std::unique_ptr<SnapshotReader>> acquire_snapshot(const Commit& known_commit) = 0;
   // Of the process that works for all sessions of this host, if there is one.
   virtual double get_agent_cpu_seconds() { return 0; }
+  virtual void add_read_counters(Arrival& /*result*/) {}
 };
 
 // Sums over the nodes of one role. Counters include processes that have exited, up to their last
@@ -80,6 +82,8 @@ struct RoleUsage {
   double message_count = 0;
   double received_bytes = 0;
   double written_bytes = 0;
+  double client_read_bytes = 0;
+  double declined_read_count = 0;
   double disk_read_bytes = 0;
   double disk_request_count = 0;
   double used_bytes = 0;
@@ -92,6 +96,7 @@ struct RoleUsage {
 struct Usage {
   RoleUsage servers;
   RoleUsage coordinators;
+  std::map<uint32_t, RoleUsage> by_server;
 };
 
 // The driver's view of the cluster.

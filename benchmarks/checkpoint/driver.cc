@@ -10,6 +10,7 @@
 #include "benchmarks/checkpoint/clock.h"
 #include "benchmarks/checkpoint/host_relay.h"
 #include "benchmarks/checkpoint/report.h"
+#include "benchmarks/checkpoint/restart_profile.h"
 #include "benchmarks/checkpoint/supervisor.h"
 #include "benchmarks/checkpoint/verifier.h"
 #include "benchmarks/checkpoint/worker_group.h"
@@ -311,18 +312,27 @@ class Driver {
     RETURN_IF_ERROR(deployment_.prepare_restart(measurements_.details));
     RETURN_IF_ERROR(run_phase(Release::RECONNECT));
     const Range writers{0, options_.writer_process_count};
-    const RoleUsage before = deployment_.sample_usage(get_sample_interval()).servers;
+    RestartProfile profile(options_.host_count);
+    const auto collect_counters = [&](ReadCounterSums& sums) {
+      return workers_.run_phase(make_release(Release::REPORT_READ_COUNTERS),
+                                [&](const Arrival& arrival) { sums.add_arrival(arrival); });
+    };
+    RETURN_IF_ERROR(collect_counters(profile.initial_counters));
+    const Usage before = deployment_.sample_usage(get_sample_interval());
     const double initial_client_cpu_seconds = workers_.sum_cpu_seconds(writers);
     const double start_time = get_time();
-    RETURN_IF_ERROR(run_phase(Release::RESTART));
+    RETURN_IF_ERROR(workers_.run_phase(make_release(Release::RESTART), [&](const Arrival& arrival) {
+      merge_results(measurements_.reads, arrival);
+      profile.add_process(arrival);
+    }));
     measurements_.restart_seconds = get_time() - start_time;
-    const RoleUsage after = deployment_.sample_usage(get_sample_interval()).servers;
-    measurements_.details["restart_usage"] = {
-        {"client_cpu_seconds", workers_.sum_cpu_seconds(writers) - initial_client_cpu_seconds},
-        {"server_cpu_seconds", after.cpu_seconds - before.cpu_seconds},
-        {"server_message_count", after.message_count - before.message_count},
-        {"disk_read_bytes", after.disk_read_bytes - before.disk_read_bytes},
-        {"disk_request_count", after.disk_request_count - before.disk_request_count}};
+    const Usage after = deployment_.sample_usage(get_sample_interval());
+    const double client_cpu_seconds =
+        workers_.sum_cpu_seconds(writers) - initial_client_cpu_seconds;
+    RETURN_IF_ERROR(collect_counters(profile.final_counters));
+    measurements_.details["restart_usage"] =
+        summarize_restart_usage(client_cpu_seconds, before.servers, after.servers);
+    measurements_.details["restart_profile"] = profile.summarize(before, after);
     measurements_.restart_bytes = workload_->count_visible_bytes(std::vector{get_step_count() - 1});
     return {};
   }

@@ -33,6 +33,9 @@ class WriterRole final : public WorkerRole {
     if (release.phase() == Release::SEND_TO_SINKS) return link_source_.send_shares();
     if (release.phase() == Release::CONNECT) cache_writes();
     if (release.phase() == Release::RESTART) return read_checkpoint(result);
+    if (release.phase() == Release::REPORT_READ_COUNTERS && context_.session) {
+      context_.session->add_read_counters(result);
+    }
     if (release.phase() != Release::CHECKPOINT) return {};
     if (release.abandoned_epoch() == 0 || context_.is_replacement) {
       return wait_for_decision(write_epoch(release, release.epoch(), result), result);
@@ -170,6 +173,7 @@ class WriterRole final : public WorkerRole {
 
   Status read_checkpoint(Arrival& result) const {
     const Range ranks = get_ranks(options_.restart_rank_count);
+    const double start_time = get_time();
     std::atomic<uint64_t> next_rank = ranks.begin;
     std::vector<Arrival> results(std::min<uint64_t>(kRestartThreadCount, ranks.get_length()));
     std::vector<std::future<Status>> statuses;
@@ -181,11 +185,15 @@ class WriterRole final : public WorkerRole {
     for (size_t index = 0; index < results.size(); ++index) {
       RETURN_IF_ERROR(statuses[index].get());
       merge_results(result, results[index]);
+      result.set_restart_open_seconds(
+          std::max(result.restart_open_seconds(), results[index].restart_open_seconds()));
     }
+    result.set_restart_seconds(get_time() - start_time);
     return {};
   }
 
   Status read_ranks(std::atomic<uint64_t>& next_rank, uint64_t end_rank, Arrival& result) const {
+    const double start_time = get_time();
     const Commit commit = context_.progress.get_last_commit();
     auto snapshot = context_.session->acquire_snapshot(commit);
     RETURN_IF_ERROR(snapshot);
@@ -197,6 +205,7 @@ class WriterRole final : public WorkerRole {
     auto verifier = Verifier::create(workload_, *std::move(snapshot),
                                      *context_.progress.get_history(commit.epoch(), 0));
     RETURN_IF_ERROR(verifier);
+    result.set_restart_open_seconds(get_time() - start_time);
     for (uint64_t rank = next_rank++; rank < end_rank; rank = next_rank++) {
       RETURN_IF_ERROR(read_rank(*verifier, rank, result));
     }

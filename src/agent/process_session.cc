@@ -67,6 +67,7 @@ ProcessSession::~ProcessSession() {
 Status ProcessSession::handle_message(wire::AgentMessage& message, const BufferList& buffers) {
   if (!is_authenticated_) return handle_hello(message);
   if (message.has_batches()) return accept_batches(message.batches(), buffers);
+  if (message.has_read()) return reads_.start_read(*message.mutable_read());
   if (message.has_cluster_map()) {
     return context_.monitor.adopt_map(std::move(*message.mutable_cluster_map()));
   }
@@ -74,6 +75,8 @@ Status ProcessSession::handle_message(wire::AgentMessage& message, const BufferL
     relay_call(*message.mutable_call());
   } else if (message.has_cancel_call()) {
     cancel_relayed_call(message.cancel_call());
+  } else if (message.has_cancel_read()) {
+    reads_.cancel_read(message.cancel_read());
   } else if (message.has_call()) {
     tasks_.spawn(serve_call(std::move(*message.mutable_call())));
   } else if (message.has_close_epoch()) {
@@ -229,17 +232,16 @@ Task<Response> ProcessSession::call_server(wire::AgentMessage::Call& call) {
 }
 
 Task<Response> ProcessSession::list_catalog(const wire::AgentMessage::ListCatalog& request) {
-  const auto listing = co_await context_.catalogs.get_listing(
+  const client::CatalogListing listing = co_await context_.catalogs.wait_for_listing(
       {ContainerId(request.container()), request.epoch(), request.open_epoch()});
-  CO_RETURN_IF_ERROR(listing);
-  if (!*listing) co_return Status(ErrorCode::kUnavailable, "the catalog could not be listed");
+  if (!listing) co_return Status(ErrorCode::kUnavailable, "the catalog could not be listed");
   wire::CatalogPage page;
-  for (const auto& [name, value] : (*listing)->entries) {
+  for (const auto& [name, value] : listing->entries) {
     wire::CatalogPage::Entry& entry = *page.add_entries();
     entry.set_name(name);
     entry.set_value(value);
   }
-  if (const auto& next_name = (*listing)->next_start_key) page.set_next_name(*next_name);
+  if (const auto& next_name = listing->next_start_key) page.set_next_name(*next_name);
   co_return Envelope{.payload = Buffer::copy_from(page.SerializeAsString())};
 }
 

@@ -12,6 +12,9 @@ Worker::Worker(Runtime& runtime, const WorkerOptions& options, std::unique_ptr<R
                std::move(relay)),
       session_context_{context_, relay_, options.token, options.pid,
                        std::bind_front(&Worker::queue_batch, this)} {
+  // Tells which processes see the same metrics. A double holds 53 bits.
+  runtime.get_metrics().set_gauge("worker_id",
+                                  static_cast<double>(runtime.generate_random() >> 11 | 1));
   handle_tick();
 }
 

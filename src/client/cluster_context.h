@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "client/read/catalog_reader.h"
-#include "client/read/read_scheduler.h"
+#include "client/read/item_reader.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/core_options.h"
 #include "client/session/direct_transport.h"
@@ -37,7 +37,7 @@ struct ClusterContext {
   DirectTransport direct_transport;
   const std::unique_ptr<ServerTransport> agent_transport;  // Null like `agent`.
   ServerTransport& transport;
-  ReadScheduler reads;
+  ItemReader reads;
   CatalogLister catalogs{*this};
 };
 

@@ -105,6 +105,7 @@ Timeouts::Timeouts(const Settings& settings) {
   lag_penalty = 4 * lag;
   min_hedge_delay = heartbeat / 10;
   max_hedge_delay = suspect / 4;
+  read_queue_delay = heartbeat;
   catalog_listing = 2 * suspect;
 
   coordinator_ping_interval = suspect / 2;

@@ -39,7 +39,8 @@ struct Timeouts {
   Duration lag_penalty;  // How long writers skip a server after it has lagged.
   Duration min_hedge_delay;
   Duration max_hedge_delay;
-  Duration catalog_listing;  // The longest wait for a shared listing.
+  Duration read_queue_delay;  // How long a client lets its reads wait at a busy server.
+  Duration catalog_listing;   // The longest wait for a shared listing.
 
   // Gateways and Raft.
   Duration coordinator_ping_interval;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "protocol/rpc/channel.h"
 #include "runtime/semaphore.h"
@@ -18,6 +19,9 @@ struct InboundConnection : std::enable_shared_from_this<InboundConnection> {
         read_admission(context.runtime, 1) {}
 
   bool is_closed() const { return channel == nullptr; }
+  bool is_read_cancelled(uint64_t read_id) const {
+    return read_id != 0 && !needed_read_ids.contains(read_id);
+  }
 
   const uint64_t id;
   const Principal principal;
@@ -27,6 +31,7 @@ struct InboundConnection : std::enable_shared_from_this<InboundConnection> {
   Semaphore read_admission;  // Held by the one large read that waits for the server's memory.
   // Of the requests that are not yet answered.
   size_t backlog_bytes = 0;
+  std::set<uint64_t> needed_read_ids;  // Of the unanswered reads that are not cancelled.
   LinkScheduler::Flow reply_flow{.has_large_transfers = true};
 };
 

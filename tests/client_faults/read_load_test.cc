@@ -4,8 +4,10 @@
 namespace epochstore::client {
 namespace {
 
-Task<Status> read_element(const SnapshotReader& snapshot, const ReadableObject& array,
-                          size_t offset, char& element) {
+// Reads that start at different times share no request.
+Task<Status> read_element(Runtime& runtime, const SnapshotReader& snapshot,
+                          const ReadableObject& array, size_t offset, char& element) {
+  co_await runtime.sleep_for(std::chrono::microseconds(offset >> 16));
   const Selection selection = Hyperslab{{offset}, {1}};
   co_return co_await snapshot.read(array, selection, {&element, 1});
 }
@@ -104,7 +106,7 @@ TEST_F(ReadLoadTest, DeferredReadsDoNotBackOffWhileOthersAreServed) {
   const ReadableObject array = *run(snapshot->open_array("array"));
   std::string bytes(120, '\0');
   const auto read_byte = [&](size_t index) {
-    return read_element(*snapshot, array, index << 16, bytes[index]);
+    return read_element(client_node_, *snapshot, array, index << 16, bytes[index]);
   };
   std::vector<Task<Status>> reads;
   for (size_t index = 0; index < bytes.size(); ++index) reads.push_back(read_byte(index));

@@ -210,8 +210,9 @@ wire::Message ServerFixture::make_get(EpochNumber epoch, std::string_view key, u
   wire::ReadRequest& request = *message.mutable_read();
   request.mutable_view()->set_container(kContainer.value);
   request.mutable_view()->set_epoch(epoch);
-  request.set_object_high(kObject.high);
-  request.set_object_low(kObject.low);
+  wire::ReadRequest::Object& object = *request.add_objects();
+  object.set_id_high(kObject.high);
+  object.set_id_low(kObject.low);
   auto& item = *request.add_items();
   item.set_group(group);
   item.set_key(std::string(key));

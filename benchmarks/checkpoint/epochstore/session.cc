@@ -12,6 +12,15 @@ namespace epochstore::bench {
 namespace {
 
 constexpr std::string_view kKeyValueName = "metadata";
+// The report's name for each metric.
+constexpr std::pair<const char*, const char*> kReadCounterMetrics[] = {
+    {"request_count", "client_read_requests_total"},
+    {"stolen_item_count", "client_read_stolen_items_total"},
+    {"hedge_count", "client_read_hedges_total"},
+    {"abandoned_request_count", "client_read_abandoned_requests_total"},
+    {"failover_count", "client_read_failovers_total"},
+    {"listing_failover_count", "client_list_failovers_total"},
+    {"catalog_lookup_count", "client_catalog_lookups_total"}};
 
 class StoreWriter final : public EpochWriter {
  public:
@@ -196,6 +205,18 @@ class StoreSession final : public Session {
   double get_agent_cpu_seconds() override {
     auto metrics = client_.get_metrics();
     return metrics.is_ok() ? (*metrics)["agent_process_cpu_seconds_total"] : 0;
+  }
+
+  void add_read_counters(Arrival& result) override {
+    auto metrics = client_.get_metrics();
+    if (!metrics.is_ok()) return;
+    for (const std::string prefix : {"", "agent_"}) {
+      ReadCounters& counters = *result.add_read_counters();
+      counters.set_scheduler_id(static_cast<uint64_t>((*metrics)[prefix + "worker_id"]));
+      for (const auto& [field, metric] : kReadCounterMetrics) {
+        (*counters.mutable_values())[field] = (*metrics)[prefix + metric];
+      }
+    }
   }
 
  private:

@@ -13,6 +13,8 @@ void add_counters(RoleUsage& total, const RoleUsage& usage) {
   total.received_bytes += usage.received_bytes;
   total.aggregated_record_count += usage.aggregated_record_count;
   total.written_bytes += usage.written_bytes;
+  total.client_read_bytes += usage.client_read_bytes;
+  total.declined_read_count += usage.declined_read_count;
   total.disk_read_bytes += usage.disk_read_bytes;
   total.disk_request_count += usage.disk_request_count;
   total.repaired_batch_count += usage.repaired_batch_count;
@@ -31,6 +33,8 @@ RoleUsage parse_node_usage(const wire::NodeStatus& status) {
       {"network_received_frames_total", &RoleUsage::message_count},
       {"network_received_bytes_total", &RoleUsage::received_bytes},
       {"storage_written_bytes_total", &RoleUsage::written_bytes},
+      {"client_read_bytes_total", &RoleUsage::client_read_bytes},
+      {"declined_reads_total", &RoleUsage::declined_read_count},
       {"disk_read_bytes_total", &RoleUsage::disk_read_bytes},
       {"disk_requests_total", &RoleUsage::disk_request_count},
       {"storage_aggregated_record_count_total", &RoleUsage::aggregated_record_count},
@@ -75,6 +79,10 @@ Usage UsageMonitor::sample_usage(double timeout_seconds) {
     ++total.node_count;
     add_counters(total, node.exited_processes);
     add_counters(total, node.current_process);
+    if (id.role == cluster::Role::kServer) {
+      add_counters(usage.by_server[id.index], node.exited_processes);
+      add_counters(usage.by_server[id.index], node.current_process);
+    }
     total.total_peak_resident_bytes += node.current_process.max_peak_resident_bytes;
     if (!node.is_removed) total.used_bytes += node.current_process.used_bytes;
     if (response->is_ok()) {

@@ -91,7 +91,7 @@ void AgentConnection::handle_message(wire::AgentMessage& message, BufferList buf
     is_refused_ = true;
     channel_->close(decode_error(message.refusal()));
   } else if (!message.has_call_result()) {
-    handlers_.on_message(message);
+    handlers_.on_message(message, buffers);
   } else if (auto call = calls_.extract(message.call_result().id())) {
     wire::Message& response = *message.mutable_call_result()->mutable_response();
     buffers.resize(1);

@@ -21,8 +21,9 @@ class AgentConnection {
     absl::AnyInvocable<size_t()> get_server_count;
     // Whether the process waits for the agent, apart from its calls.
     absl::AnyInvocable<bool()> is_waiting;
-    Callback<const wire::AgentMessage&> on_message;  // All but the results of calls.
-    Callback<> on_failure;                           // Precedes the failure of the calls.
+    Callback<const wire::AgentMessage&, const BufferList&>
+        on_message;         // All but the results of calls.
+    Callback<> on_failure;  // Precedes the failure of the calls.
   };
 
   AgentConnection(Runtime& runtime, const Settings& settings,

@@ -22,7 +22,7 @@ AgentTransport::AgentTransport(Runtime& runtime, AgentConnection& agent,
   agent_.set_handlers(
       {.get_server_count =
            [this] { return static_cast<size_t>(monitor_.get_map().servers_size()); },
-       .is_waiting = [this] { return !batches_.empty(); },
+       .is_waiting = [this] { return !batches_.empty() || reads_.is_waiting(); },
        .on_message = std::bind_front(&AgentTransport::handle_message, this),
        .on_failure = [this] { handle_failure(); }});
 }
@@ -91,6 +91,11 @@ void AgentTransport::complete_batch(uint64_t id, const Status& status) {
   on_batch_done_(batch, status);
 }
 
+void AgentTransport::start_read(std::shared_ptr<ReadCall> call) {
+  if (!try_use_agent()) return fallback_.start_read(std::move(call));
+  reads_.send_call(std::move(call));
+}
+
 void AgentTransport::call_server(ServerId server, wire::Message request,
                                  wire::Message::BodyCase expected, Callback<Response> on_response) {
   if (!try_use_agent()) {
@@ -152,7 +157,9 @@ Task<Metrics::Values> AgentTransport::collect_metrics() {
 }
 
 // The agent answers a ping with empty results, so this also runs while no batch makes progress.
-void AgentTransport::handle_message(const wire::AgentMessage& message) {
+void AgentTransport::handle_message(const wire::AgentMessage& message, const BufferList& buffers) {
+  if (message.has_read_results()) reads_.accept_results(message.read_results(), buffers);
+  reads_.report_cancelled_calls();
   if (message.has_bypassed_servers()) {
     const auto& servers = message.bypassed_servers().servers();
     bypassed_servers_.assign(servers.begin(), servers.end());
@@ -187,6 +194,7 @@ void AgentTransport::handle_failure() {
     }
   }
   if (!batches.empty()) send_batches(std::move(batches));
+  for (std::shared_ptr<ReadCall>& call : reads_.take_calls()) start_read(std::move(call));
 }
 
 }  // namespace epochstore::client

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "client/agent/agent_connection.h"
+#include "client/agent/agent_reads.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/server_transport.h"
 
@@ -19,6 +20,7 @@ class AgentTransport final : public ServerTransport {
                  ServerTransport& fallback, BatchHandler on_batch_done);
 
   void send_batches(std::vector<OutgoingBatch> batches) override;
+  void start_read(std::shared_ptr<ReadCall> call) override;
   void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
                    Callback<Response> on_response) override;
   Task<CatalogListing> list_catalog(CatalogVersion version) override;
@@ -38,7 +40,7 @@ class AgentTransport final : public ServerTransport {
   // Returns whether the process has an agent, which then has a cluster map.
   bool try_use_agent();
   Task<AgentConnection::CallResult> call_agent(wire::AgentMessage::Call request);
-  void handle_message(const wire::AgentMessage& message);
+  void handle_message(const wire::AgentMessage& message, const BufferList& buffers);
   void report_closed_epochs();
   void handle_failure();
 
@@ -54,6 +56,7 @@ class AgentTransport final : public ServerTransport {
   std::map<uint64_t, SentBatches> batches_;          // By the id of the first.
   std::vector<std::shared_ptr<BatchEpoch>> epochs_;  // Those of `batches_` that are open.
   std::vector<uint32_t> bypassed_servers_;
+  AgentReads reads_{runtime_, agent_};
 };
 
 }  // namespace epochstore::client

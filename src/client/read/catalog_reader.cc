@@ -42,37 +42,47 @@ Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersio
 struct CatalogLister::Request {
   CatalogVersion version;
   CatalogListing listing;
-  bool is_awaited = true;
+  bool is_late = false;
+  bool is_done = false;
   Notifier on_change;
   std::unique_ptr<Timer> timer;
   TaskScope task;
 
-  void end_wait() {
-    is_awaited = false;
+  void set_flag(bool& flag) {
+    flag = true;
     on_change.notify_all();
   }
 };
 
 Task<Result<CatalogListing>> CatalogLister::get_listing(CatalogVersion version) {
-  const auto found = std::ranges::find(recent_requests_, version, &Request::version);
-  const bool is_new = found == recent_requests_.end();
-  const std::shared_ptr<Request> request = is_new ? std::make_shared<Request>(version) : *found;
-  if (is_new) {
-    if (recent_requests_.size() == kMaxRecentRequestCount) recent_requests_.pop_front();
-    recent_requests_.push_back(request);
-    request->timer =
-        context_.runtime.start_timer(Timeouts(context_.cluster.settings).catalog_listing,
-                                     [&pending = *request] { pending.end_wait(); });
-    request->task.spawn(run_request(*request));
-  }
-  if (request->is_awaited) co_await request->on_change.wait();
+  const std::shared_ptr<Request> request = find_or_start_request(version);
+  if (!request->is_late && !request->is_done) co_await request->on_change.wait();
   co_return request->listing;
+}
+
+Task<CatalogListing> CatalogLister::wait_for_listing(CatalogVersion version) {
+  const std::shared_ptr<Request> request = find_or_start_request(version);
+  while (!request->is_done) co_await request->on_change.wait();
+  co_return request->listing;
+}
+
+std::shared_ptr<CatalogLister::Request> CatalogLister::find_or_start_request(
+    CatalogVersion version) {
+  const auto found = std::ranges::find(recent_requests_, version, &Request::version);
+  if (found != recent_requests_.end()) return *found;
+  if (recent_requests_.size() == kMaxRecentRequestCount) recent_requests_.pop_front();
+  Request& request = *recent_requests_.emplace_back(std::make_shared<Request>(version));
+  request.timer = context_.runtime.start_timer(Timeouts(context_.cluster.settings).catalog_listing,
+                                               [&request] { request.set_flag(request.is_late); });
+  request.task.spawn(run_request(request));
+  return recent_requests_.back();
 }
 
 Task<> CatalogLister::run_request(Request& request) {
   request.listing = co_await context_.transport.list_catalog(request.version);
   // A waiter can destroy the request, and with it this task.
-  request.timer = context_.runtime.start_timer({}, [&request] { request.end_wait(); });
+  request.timer =
+      context_.runtime.start_timer({}, [&request] { request.set_flag(request.is_done); });
 }
 
 Task<Result<ObjectState>> CatalogReader::find_object(ClusterContext& context,

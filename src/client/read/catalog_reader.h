@@ -25,10 +25,14 @@ class CatalogLister {
   // Returns null if the listing fails or is slow. It needs every group, so the lookup of one name
   // can still succeed.
   Task<Result<CatalogListing>> get_listing(CatalogVersion version);
+  // Returns null only if the listing fails. For an agent, whose processes have their own timeouts
+  // and still use a listing that arrives after those.
+  Task<CatalogListing> wait_for_listing(CatalogVersion version);
 
  private:
   struct Request;
 
+  std::shared_ptr<Request> find_or_start_request(CatalogVersion version);
   Task<> run_request(Request& request);
 
   ClusterContext& context_;

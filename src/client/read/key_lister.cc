@@ -18,6 +18,7 @@ namespace {
 // A page ends early at this size.
 constexpr size_t kMaxPageBytes = size_t{64} << 20;
 constexpr size_t kMaxPageEntryCount = size_t{1} << 20;
+constexpr int kStragglerLatencyFactor = 4;
 
 // Returns the lowest valid key above `key`; nothing if there is none.
 std::optional<std::string> get_next_key(std::string key) {
@@ -66,6 +67,13 @@ class KeyLister {
   }
 
  private:
+  // The requests that fill_sources() awaits together.
+  struct Round {
+    Time start_time;
+    size_t request_count = 0;
+    size_t response_count = 0;
+    std::optional<Duration> median_latency;
+  };
   struct OmittedValue {
     size_t entry_index = 0;
     GroupId group;
@@ -104,6 +112,7 @@ class KeyLister {
       for (Source& source : sources_) {
         if (source.needs_entries()) requests.push_back(fetch_entries(source));
       }
+      round_ = {.start_time = context_.runtime.get_time(), .request_count = requests.size()};
       for (const Status& status : co_await wait_for_all(std::move(requests))) {
         if (is_final_read_error(status.code())) co_return status;
         if (!status.is_ok()) last_error_ = status;
@@ -134,6 +143,7 @@ class KeyLister {
       co_return make_unreadable_error(group, timeout, last_error_);
     }
     context_.runtime.get_metrics().increment("client_list_retries_total");
+    has_retried_ = true;
     context_.monitor.request_refresh();
     co_await context_.runtime.sleep_for(context_.cluster.settings.heartbeat_interval);
     co_return Status();
@@ -175,7 +185,9 @@ class KeyLister {
   Task<Status> fetch_entries(Source& source) {
     wire::Message request;
     wire::ListRequest& body = *request.mutable_list();
-    target_.fill_request(body);
+    *body.mutable_view() = target_.encode_view();
+    body.set_object_high(target_.object.high);
+    body.set_object_low(target_.object.low);
     for (const GroupId group : source.groups) body.add_groups(group.value);
     body.set_prefix(options_.prefix);
     body.set_start_key(*source.start_key);
@@ -189,7 +201,11 @@ class KeyLister {
     body.set_may_omit_lost_keys(target_.may_omit_lost_keys);
     body.set_min_lost_name_epoch(target_.min_lost_name_epoch);
 
-    const Response response = co_await call_server(*source.server, std::move(request));
+    const Response response = co_await call_server(*source.server, std::move(request),
+                                                   source.failed_servers.empty() && !has_retried_);
+    if (response.is_ok() && ++round_.response_count == round_.request_count / 2 + 1) {
+      round_.median_latency = context_.runtime.get_time() - round_.start_time;
+    }
     const Status status = response.is_ok() ? accept_entries(source, *response) : response.status();
     context_.runtime.get_metrics().increment("client_listed_entries_total",
                                              static_cast<double>(source.entries.size()));
@@ -200,8 +216,9 @@ class KeyLister {
     co_return status;
   }
 
-  // Fails once the server is bypassed and has had suspect_timeout to answer.
-  Task<Response> call_server(ServerId server, wire::Message request) {
+  // Fails once the server is bypassed and has had suspect_timeout to answer. A first attempt also
+  // fails if the server is much slower than the others, since the page waits for all of them.
+  Task<Response> call_server(ServerId server, wire::Message request, bool is_first_attempt) {
     Completion<Response> completion;
     context_.transport.call_server(server, std::move(request), wire::Message::kListResponse,
                                    completion.make_callback());
@@ -209,7 +226,10 @@ class KeyLister {
     const Settings& settings = context_.cluster.settings;
     Callback<Duration> start_timer = [&](Duration delay) {
       timer = context_.runtime.start_timer(delay, [&] {
-        if (!context_.transport.is_bypassed(server))
+        const bool is_straggler = is_first_attempt && round_.median_latency &&
+                                  context_.runtime.get_time() - round_.start_time >=
+                                      kStragglerLatencyFactor * *round_.median_latency;
+        if (!is_straggler && !context_.transport.is_bypassed(server))
           return start_timer(settings.heartbeat_interval);
         completion.make_callback()(
             make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
@@ -288,6 +308,8 @@ class KeyLister {
   size_t page_bytes_ = 0;
   Time progress_time_;
   Status last_error_;
+  bool has_retried_ = false;  // A group has failed on all its replicas.
+  Round round_;
 };
 
 }  // namespace

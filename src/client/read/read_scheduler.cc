@@ -1,422 +1,429 @@
 #include "client/read/read_scheduler.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <limits>
 #include <map>
+#include <set>
 
 #include "common/error.h"
 #include "common/hash.h"
-#include "protocol/compression/region_data.h"
 #include "protocol/data/placement.h"
 
 namespace epochstore::client {
 namespace {
 
-constexpr size_t kRequestBytes = size_t{2} << 20;
 // Up to this size, saving a request is worth more than an even load.
 constexpr size_t kSharedRequestBytes = size_t{64} << 10;
-constexpr size_t kOperationWindowBytes = size_t{32} << 20;
-constexpr size_t kClientWindowBytes = size_t{96} << 20;
-// A caller with items in flight is woken once this much is ready to be copied.
-constexpr size_t kWakeBytes = size_t{4} << 20;
-// Bounds the item count of windows and requests, and estimates the size of a value.
-constexpr size_t kItemOverheadBytes = 1024;
-
-// A request is hedged after this many times the average latency.
-constexpr int kHedgeLatencyFactor = 4;
-// A server with this backlog counts as idle.
-constexpr size_t kIdleBacklogBytes = size_t{64} << 10;
-// A busy event loop admits requests in bursts of about this size, which are no lasting backlog.
-constexpr size_t kBacklogMarginBytes = size_t{512} << 10;
-constexpr size_t kUnlimitedBacklog = std::numeric_limits<size_t>::max();
+// A request is hedged once it is this many mean deviations later than the average.
+constexpr int kHedgeDeviationFactor = 3;
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
 
-template <typename Servers>
-void erase_server(Servers& servers, ServerId server) {
-  servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
+template <typename Values>
+void erase_value(Values& values, typename Values::value_type value) {
+  values.erase(std::remove(values.begin(), values.end(), value), values.end());
 }
 
 }  // namespace
 
-struct ReadScheduler::Operation {
-  const ReadTarget target;
-  std::atomic<bool> is_cancelled = false;
-  size_t unfinished_count = 0;
-  Items done_items;
-  size_t done_bytes = 0;
-  Status error;
-  Notifier on_ready;
-
-  bool is_ready() const {
-    return !error.is_ok() || unfinished_count == 0 || done_bytes >= kWakeBytes;
-  }
-};
-
 struct ReadScheduler::Item {
-  // Read by the caller once the item is done; the loop no longer changes them then.
-  const uint64_t number;
-  const ReadItem request;
-  std::optional<RegionData> data;
+  const std::shared_ptr<ReadCall> call;
+  const uint32_t index;
+  const ReplicaPolicy policy;
 
-  std::shared_ptr<Operation> operation;  // Null once the item is done.
+  std::optional<ServerId> queue_server;  // The server in whose `own_items` it waits.
   absl::InlinedVector<ServerId, 4> tried_servers;
-  absl::InlinedVector<ServerId, 4> outstanding_servers;
-  Time admission_time;
+  absl::InlinedVector<Request*, 2> requests;  // Those without a response, oldest first.
+  std::optional<Time> first_send_time;
   Status last_error;
   bool is_awaiting_retry = false;
-  // Of the tried servers that declined the item, the one with the smallest backlog.
-  std::optional<ServerId> fallback_server;
-  size_t fallback_backlog_bytes = 0;
-  bool may_be_declined = true;
 
-  size_t get_cost() const {
-    return request.byte_count + request.key.size() + request.region.size() + kItemOverheadBytes;
+  const ReadTarget& get_target() const { return call->request.target; }
+  const ReadItem& get_request() const { return call->request.items[index]; }
+  size_t get_cost() const { return get_request().get_cost(); }
+  bool is_pending() const { return call->is_pending(index); }
+  // A process that opens its objects does not wait behind the reads of those that already have.
+  bool is_urgent() const { return get_target().object == kCatalogObject; }
+  bool can_share_request(const Item& other) const {
+    return get_target().has_same_view(other.get_target()) && is_urgent() == other.is_urgent();
   }
+  bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
 };
 
 struct ReadScheduler::Request {
   ServerId server;
-  std::shared_ptr<Operation> operation;
-  Items items;
-  Time send_time;
-  std::unique_ptr<Timer> hedge_timer;
+  Items items;  // They have one view.
   bool is_hedge = false;
+  Time send_time;
+  std::optional<ReadWindow::Ticket> ticket;  // Empty once the request is abandoned.
+  std::unique_ptr<Timer> timer;
+  uint64_t read_id = 0;  // 0 once the request is cancelled.
 };
 
-Task<Status> ReadScheduler::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
-                                       ItemSink sink) {
-  const auto operation = std::make_shared<Operation>(std::move(target));
-  const absl::Cleanup cancel = [&] { operation->is_cancelled = true; };
-  uint64_t item_count = 0;
-  size_t window_bytes = 0;
-  bool has_more = true;
-  Items items;
-  while (true) {
-    while (has_more && window_bytes < kOperationWindowBytes) {
-      ReadItem request;
-      has_more = source(request);
-      if (!has_more) break;
-      items.push_back(std::make_shared<Item>(item_count++, std::move(request)));
-      window_bytes += items.back()->get_cost();
-    }
-    if (window_bytes == 0) co_return Status();
-    CO_RETURN_IF_ERROR(co_await dispatcher.call(exchange_items(operation, items)));
-    for (const ItemPointer& item : std::exchange(items, {})) {
-      window_bytes -= item->get_cost();
-      const std::optional<RegionData> data = std::exchange(item->data, std::nullopt);
-      if (!data) {
-        sink(item->number, std::nullopt);
-        continue;
+void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
+  const ReadTarget& target = call->request.target;
+  // Many processes that read one chunk once each should share one server's cache.
+  const uint64_t seed = target.object.low + target.epoch + (call->request.process_id << 32);
+  for (uint32_t index = 0; index < call->request.items.size(); ++index) {
+    if (!call->is_pending(index)) continue;
+    const ReadItem& item = call->request.items[index];
+    const bool is_hot =
+        !item.region.empty() && selector_.count_access(compute_hash64(item.key, seed));
+    unassigned_items_.push_back(
+        std::make_shared<Item>(call, index, is_hot ? ReplicaPolicy::kSpread : target.policy));
+  }
+  schedule_dispatch();
+}
+
+void ReadScheduler::schedule_dispatch() {
+  if (!dispatch_timer_) dispatch_timer_ = runtime_.start_timer({}, [this] { dispatch_items(); });
+}
+
+void ReadScheduler::mark_changed(ServerId server) {
+  if (!std::exchange(servers_[server.value].is_changed, true)) changed_servers_.push_back(server);
+}
+
+void ReadScheduler::dispatch_items() {
+  dispatch_timer_.reset();
+  const wire::ClusterMap& map = monitor_.get_map();
+  selector_.update_map(map);
+  servers_.resize(std::max(servers_.size(), static_cast<size_t>(map.servers_size())));
+  for (const ServerId server : changed_servers_) {
+    if (is_bypassed(server)) reassign_queue(server);
+  }
+  const Time now = runtime_.get_time();
+  for (const ItemPointer& item : std::exchange(unassigned_items_, {})) queue_item(item, now);
+
+  const std::vector<ServerId> servers = std::exchange(changed_servers_, {});
+  for (const bool should_steal : {false, true}) {
+    for (const ServerId server : servers) {
+      servers_[server.value].is_changed = false;
+      for (Items items; !(items = take_items(server, should_steal)).empty();) {
+        send_request(server, std::move(items), /*is_hedge=*/false);
       }
-      // Here, decoding uses the caller's core rather than the loop's.
-      const Result<Buffer> bytes = decode_region_data(
-          *data, item->request.region, operation->target.fill_value, runtime_.get_buffer_pool());
-      CO_RETURN_IF_ERROR(bytes);
-      sink(item->number, bytes->view());
     }
   }
 }
 
-Task<Result<std::optional<std::string>>> ReadScheduler::get_value(Dispatcher& dispatcher,
-                                                                  ReadTarget target,
-                                                                  std::string key) {
-  const GroupId group = get_group(target.object, key, monitor_.get_group_count());
-  target.policy = ReplicaPolicy::kSpread;
-  bool is_requested = false;
-  const auto source = [&](ReadItem& item) {
-    item = {group, key};
-    return !std::exchange(is_requested, true);
-  };
-  std::optional<std::string> value;
-  const auto sink = [&](uint64_t, std::optional<std::string_view> bytes) { value = bytes; };
-  CO_RETURN_IF_ERROR(co_await read_items(dispatcher, std::move(target), source, sink));
-  co_return value;
-}
-
-Task<Status> ReadScheduler::exchange_items(std::shared_ptr<Operation> operation, Items& items) {
-  operation->unfinished_count += items.size();
-  for (ItemPointer& item : std::exchange(items, {})) {
-    item->operation = operation;
-    waiting_items_.push_back(std::move(item));
-  }
-  admit_items();
-  while (!operation->is_ready()) co_await operation->on_ready.wait();
-  items = std::exchange(operation->done_items, {});
-  operation->done_bytes = 0;
-  co_return operation->error;
-}
-
-void ReadScheduler::admit_items() {
-  const Time now = runtime_.get_time();
-  while (!waiting_items_.empty() && admitted_bytes_ < kClientWindowBytes) {
-    Items items;
-    do {
-      items.push_back(std::move(waiting_items_.front()));
-      waiting_items_.pop_front();
-      items.back()->admission_time = now;
-      admitted_bytes_ += items.back()->get_cost();
-    } while (!waiting_items_.empty() && admitted_bytes_ < kClientWindowBytes &&
-             waiting_items_.front()->operation == items.front()->operation);
-    dispatch_items(items);
+void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
+  item->call->poll_cancellation();
+  if (!item->is_pending() || item->queue_server) return;
+  item->queue_server =
+      choose_replica(*item, [this](ServerId server) { return is_bypassed(server); }, now);
+  if (!item->queue_server) return handle_exhausted_item(item);
+  ServerState& state = servers_[item->queue_server->value];
+  state.own_items.insert(item->is_urgent() ? state.own_items.begin() : state.own_items.end(), item);
+  state.queued_bytes += item->get_cost();
+  selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
+  mark_changed(*item->queue_server);
+  for (const auto& [server, is_learner] : selector_.get_members(item->get_request().group)) {
+    if (server == item->queue_server || is_learner) continue;
+    servers_[server.value].stealable_items.push_back(item);
+    mark_changed(server);
   }
 }
 
-void ReadScheduler::dispatch_items(const Items& items, bool is_hedge) {
-  if (items.empty()) return;
-  selector_.update_map(monitor_.get_map());
-  const Time now = runtime_.get_time();
-  UnsentRequests requests;
-  for (const ItemPointer& item : items) {
-    if (!item->operation) continue;
-    if (item->operation->is_cancelled) {
-      complete_item(item);
-      continue;
-    }
-    std::optional<ServerId> server = choose_replica(*item, requests, now);
-    const bool is_usable = server && !transport_.is_bypassed(*server);
-    if (is_hedge && !is_usable) continue;
-    if (!is_usable && item->fallback_server) {
-      server = std::exchange(item->fallback_server, std::nullopt);
-      erase_server(item->tried_servers, *server);
-      item->may_be_declined = false;
-    }
-    if (!server) {
-      handle_exhausted_item(item);
-      continue;
-    }
-    UnsentRequest& request = requests[*server];
-    if (request.byte_count != 0 && request.byte_count + item->get_cost() > kRequestBytes) {
-      send_request(*server, std::exchange(request, {}), is_hedge);
-    }
-    item->tried_servers.push_back(*server);
-    item->outstanding_servers.push_back(*server);
-    selector_.add_outstanding_bytes(*server, item->get_cost());
-    request.items.push_back(item);
-    request.byte_count += item->get_cost();
-    request.max_backlog_bytes =
-        is_hedge ? kIdleBacklogBytes
-                 : std::max(request.max_backlog_bytes, get_max_backlog_bytes(*item, *server));
-  }
-  for (auto& [server, request] : requests) send_request(server, std::move(request), is_hedge);
+void ReadScheduler::dequeue_item(Item& item) {
+  if (!item.queue_server) return;
+  servers_[item.queue_server->value].queued_bytes -= item.get_cost();
+  selector_.remove_outstanding_bytes(*item.queue_server, item.get_cost());
+  item.queue_server.reset();
 }
 
-// The margin keeps most reads on the preferred replica, whose cache their neighbours share.
-size_t ReadScheduler::get_max_backlog_bytes(const Item& item, ServerId server) const {
-  if (!item.may_be_declined || !average_backlog_bytes_) return kUnlimitedBacklog;
-  if (item.fallback_server) return item.fallback_backlog_bytes + kBacklogMarginBytes;
-  return std::max(*average_backlog_bytes_ / 8 * 9 + item.get_cost(),
-                  selector_.get_outstanding_bytes(server)) +
-         kBacklogMarginBytes;
+void ReadScheduler::reassign_queue(ServerId server) {
+  for (ItemPointer& item : std::exchange(servers_[server.value].own_items, {})) {
+    if (item->queue_server != server) continue;
+    dequeue_item(*item);
+    unassigned_items_.push_back(std::move(item));
+  }
 }
 
 std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
-                                                      const UnsentRequests& requests, Time now) {
-  const ReadTarget& target = item.operation->target;
-  ReplicaSelector::Query query{item.request.group, target.policy, item.tried_servers, now};
-  if (!item.request.region.empty() &&
-      selector_.count_access(compute_hash64(item.request.key, target.object.low + target.epoch))) {
-    query.policy = ReplicaPolicy::kSpread;
-  }
+                                                      ReplicaSelector::Predicate is_avoided,
+                                                      Time now) {
+  ReplicaSelector::Query query{item.get_request().group, item.policy, item.tried_servers, now};
   if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
-  const auto is_bypassed = [this](ServerId server) { return transport_.is_bypassed(server); };
   const auto can_share_request = [&](ServerId server) {
-    const auto request = requests.find(server);
-    return request != requests.end() &&
-           request->second.byte_count + item.get_cost() <= kSharedRequestBytes;
+    const size_t queued_bytes = servers_[server.value].queued_bytes;
+    return queued_bytes != 0 && queued_bytes + item.get_cost() <= kSharedRequestBytes;
   };
-  return selector_.choose_server(query, is_bypassed, can_share_request);
+  return selector_.choose_server(query, is_avoided, can_share_request);
 }
 
-void ReadScheduler::send_request(ServerId server, UnsentRequest unsent, bool is_hedge) {
-  auto request = std::make_unique<Request>(server, unsent.items.front()->operation,
-                                           std::move(unsent.items), runtime_.get_time());
-  request->is_hedge = is_hedge;
-  hedge_count_ += is_hedge ? 1 : 0;
+ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_steal) {
+  ServerState& state = servers_[server.value];
+  std::deque<ItemPointer>& queue = should_steal ? state.stealable_items : state.own_items;
+  if (queue.empty()) return {};
+  const Time now = runtime_.get_time();
+  // Other clients may have begun to use the server.
+  if (state.window.is_empty() && now - state.response_time > settings_.suspect_timeout) {
+    state.window.reset_size();
+  }
+  // A bypassed server has the items that no other can serve, whose timeouts must start.
+  const bool can_send = is_bypassed(server) ? !should_steal : state.window.is_open();
+  Items items;
+  for (size_t byte_count = 0; !queue.empty(); queue.pop_front()) {
+    Item& item = *queue.front();
+    item.call->poll_cancellation();
+    if (!item.is_pending()) dequeue_item(item);
+    if (should_steal ? !item.queue_server || item.has_tried(server) : item.queue_server != server) {
+      continue;
+    }
+    byte_count += item.get_cost();
+    if (items.empty() ? !can_send && (should_steal || !item.is_urgent())
+                      : byte_count > state.window.get_request_bytes() ||
+                            !item.can_share_request(*items.front())) {
+      break;
+    }
+    dequeue_item(item);
+    items.push_back(std::move(queue.front()));
+  }
+  if (should_steal && !items.empty()) {
+    runtime_.get_metrics().increment("client_read_stolen_items_total",
+                                     static_cast<double>(items.size()));
+  }
+  return items;
+}
+
+void ReadScheduler::send_request(ServerId server, Items items, bool is_hedge) {
+  auto request = std::make_unique<Request>(server, std::move(items), is_hedge, runtime_.get_time());
   wire::Message message;
   wire::ReadRequest& body = *message.mutable_read();
-  request->operation->target.fill_request(body);
-  body.set_fill_value(request->operation->target.fill_value);
+  *body.mutable_view() = request->items.front()->get_target().encode_view();
+  body.set_is_hedge(is_hedge);
+  request->read_id = next_read_id_++;
+  body.set_read_id(request->read_id);
+  size_t byte_count = 0;
+  const ReadTarget* last_target = nullptr;
+  uint32_t object_index = 0;
   for (const ItemPointer& item : request->items) {
-    wire::ReadRequest::Item& entry = *body.add_items();
-    entry.set_group(item->request.group.value);
-    entry.set_key(item->request.key);
-    entry.set_region(item->request.region);
+    const ReadTarget& target = item->get_target();
+    if (last_target == nullptr || last_target->object != target.object ||
+        last_target->fill_value != target.fill_value) {
+      object_index = append_read_object(body, target);
+      last_target = &target;
+    }
+    append_read_item(body, object_index, item->get_request());
+    item->tried_servers.push_back(server);
+    item->requests.push_back(request.get());
+    if (!item->first_send_time) item->first_send_time = request->send_time;
+    byte_count += item->get_cost();
   }
-  if (unsent.max_backlog_bytes != kUnlimitedBacklog) {
-    body.set_max_backlog_bytes(unsent.max_backlog_bytes);
-  }
-  start_hedge_timer(*request, get_hedge_delay());
+  request->ticket = servers_[server.value].window.add_request(byte_count);
+  selector_.add_outstanding_bytes(server, byte_count);
+  start_request_timer(*request, get_hedge_delay());
   runtime_.get_metrics().increment("client_read_requests_total");
-  transport_.call_server(server, std::move(message), wire::Message::kReadResponse,
-                         [this, request = std::move(request)](const Response& response) {
-                           handle_response(*request, response);
-                         });
+  links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
+                               [this, request = std::move(request)](const Response& response) {
+                                 handle_response(*request, response);
+                               });
 }
 
 Duration ReadScheduler::get_hedge_delay() const {
-  return std::max(timeouts_.min_hedge_delay, kHedgeLatencyFactor * average_latency_);
+  if (!average_latency_) return timeouts_.max_hedge_delay;
+  const Duration margin =
+      std::max(*average_latency_ / 2, kHedgeDeviationFactor * latency_deviation_);
+  return std::max(timeouts_.min_hedge_delay,
+                  std::min<Duration>(*average_latency_ + margin, settings_.suspect_timeout));
 }
 
-void ReadScheduler::start_hedge_timer(Request& request, Duration delay) {
+void ReadScheduler::start_request_timer(Request& request, Duration delay) {
   delay = std::min(delay, timeouts_.max_hedge_delay);
-  request.hedge_timer = runtime_.start_timer(delay, [this, &request, delay] {
+  request.timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Time now = runtime_.get_time();
     // A server that answers earlier requests is not stuck, however long its queue is.
-    const Time progress_time = std::max(request.send_time, response_times_[request.server]);
-    const bool is_stuck =
-        transport_.is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout;
-    // While all servers are busy, a hedge would only be declined. In a small cluster, one slow
-    // server raises the average by itself.
-    const bool should_hedge =
-        now - request.send_time >= get_hedge_delay() && hedge_count_ == 0 &&
-        std::min(average_backlog_bytes_.value_or(0), last_backlog_bytes_) <= kIdleBacklogBytes;
-    Items items;
-    for (const ItemPointer& item : request.items) {
-      if (is_stuck || (should_hedge && item->outstanding_servers.size() == 1))
-        items.push_back(item);
+    const Time progress_time =
+        std::max(request.send_time, servers_[request.server.value].response_time);
+    if (is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout) {
+      return abandon_request(request);
     }
-    if (!is_stuck) start_hedge_timer(request, 2 * delay);
-    if (items.empty()) return;
-    runtime_.get_metrics().increment("client_read_hedges_total");
-    dispatch_items(items, /*is_hedge=*/!is_stuck);
-    wake_caller(request.operation);
+    if (now - request.send_time >= get_hedge_delay()) hedge_items(request);
+    start_request_timer(request, 2 * delay);
   });
 }
 
-void ReadScheduler::handle_response(Request& request, const Response& response) {
-  request.hedge_timer.reset();
-  hedge_count_ -= request.is_hedge ? 1 : 0;
+// A hedge goes only to a server that is idle for this client, and the server declines it unless it
+// is idle for all others too. Hedges therefore add to no overload. Urgent items are too small
+// for that.
+void ReadScheduler::hedge_items(const Request& request) {
+  const Time now = runtime_.get_time();
+  const bool is_urgent = request.items.front()->is_urgent();
+  const auto is_busy = [&](ServerId server) {
+    const ServerState& state = servers_[server.value];
+    return is_bypassed(server) ||
+           (!is_urgent && (!state.window.is_empty() || now < state.next_hedge_time));
+  };
+  std::map<ServerId, Items> hedges;
   for (const ItemPointer& item : request.items) {
-    selector_.remove_outstanding_bytes(request.server, item->get_cost());
-    erase_server(item->outstanding_servers, request.server);
+    // If a hedge is late itself, its own request hedges again.
+    const bool is_hedged = item->requests.back() != &request;
+    if (!item->is_pending() || item->queue_server || is_hedged) continue;
+    const std::optional<ServerId> server = choose_replica(*item, is_busy, now);
+    if (server && !is_busy(*server)) hedges[*server].push_back(item);
   }
-  if (response.is_ok()) {
-    const size_t backlog_bytes = response->message.read_response().backlog_bytes();
-    last_backlog_bytes_ = backlog_bytes;
-    average_backlog_bytes_ =
-        average_backlog_bytes_.value_or(backlog_bytes) / 8 * 7 + backlog_bytes / 8;
+  for (auto& [server, items] : hedges) {
+    runtime_.get_metrics().increment("client_read_hedges_total");
+    send_request(server, std::move(items), /*is_hedge=*/!is_urgent);
   }
-  if (response.is_ok() && response->message.read_response().is_declined()) {
-    handle_decline(request, response->message.read_response().backlog_bytes());
-  } else if (response.is_ok()) {
-    const Time now = runtime_.get_time();
-    if (now - request.send_time < get_hedge_delay()) {
-      selector_.record_timely_response(request.server, request.send_time);
-    }
-    // One slow server must not raise the delay after which its requests are hedged.
-    const Duration latency = std::min(
-        {now - request.send_time, 2 * get_hedge_delay(), Duration(settings_.suspect_timeout)});
-    average_latency_ += (latency - average_latency_) / 16;
-    response_times_[request.server] = now;
-    monitor_.observe_map_version(response->message.read_response().map_version());
-    const Items unfinished_items = accept_results(request, *response);
-    dispatch_items(unfinished_items);
-    // The served items have made room for as many deferred ones.
-    if (has_deferred_items_ || retry_delay_factor_ > 1) {
-      retry_items(request.items.size() - unfinished_items.size());
-    }
-  } else {
+}
+
+// The request leaves the window and its items go elsewhere. Its response still counts.
+void ReadScheduler::abandon_request(Request& request) {
+  runtime_.get_metrics().increment("client_read_abandoned_requests_total");
+  request.timer.reset();
+  release_window(request);
+  if (!is_bypassed(request.server)) {
+    selector_.record_late_request(request.server, request.send_time, runtime_.get_time());
+  }
+  unassigned_items_.insert(unassigned_items_.end(), request.items.begin(), request.items.end());
+  reassign_queue(request.server);
+}
+
+void ReadScheduler::release_window(Request& request) {
+  if (const auto ticket = std::exchange(request.ticket, std::nullopt)) {
+    servers_[request.server.value].window.remove_request(*ticket);
+    selector_.remove_outstanding_bytes(request.server, ticket->byte_count);
+  }
+  mark_changed(request.server);
+  schedule_dispatch();
+}
+
+void ReadScheduler::handle_response(Request& request, const Response& response) {
+  request.timer.reset();
+  for (const ItemPointer& item : request.items) {
+    erase_value(item->requests, &request);
+  }
+  if (!response.is_ok()) {
     const Status error = response.status();
     runtime_.get_metrics().increment("client_read_failovers_total");
     for (const ItemPointer& item : request.items) {
       item->last_error = error;
-      if (item->operation && is_final_read_error(error.code())) {
-        fail_operation(*request.operation, error);
-      }
+      if (item->is_pending() && is_final_read_error(error.code())) item->call->fail_items(error);
+      unassigned_items_.push_back(item);
     }
-    dispatch_items(request.items);
+  } else if (response->message.read_response().is_declined()) {
+    servers_[request.server.value].next_hedge_time =
+        runtime_.get_time() + timeouts_.max_hedge_delay;
+    for (const ItemPointer& item : request.items) {
+      erase_value(item->tried_servers, request.server);
+      if (item->requests.empty()) unassigned_items_.push_back(item);
+    }
+  } else {
+    record_latency(request);
+    monitor_.observe_map_version(response->message.read_response().map_version());
+    const size_t served_count = accept_results(request, *response);
+    cancel_duplicates(request);
+    // The served items have made room for as many deferred ones.
+    if (has_deferred_items_ || retry_delay_factor_ > 1) retry_items(served_count);
   }
-  wake_caller(request.operation);
+  release_window(request);
 }
 
-void ReadScheduler::handle_decline(const Request& request, size_t backlog_bytes) {
-  Items items;
-  for (const ItemPointer& item : request.items) {
-    if (request.is_hedge) {
-      erase_server(item->tried_servers, request.server);
-      if (!item->outstanding_servers.empty()) continue;
-    } else if (!item->fallback_server || backlog_bytes < item->fallback_backlog_bytes) {
-      item->fallback_server = request.server;
-      item->fallback_backlog_bytes = backlog_bytes;
-    }
-    items.push_back(item);
+void ReadScheduler::record_latency(const Request& request) {
+  ServerState& state = servers_[request.server.value];
+  state.response_time = runtime_.get_time();
+  const Duration latency = state.response_time - request.send_time;
+  const Duration hedge_delay = get_hedge_delay();
+  if (latency < hedge_delay) selector_.record_timely_response(request.server, request.send_time);
+  // One slow server must not raise the delay after which its requests are hedged.
+  const Duration sample = std::min(latency, 2 * hedge_delay);
+  const Duration error = sample - average_latency_.value_or(sample / 2);
+  latency_deviation_ += (std::chrono::abs(error) - latency_deviation_) / 16;
+  average_latency_ = average_latency_.value_or(sample) * 15 / 16 + sample / 16;
+  min_latency_ = std::min(min_latency_, latency);
+  if (request.ticket) {
+    state.window.record_latency(*request.ticket, latency,
+                                timeouts_.read_queue_delay + 2 * min_latency_);
   }
-  dispatch_items(items);
 }
 
-ReadScheduler::Items ReadScheduler::accept_results(Request& request, const Envelope& response) {
+size_t ReadScheduler::accept_results(const Request& request, const Envelope& response) {
   const auto& results = response.message.read_response().items();
-  Items unfinished_items;
+  size_t served_count = 0;
   size_t offset = 0;
   for (int index = 0; const ItemPointer& item : request.items) {
-    if (index == results.size()) {
-      if (index != 0) {
-        // The values exceeded the server's response limit.
-        erase_server(item->tried_servers, request.server);
-      } else {
-        // The server is overloaded, which must not count as being unreachable.
-        item->admission_time = runtime_.get_time();
-        has_deferred_items_ = true;
+    if (index < results.size()) {
+      const wire::ReadResponse::Item& result = results[index++];
+      const size_t size = std::min<uint64_t>(result.byte_count(), response.payload.size() - offset);
+      if (item->is_pending()) {
+        accept_result(request.server, *item, result, response.payload.slice(offset, size));
       }
-      unfinished_items.push_back(item);
-      continue;
+      offset += size;
+    } else if (index != 0) {
+      // The values exceeded the server's response limit.
+      erase_value(item->tried_servers, request.server);
+    } else {
+      // The server is overloaded, which must not count as being unreachable.
+      item->first_send_time = runtime_.get_time();
+      has_deferred_items_ = true;
     }
-    const wire::ReadResponse::Item& result = results[index++];
-    const size_t size = std::min<uint64_t>(result.byte_count(), response.payload.size() - offset);
-    const size_t item_offset = std::exchange(offset, offset + size);
-    if (!item->operation) continue;
+    if (item->is_pending()) {
+      unassigned_items_.push_back(item);
+    } else {
+      ++served_count;
+    }
+  }
+  return served_count;
+}
 
-    const bool has_known_size =
-        !item->request.region.empty() && result.compressed_records().empty();
-    if (result.has_error()) {
-      item->last_error = decode_error(result.error());
-      if (item->last_error.code() == ErrorCode::kNotFound) {
-        complete_item(item);
+// Ends the other requests for the items of `winner` that have become useless.
+void ReadScheduler::cancel_duplicates(const Request& winner) {
+  std::set<uint64_t> visited_ids;
+  for (const ItemPointer& item : winner.items) {
+    for (Request* const loser : item->requests) {
+      if (item->is_pending() || loser->read_id == 0 || !visited_ids.insert(loser->read_id).second) {
         continue;
       }
-      if (is_final_read_error(item->last_error.code())) {
-        fail_operation(*request.operation, item->last_error);
+      if (loser->send_time < winner.send_time) {
+        selector_.record_late_request(loser->server, loser->send_time, runtime_.get_time());
       }
-    } else if (Buffer bytes = response.payload.slice(item_offset, size);
-               size == (has_known_size ? item->request.byte_count : result.byte_count()) &&
-               compute_hash64(bytes.view()) == result.checksum()) {
-      item->data = {std::move(bytes),
-                    {result.compressed_records().begin(), result.compressed_records().end()}};
-      if (!item->outstanding_servers.empty() && item->tried_servers.back() == request.server) {
-        selector_.record_lost_hedge(item->outstanding_servers.front(), item->admission_time,
-                                    runtime_.get_time());
-      }
-      complete_item(item);
-      continue;
-    } else {
-      runtime_.get_metrics().increment("client_read_checksum_failures_total");
-      item->last_error =
-          make_error(ErrorCode::kCorruption, "{} bytes from server {} fail their checksum", size,
-                     request.server);
+      if (std::ranges::any_of(loser->items, &Item::is_pending)) continue;
+      wire::Message message;
+      message.mutable_read()->set_cancelled_read_id(std::exchange(loser->read_id, 0));
+      links_.get_link(loser->server)
+          .call(std::move(message), {}, wire::Message::kReadResponse, [](const Response&) {});
     }
-    runtime_.get_metrics().increment("client_read_failovers_total");
-    unfinished_items.push_back(item);
   }
-  return unfinished_items;
+}
+
+void ReadScheduler::accept_result(ServerId server, Item& item,
+                                  const wire::ReadResponse::Item& result, Buffer bytes) {
+  const bool has_known_size =
+      !item.get_request().region.empty() && result.compressed_records().empty();
+  if (result.has_error()) {
+    item.last_error = decode_error(result.error());
+    if (item.last_error.code() == ErrorCode::kNotFound) {
+      return item.call->complete_item(item.index, std::nullopt);
+    }
+    if (is_final_read_error(item.last_error.code())) item.call->fail_items(item.last_error);
+  } else if (bytes.size() ==
+                 (has_known_size ? item.get_request().byte_count : result.byte_count()) &&
+             compute_hash64(bytes.view()) == result.checksum()) {
+    const auto& records = result.compressed_records();
+    return item.call->complete_item(item.index,
+                                    RegionData{std::move(bytes), {records.begin(), records.end()}});
+  } else {
+    runtime_.get_metrics().increment("client_read_checksum_failures_total");
+    item.last_error =
+        make_error(ErrorCode::kCorruption, "{} bytes from server {} fail their checksum",
+                   bytes.size(), server);
+  }
+  runtime_.get_metrics().increment("client_read_failovers_total");
 }
 
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Status& error = item->last_error;
-  const bool has_failed_everywhere = item->outstanding_servers.empty();
-  const bool is_unreachable =
-      std::ranges::all_of(item->outstanding_servers,
-                          [this](ServerId server) { return transport_.is_bypassed(server); });
+  const Duration timeout = item->call->request.unreachable_timeout;
+  const Time now = runtime_.get_time();
+  if (!item->first_send_time) item->first_send_time = now;
+  const bool has_failed_everywhere = item->requests.empty();
+  const bool is_unreachable = std::ranges::all_of(
+      item->requests, [this](const Request* request) { return is_bypassed(request->server); });
   if (has_failed_everywhere && is_refusal(error.code())) {
-    fail_operation(*item->operation, error);
-    complete_item(item);
-  } else if (is_unreachable &&
-             runtime_.get_time() - item->admission_time >= options_.unreachable_timeout) {
-    fail_operation(*item->operation,
-                   make_unreadable_error(item->request.group, options_.unreachable_timeout, error));
-    complete_item(item);
+    item->call->fail_items(error);
+  } else if (is_unreachable && now - *item->first_send_time >= timeout) {
+    item->call->fail_items(make_unreadable_error(item->get_request().group, timeout, error));
   } else if (!std::exchange(item->is_awaiting_retry, true)) {
     if (!has_deferred_items_ && retry_delay_factor_ == 1) monitor_.request_refresh();
     retry_items_.push_back(item);
@@ -436,39 +443,13 @@ void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
 }
 
 void ReadScheduler::retry_items(size_t max_count) {
-  const auto end = retry_items_.begin() + std::min<ptrdiff_t>(max_count, std::ssize(retry_items_));
-  const Items items(retry_items_.begin(), end);
-  retry_items_.erase(retry_items_.begin(), end);
-  for (auto begin = items.begin(); begin != items.end();) {
-    const std::shared_ptr<Operation> operation = (*begin)->operation;
-    Items operation_items;
-    for (; begin != items.end() && (*begin)->operation == operation; ++begin) {
-      (*begin)->is_awaiting_retry = false;
-      (*begin)->tried_servers = (*begin)->outstanding_servers;
-      operation_items.push_back(*begin);
-    }
-    dispatch_items(operation_items);
-    if (operation) wake_caller(operation);
+  for (; max_count != 0 && !retry_items_.empty(); --max_count, retry_items_.pop_front()) {
+    Item& item = *unassigned_items_.emplace_back(std::move(retry_items_.front()));
+    item.is_awaiting_retry = false;
+    item.tried_servers.clear();
+    for (const Request* request : item.requests) item.tried_servers.push_back(request->server);
   }
-}
-
-void ReadScheduler::complete_item(const ItemPointer& item) {
-  const std::shared_ptr<Operation> operation = std::exchange(item->operation, nullptr);
-  admitted_bytes_ -= item->get_cost();
-  --operation->unfinished_count;
-  if (operation->is_cancelled) return;
-  operation->done_bytes += item->get_cost();
-  operation->done_items.push_back(item);
-}
-
-void ReadScheduler::fail_operation(Operation& operation, Status error) {
-  if (operation.error.is_ok()) operation.error = std::move(error);
-  operation.is_cancelled = true;
-}
-
-void ReadScheduler::wake_caller(const std::shared_ptr<Operation>& operation) {
-  admit_items();
-  if (operation->is_ready()) operation->on_ready.notify_all();
+  schedule_dispatch();
 }
 
 }  // namespace epochstore::client

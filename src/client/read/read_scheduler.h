@@ -1,111 +1,105 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-#include <absl/functional/function_ref.h>
-
-#include <atomic>
 #include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "client/read/read_target.h"
+#include "client/read/read_call.h"
+#include "client/read/read_window.h"
 #include "client/read/replica_selector.h"
 #include "client/session/cluster_monitor.h"
-#include "client/session/dispatcher.h"
-#include "client/session/server_transport.h"
+#include "client/session/server_link.h"
 #include "protocol/timeouts.h"
 
 namespace epochstore::client {
 
-struct ReadItem {
-  GroupId group;
-  std::string key;
-  std::string region;       // Empty to get the value of `key`.
-  uint32_t byte_count = 0;  // Of the region's data, or of the value if that is known.
-};
-
-// Reads items from replicas, with per-server requests, bounded bytes in flight, hedging and
-// failover.
+// Reads items from replicas, for one process or for all processes of an agent's thread. Used on the
+// loop only. See journal/restart-reads.md.
 //
-// One client cannot see the load of the others, so each request states the largest backlog at which
-// its server should accept it. A declined item goes to the next replica, and at last to the one
-// with the smallest backlog. Only an idle server accepts a hedge, so hedges add to no overload.
+// An item waits in the queue of its preferred replica until that server's ReadWindow has room, and
+// one request then takes the waiting items of all objects and processes. A server whose own queue
+// is empty steals the items that it holds a replica of, so each server gets work at its own pace.
+// The items of a late request are hedged: sent again to a replica that is idle. The request
+// that loses is cancelled.
 class ReadScheduler {
  public:
-  // Returns false after the last item. Items are numbered from 0.
-  using ItemSource = absl::FunctionRef<bool(ReadItem&)>;
-  // Receives an item's number and verified bytes, in any order. An absent key has no bytes, and an
-  // unwritten region may have none.
-  using ItemSink = absl::FunctionRef<void(uint64_t, std::optional<std::string_view>)>;
-
-  ReadScheduler(Runtime& runtime, const Settings& settings, const CoreOptions& options,
-                ClusterMonitor& monitor, ServerTransport& transport)
+  ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
+                ServerPool& links)
       : runtime_(runtime),
         settings_(settings),
-        options_(options),
         monitor_(monitor),
-        transport_(transport),
+        links_(links),
         selector_(settings.lag_timeout) {}
 
-  // Runs on the caller's side, as do `source` and `sink`.
-  Task<Status> read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
-                          ItemSink sink);
-  // Returns the value of one key, or nothing if it is absent.
-  Task<Result<std::optional<std::string>>> get_value(Dispatcher& dispatcher, ReadTarget target,
-                                                     std::string key);
+  // See ServerTransport::start_read().
+  void start_read(const std::shared_ptr<ReadCall>& call);
 
  private:
-  struct Operation;
   struct Item;
   struct Request;
   using ItemPointer = std::shared_ptr<Item>;
   using Items = std::vector<ItemPointer>;
-  struct UnsentRequest {
-    Items items;
-    size_t byte_count = 0;
-    size_t max_backlog_bytes = 0;
+  struct ServerState {
+    // Both keep the entries of items that have left them, until those reach the front.
+    std::deque<ItemPointer> own_items;
+    std::deque<ItemPointer> stealable_items;
+    size_t queued_bytes = 0;  // Of `own_items`.
+    ReadWindow window;
+    Time response_time;
+    Time next_hedge_time;  // The server has declined a hedge.
+    bool is_changed = false;
   };
-  using UnsentRequests = std::map<ServerId, UnsentRequest>;
 
-  // Adds `items` to `operation`, then replaces them with items that are done.
-  Task<Status> exchange_items(std::shared_ptr<Operation> operation, Items& items);
-  void admit_items();
-  // Sends each item, all of one operation, to a replica that it has not tried.
-  void dispatch_items(const Items& items, bool is_hedge = false);
-  std::optional<ServerId> choose_replica(const Item& item, const UnsentRequests& requests,
+  // Assigns `unassigned_items_`, and fills the windows of `changed_servers_`, in the next loop
+  // step.
+  void schedule_dispatch();
+  void dispatch_items();
+  void mark_changed(ServerId server);
+  void queue_item(const ItemPointer& item, Time now);
+  void dequeue_item(Item& item);
+  void reassign_queue(ServerId server);
+  std::optional<ServerId> choose_replica(const Item& item, ReplicaSelector::Predicate is_avoided,
                                          Time now);
-  size_t get_max_backlog_bytes(const Item& item, ServerId server) const;
-  void send_request(ServerId server, UnsentRequest unsent, bool is_hedge);
+  bool is_bypassed(ServerId server) { return links_.get_link(server).is_bypassed(); }
+  // Returns the items of the next request, or none.
+  Items take_items(ServerId server, bool should_steal);
+
+  void send_request(ServerId server, Items items, bool is_hedge);
   Duration get_hedge_delay() const;
-  void start_hedge_timer(Request& request, Duration delay);
+  void start_request_timer(Request& request, Duration delay);
+  void hedge_items(const Request& request);
+  void abandon_request(Request& request);
+  void release_window(Request& request);
+
   void handle_response(Request& request, const Response& response);
-  void handle_decline(const Request& request, size_t backlog_bytes);
-  // Returns the items that need another attempt.
-  Items accept_results(Request& request, const Envelope& response);
+  void record_latency(const Request& request);
+  // Returns the number of items that the server has served.
+  size_t accept_results(const Request& request, const Envelope& response);
+  void accept_result(ServerId server, Item& item, const wire::ReadResponse::Item& result,
+                     Buffer bytes);
+  void cancel_duplicates(const Request& winner);
   void handle_exhausted_item(const ItemPointer& item);
   // Retries the `max_count` items that have waited longest.
   void retry_items(size_t max_count);
-  void complete_item(const ItemPointer& item);
-  static void fail_operation(Operation& operation, Status error);
-  void wake_caller(const std::shared_ptr<Operation>& operation);
 
   Runtime& runtime_;
   const Settings& settings_;
   const Timeouts timeouts_{settings_};
-  const CoreOptions& options_;
   ClusterMonitor& monitor_;
-  ServerTransport& transport_;
+  ServerPool& links_;
   ReplicaSelector selector_;
 
-  std::deque<ItemPointer> waiting_items_;
-  size_t admitted_bytes_ = 0;
-  Duration average_latency_{};
-  std::map<ServerId, Time> response_times_;      // The last of each server.
-  std::optional<size_t> average_backlog_bytes_;  // Of the servers that answered recently.
-  size_t last_backlog_bytes_ = 0;
-  size_t hedge_count_ = 0;  // Unanswered ones.
+  std::vector<ServerState> servers_;
+  Items unassigned_items_;
+  std::vector<ServerId> changed_servers_;
+  std::unique_ptr<Timer> dispatch_timer_;
+  uint64_t next_read_id_ = 1;
+
+  std::optional<Duration> average_latency_;
+  Duration latency_deviation_{};
+  Duration min_latency_ = Duration::max();
+
   std::deque<ItemPointer> retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.
   int retry_delay_factor_ = 1;

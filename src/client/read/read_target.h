@@ -24,14 +24,16 @@ struct ReadTarget {
   bool may_omit_lost_keys = false;
   EpochNumber min_lost_name_epoch = 0;
 
-  // `request` is a ReadRequest or a ListRequest.
-  template <typename Request>
-  void fill_request(Request& request) const {
-    request.mutable_view()->set_container(container.value);
-    request.mutable_view()->set_epoch(epoch);
-    request.mutable_view()->set_is_lower_bound(is_lower_bound);
-    request.set_object_high(object.high);
-    request.set_object_low(object.low);
+  bool has_same_view(const ReadTarget& other) const {
+    return container == other.container && epoch == other.epoch &&
+           is_lower_bound == other.is_lower_bound;
+  }
+  wire::ReadView encode_view() const {
+    wire::ReadView view;
+    view.set_container(container.value);
+    view.set_epoch(epoch);
+    view.set_is_lower_bound(is_lower_bound);
+    return view;
   }
 };
 

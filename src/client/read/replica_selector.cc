@@ -9,8 +9,6 @@
 namespace epochstore::client {
 namespace {
 
-// A member is preferred until it has this many more outstanding bytes than the next one.
-constexpr size_t kAffinityBytes = size_t{4} << 20;
 // Above the number of times that a decomposition's neighbouring boxes touch one chunk.
 constexpr uint32_t kHotAccessCount = 16;
 constexpr int kPenaltyFactor = 4;
@@ -45,7 +43,7 @@ void ReplicaSelector::update_map(const wire::ClusterMap& map) {
   }
 }
 
-std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predicate is_bypassed,
+std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predicate is_avoided,
                                                        Predicate can_share_request) const {
   const auto& members = groups_[query.group.value];
   const bool has_affinity = query.policy == ReplicaPolicy::kAffinity;
@@ -56,9 +54,9 @@ std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predi
     const auto [server, is_learner] = members[(index + rotation) % members.size()];
     if (std::ranges::count(query.excluded_servers, server) != 0) continue;
     const ServerState& state = servers_[server.value];
-    const std::tuple rank(is_bypassed(server), is_learner, state.is_slow(query.now),
+    const std::tuple rank(is_avoided(server), is_learner, state.is_slow(query.now),
                           !has_affinity && !can_share_request(server),
-                          state.outstanding_bytes + (has_affinity ? index * kAffinityBytes : 0));
+                          has_affinity ? index : state.outstanding_bytes);
     if (!best_server || rank < best_rank) {
       best_server = server;
       best_rank = rank;
@@ -86,7 +84,7 @@ void ReplicaSelector::remove_outstanding_bytes(ServerId server, size_t byte_coun
 
 // Lateness alone is no evidence: under a burst all servers are late, and leaving the preferred ones
 // would add cache misses. Requests that were in flight together count once.
-void ReplicaSelector::record_lost_hedge(ServerId server, Time send_time, Time now) {
+void ReplicaSelector::record_late_request(ServerId server, Time send_time, Time now) {
   ServerState& state = servers_[server.value];
   if (send_time < state.penalty_start) return;
   state.penalty = std::min(max_penalty_, kPenaltyFactor * std::max(state.penalty, now - send_time));

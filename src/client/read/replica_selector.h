@@ -25,6 +25,10 @@ enum class ReplicaPolicy : uint8_t {
 class ReplicaSelector {
  public:
   using Predicate = absl::FunctionRef<bool(ServerId)>;
+  struct Member {
+    ServerId server;
+    bool is_learner = false;
+  };
   struct Query {
     GroupId group;
     ReplicaPolicy policy = ReplicaPolicy::kAffinity;
@@ -40,25 +44,19 @@ class ReplicaSelector {
   void update_map(const wire::ClusterMap& map);
   // Returns nothing if all members are excluded. With kSpread, prefers a member for which
   // `can_share_request` holds.
-  std::optional<ServerId> choose_server(const Query& query, Predicate is_bypassed,
+  std::optional<ServerId> choose_server(const Query& query, Predicate is_avoided,
                                         Predicate can_share_request) const;
   // Counts one read of the chunk or key with `item_hash`. Returns whether it is read repeatedly.
   bool count_access(uint64_t item_hash);
 
-  size_t get_outstanding_bytes(ServerId server) const {
-    return servers_[server.value].outstanding_bytes;
-  }
+  std::span<const Member> get_members(GroupId group) const { return groups_[group.value]; }
   void add_outstanding_bytes(ServerId server, size_t byte_count);
   void remove_outstanding_bytes(ServerId server, size_t byte_count);
-  // Another server answered the hedge of a request before `server` answered the original.
-  void record_lost_hedge(ServerId server, Time send_time, Time now);
+  // A request to `server` is stuck, or another server has answered its hedge first.
+  void record_late_request(ServerId server, Time send_time, Time now);
   void record_timely_response(ServerId server, Time send_time);
 
  private:
-  struct Member {
-    ServerId server;
-    bool is_learner = false;
-  };
   struct ServerState {
     size_t outstanding_bytes = 0;
     Duration penalty{};
@@ -75,7 +73,7 @@ class ReplicaSelector {
   std::optional<uint64_t> map_version_;
   std::vector<absl::InlinedVector<Member, 4>> groups_;  // Members in order of preference.
   std::vector<ServerState> servers_;
-  std::array<AccessCounter, 256> access_counters_{};
+  std::array<AccessCounter, 1024> access_counters_{};
 };
 
 }  // namespace epochstore::client

@@ -57,7 +57,7 @@ class ReplicaSelectorTest : public testing::Test {
 
   void lose_hedge(ServerId server) {
     now_ += 100ms;
-    selector_.record_lost_hedge(server, now_ - 100ms, now_);
+    selector_.record_late_request(server, now_ - 100ms, now_);
   }
 
   ReplicaSelector selector_{kMaxPenalty};
@@ -77,14 +77,13 @@ TEST_F(ReplicaSelectorTest, BalancesGroupsWithAndWithoutOneServer) {
   }
 }
 
-TEST_F(ReplicaSelectorTest, KeepsAffinityUntilThePreferredServerIsLoaded) {
+TEST_F(ReplicaSelectorTest, OnlySpreadReadsAvoidALoadedServer) {
   const ServerId preferred = choose_server();
-  selector_.add_outstanding_bytes(preferred, 1 << 20);
-  EXPECT_EQ(choose_server(), preferred);
   selector_.add_outstanding_bytes(preferred, 16 << 20);
-  EXPECT_NE(choose_server(), preferred);
-  selector_.remove_outstanding_bytes(preferred, 16 << 20);
   EXPECT_EQ(choose_server(), preferred);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_NE(choose_server(0, ReplicaPolicy::kSpread), preferred);
+  }
 }
 
 TEST_F(ReplicaSelectorTest, SpreadsOverAllMembersAndHonoursExclusions) {

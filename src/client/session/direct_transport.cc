@@ -8,7 +8,8 @@ DirectTransport::DirectTransport(ClusterContext& context, BatchHandler on_batch_
     : context_(context),
       sender_(context.runtime, context.cluster.settings, context.options, context.monitor,
               std::move(on_batch_done)),
-      read_links_(context.runtime, context.cluster.settings, context.monitor, LinkPurpose::kRead) {}
+      read_links_(context.runtime, context.cluster.settings, context.monitor, LinkPurpose::kRead),
+      reads_(context.runtime, context.cluster.settings, context.monitor, read_links_) {}
 
 void DirectTransport::send_batches(std::vector<OutgoingBatch> batches) {
   sender_.send_batches(std::move(batches));

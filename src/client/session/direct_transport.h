@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/read/read_scheduler.h"
 #include "client/session/server_link.h"
 #include "client/session/server_transport.h"
 #include "client/write/batch_sender.h"
@@ -14,6 +15,7 @@ class DirectTransport final : public ServerTransport {
   DirectTransport(ClusterContext& context, BatchHandler on_batch_done);
 
   void send_batches(std::vector<OutgoingBatch> batches) override;
+  void start_read(std::shared_ptr<ReadCall> call) override { reads_.start_read(call); }
   void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
                    Callback<Response> on_response) override;
   Task<CatalogListing> list_catalog(CatalogVersion version) override;
@@ -26,6 +28,7 @@ class DirectTransport final : public ServerTransport {
   ClusterContext& context_;
   BatchSender sender_;
   ServerPool read_links_;
+  ReadScheduler reads_;
 };
 
 }  // namespace epochstore::client

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/read/read_call.h"
 #include "client/session/catalog_cache.h"
 #include "client/write/outgoing_batch.h"
 #include "protocol/rpc/channel.h"
@@ -16,7 +17,9 @@ class ServerTransport {
 
   // Delivers each batch to the members of its group, and reports it to the BatchHandler.
   virtual void send_batches(std::vector<OutgoingBatch> batches) = 0;
-  // Sends a read or a listing; see ServerLink::call().
+  // Reads the pending items of `call`. Its handlers run later, from the event loop.
+  virtual void start_read(std::shared_ptr<ReadCall> call) = 0;
+  // Sends a listing; see ServerLink::call().
   virtual void call_server(ServerId server, wire::Message request, wire::Message::BodyCase expected,
                            Callback<Response> on_response) = 0;
   // Returns null if the listing fails.

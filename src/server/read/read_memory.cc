@@ -8,6 +8,8 @@ namespace {
 // A Connection does not signal that its queue drained.
 constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxPollDelay = std::chrono::milliseconds(16);
+// The requests of a restart are larger, and must not fill the queue of the small reads.
+constexpr size_t kMaxSmallReadBytes = size_t{128} << 10;
 
 }  // namespace
 
@@ -23,9 +25,9 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
   if (const auto queue = queues_.find(connection.id); queue != queues_.end()) {
     release_sent_responses(queue->second);
   }
-  Reservation reservation{.includes_work =
-                              cost.response_bytes <= context_.limits.read_bytes / 128 &&
-                              cost.work_bytes <= context_.limits.read_bytes / 8};
+  const size_t max_small_bytes = std::min(context_.limits.read_bytes / 128, kMaxSmallReadBytes);
+  Reservation reservation{.includes_work = cost.response_bytes <= max_small_bytes &&
+                                           cost.work_bytes <= context_.limits.read_bytes / 8};
   std::vector<Semaphore::Permit>& permits = reservation.permits;
   permits.reserve(2);
   permits.push_back(co_await connection.read_memory.acquire_permit(cost.response_bytes));

@@ -29,7 +29,7 @@ class ReadMemoryTest : public ServerFixture {
   static wire::Message make_chunk_read(const std::string& region) {
     wire::Message request = make_get(1, "chunk");
     request.mutable_read()->mutable_items(0)->set_region(region);
-    request.mutable_read()->set_fill_value(".");
+    request.mutable_read()->mutable_objects(0)->set_fill_value(".");
     return request;
   }
 
@@ -78,7 +78,7 @@ TEST_F(ReadMemoryTest, SmallReadDoesNotWaitForLargeOnes) {
   const std::string payload = generate_incompressible_bytes(100'000);
   commit_chunk(region, payload);
   for (int index = 0; index < 20; ++index) add_stalled_reader(make_chunk_read(region), 1);
-  simulation.run_for(10ms);
+  simulation.run_for(300ms);  // Until the link has admitted every assembled reply.
   // The budget has no room for another large reply.
   ASSERT_GT(get_metric(0, "client_read_bytes_total") + payload.size(), Limits(settings).read_bytes);
   EXPECT_EQ(describe_value(call_server(0, make_chunk_read(encode_region({{5, 3}})))),

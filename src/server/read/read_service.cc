@@ -29,6 +29,8 @@ constexpr size_t kMaxListEntryCount = size_t{1} << 16;
 // The merge discards all keys above the lowest end of a group's page, so those must not be short.
 constexpr size_t kMinGroupPageEntryCount = 16;
 constexpr size_t kMaxListKeyBytes = size_t{16} << 20;
+// Up to this backlog, a server accepts hedges.
+constexpr size_t kIdleBacklogBytes = size_t{64} << 10;
 // Compression empties the queue of replies that started it, so it goes on for this long.
 constexpr auto kCompressionPeriod = std::chrono::seconds(1);
 
@@ -38,23 +40,37 @@ Status check_key_size(std::string_view parameter, std::string_view key, size_t m
                     key.size(), max_bytes);
 }
 
+const wire::ReadRequest::Object& get_object(const wire::ReadRequest& request,
+                                            const wire::ReadRequest::Item& item) {
+  return request.objects(static_cast<int>(item.object_index()));
+}
+
+ObjectId get_object_id(const wire::ReadRequest& request, const wire::ReadRequest::Item& item) {
+  const wire::ReadRequest::Object& object = get_object(request, item);
+  return {object.id_high(), object.id_low()};
+}
+
 // Returns each item's cost.
 Result<std::vector<ReadCost>> validate_read(const wire::ReadRequest& request) {
   if (static_cast<size_t>(request.items_size()) > kMaxReadItemCount) {
     return make_error(ErrorCode::kLimitExceeded, "a read has {} items; the limit is {}",
                       request.items_size(), kMaxReadItemCount);
   }
-  const size_t element_bytes = request.fill_value().size();
   std::vector<ReadCost> costs;
   costs.reserve(request.items().size());
   for (const auto& item : request.items()) {
     RETURN_IF_ERROR(check_key_size("key", item.key(), kMaxKeyBytes));
+    if (std::cmp_greater_equal(item.object_index(), request.objects_size())) {
+      return make_error(ErrorCode::kInvalidArgument, "object_index {} is not below {}",
+                        item.object_index(), request.objects_size());
+    }
     if (item.region().empty()) {
       costs.push_back({kSmallValueBytes, kSmallValueBytes});
       continue;
     }
     const Result<RegionBounds> bounds = get_region_bounds(item.region());
     if (!bounds.is_ok()) return Status(ErrorCode::kInvalidArgument, bounds.status().message());
+    const size_t element_bytes = get_object(request, item).fill_value().size();
     if (element_bytes == 0 || element_bytes > kMaxElementBytes) {
       return make_error(ErrorCode::kInvalidArgument, "fill_value has {} bytes; expected 1 to {}",
                         element_bytes, kMaxElementBytes);
@@ -151,22 +167,25 @@ Reply encode_page(const Page<KeyValuePair>& page,
 
 Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
                                              const wire::ReadRequest& request) {
+  if (request.cancelled_read_id() != 0) {
+    connection.needed_read_ids.erase(request.cancelled_read_id());
+    co_return make_empty_reply(/*is_declined=*/true);
+  }
   const size_t request_bytes =
       request.ByteSizeLong() + kRequestOverheadBytes + request.items().size() * kItemOverheadBytes;
   // Small requests have a higher limit, so that they still pass while large ones are deferred.
   const size_t max_request_bytes =
       context_.limits.read_bytes / 4 * (request_bytes <= kSmallValueBytes ? 3 : 2);
-  const bool is_declined =
-      request.has_max_backlog_bytes() && backlog_bytes_ > request.max_backlog_bytes();
-  if (is_declined || request_bytes_ > max_request_bytes) {
-    context_.increment_metric(is_declined ? "declined_reads_total" : "deferred_reads_total");
-    Reply reply;  // Without items, which makes the client repeat them elsewhere or later.
-    wire::ReadResponse& response = *reply.message.mutable_read_response();
-    response.set_map_version(context_.cluster.get_map().version());
-    response.set_backlog_bytes(backlog_bytes_);
-    response.set_is_declined(is_declined);
-    co_return reply;
+  if (request.is_hedge() && backlog_bytes_ > kIdleBacklogBytes) {
+    context_.increment_metric("declined_reads_total");
+    co_return make_empty_reply(/*is_declined=*/true);
   }
+  if (request_bytes_ > max_request_bytes) {
+    context_.increment_metric("deferred_reads_total");
+    co_return make_empty_reply(/*is_declined=*/false);
+  }
+  connection.needed_read_ids.insert(request.read_id());
+  const absl::Cleanup release_id = [&] { connection.needed_read_ids.erase(request.read_id()); };
   request_bytes_ += request_bytes;
   const absl::Cleanup release_request = [&] { request_bytes_ -= request_bytes; };
 
@@ -188,13 +207,26 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   Result<ReadScope> scope =
       co_await admit_request(connection, request.view(), std::move(groups), total_cost);
   CO_RETURN_IF_ERROR(scope);
-  Reply reply = co_await read_items(request, *costs, *scope);
-  ++waiting_reply_count_;
-  const absl::Cleanup end_wait = [&] { --waiting_reply_count_; };
-  co_await replies_.wait_for_turn(connection, get_total_size(reply.payload));
-  reply.message.mutable_read_response()->set_backlog_bytes(backlog_bytes_ - requested_bytes);
+  Reply reply;
+  if (!connection.is_read_cancelled(request.read_id())) {
+    reply = co_await read_items(request, *costs, *scope);
+    co_await replies_.wait_for_turn(connection, get_total_size(reply.payload), request.read_id());
+  }
+  if (connection.is_read_cancelled(request.read_id())) {
+    context_.increment_metric("cancelled_reads_total");
+    co_return make_empty_reply(/*is_declined=*/true);
+  }
+  context_.increment_metric("client_read_bytes_total", get_total_size(reply.payload));
   memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
   co_return reply;
+}
+
+Reply ReadService::make_empty_reply(bool is_declined) const {
+  Reply reply;
+  wire::ReadResponse& response = *reply.message.mutable_read_response();
+  response.set_map_version(context_.cluster.get_map().version());
+  response.set_is_declined(is_declined);
+  return reply;
 }
 
 Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
@@ -223,17 +255,17 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
     has_space = has_space && !has_large_values && total_bytes < context_.limits.read_bytes;
   }
   reply.message.mutable_read_response()->set_map_version(context_.cluster.get_map().version());
-  context_.increment_metric("client_read_bytes_total", get_total_size(reply.payload));
   co_return reply;
 }
 
 Task<> ReadService::read_window(const wire::ReadRequest& request, int first_index,
                                 const ReadScope& scope, std::vector<Result<RegionData>>& results) {
-  // The values of one group form a batch, and each chunk is one by itself.
+  // The values of one object and group form a batch, and each chunk is one by itself.
   std::vector<uint64_t> batch_ids(results.size());
   for (int index = first_index; uint64_t& id : batch_ids) {
     const auto& item = request.items(index++);
-    id = item.region().empty() ? item.group() : static_cast<uint64_t>(index) << 32;
+    id = item.region().empty() ? uint64_t{item.object_index()} << 32 | item.group()
+                               : uint64_t{1} << 63 | static_cast<uint64_t>(index);
   }
   const auto get_batch_id = [&](int index) { return batch_ids[index - first_index]; };
   std::vector<int> indexes(results.size());
@@ -252,13 +284,14 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
 Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
                                const ReadScope& scope, int first_index,
                                std::vector<Result<RegionData>>& results) {
-  const ViewResult& view = scope.views.at(request.items(indexes.front()).group());
+  const auto& first_item = request.items(indexes.front());
+  const ViewResult& view = scope.views.at(first_item.group());
   if (indexes.size() > 1 && view.is_ok()) {
     std::vector<std::string_view> keys;
     keys.reserve(indexes.size());
     for (const int index : indexes) keys.push_back(request.items(index).key());
-    auto values = co_await (*view)->get_values({request.object_high(), request.object_low()}, keys,
-                                               kSmallValueBytes);
+    auto values =
+        co_await (*view)->get_values(get_object_id(request, first_item), keys, kSmallValueBytes);
     if (values.is_ok()) {
       for (size_t offset = 0; offset < indexes.size(); ++offset) {
         results[indexes[offset] - first_index] = convert_value(std::move((*values)[offset]));
@@ -281,9 +314,8 @@ Task<> ReadService::read_large_values(const wire::ReadRequest& request, int firs
     if (!is_large_value(results[offset])) continue;
     const int index = first_index + static_cast<int>(offset);
     const auto& item = request.items(index);
-    const Result<size_t> size =
-        co_await (*scope.views.at(item.group()))
-            ->get_value_size({request.object_high(), request.object_low()}, item.key());
+    const Result<size_t> size = co_await (*scope.views.at(item.group()))
+                                    ->get_value_size(get_object_id(request, item), item.key());
     if (!size.is_ok()) {
       results[offset] = convert_store_error(size.status());
     } else if (total_bytes != 0 && total_bytes + *size > context_.limits.read_bytes / 4) {
@@ -291,8 +323,8 @@ Task<> ReadService::read_large_values(const wire::ReadRequest& request, int firs
     } else {
       total_bytes += *size;
       offsets.push_back(offset);
-      reads.push_back(read_large_value(**scope.views.at(item.group()),
-                                       {request.object_high(), request.object_low()}, item.key()));
+      reads.push_back(read_large_value(**scope.views.at(item.group()), get_object_id(request, item),
+                                       item.key()));
     }
   }
   co_await memory_.reserve_large_values(scope.connection, scope.reservation, total_bytes);
@@ -307,20 +339,21 @@ Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request
   const auto& item = request.items(index);
   const ViewResult& view = scope.views.at(item.group());
   CO_RETURN_IF_ERROR(view);
-  const ObjectId object{request.object_high(), request.object_low()};
+  const ObjectId object = get_object_id(request, item);
   if (item.region().empty()) {
     co_return convert_value(co_await (*view)->get_value(object, item.key(), kSmallValueBytes));
   }
-  Result<RegionData> data = co_await read_region(context_.runtime, **view, object, item.key(),
-                                                 item.region(), request.fill_value());
+  const std::string& fill_value = get_object(request, item).fill_value();
+  Result<RegionData> data =
+      co_await read_region(context_.runtime, **view, object, item.key(), item.region(), fill_value);
   if (!data.is_ok()) co_return convert_store_error(data.status());
   if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
   // Records that the region cuts are decoded. Compressing them again pays only while the link is
   // the limit, and not the processor (journal/restart-reads.md).
   const Time now = context_.runtime.get_time();
-  if (waiting_reply_count_ != 0) compression_end_time_ = now + kCompressionPeriod;
+  if (replies_.get_queued_bytes() != 0) compression_end_time_ = now + kCompressionPeriod;
   if (now >= compression_end_time_) co_return data;
-  co_return compress_region_data(*std::move(data), item.region(), request.fill_value(),
+  co_return compress_region_data(*std::move(data), item.region(), fill_value,
                                  context_.runtime.get_buffer_pool());
 }
 

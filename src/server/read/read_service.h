@@ -36,12 +36,15 @@ class ReadService {
   Task<Status> wait_for_commit(const wire::ReadView& view);
   Status open_views(const wire::ReadView& view, const std::vector<uint32_t>& groups,
                     ReadScope& scope);
+  // Without items, which makes the client repeat them elsewhere or later.
+  Reply make_empty_reply(bool is_declined) const;
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<ReadCost>& costs,
                          ReadScope& scope);
   // Reads the items from `first_index` on into `results`, with one lookup for a group's values.
   Task<> read_window(const wire::ReadRequest& request, int first_index, const ReadScope& scope,
                      std::vector<Result<RegionData>>& results);
-  // `indexes` are values of one group, or one region. `results` start at item `first_index`.
+  // `indexes` are values of one object and group, or one region. `results` start at item
+  // `first_index`.
   Task<> read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
                     const ReadScope& scope, int first_index,
                     std::vector<Result<RegionData>>& results);
@@ -55,9 +58,8 @@ class ReadService {
   ServerContext& context_;
   ReadMemory memory_;
   ReplyScheduler replies_{context_};
-  size_t request_bytes_ = 0;        // The memory of the unanswered ReadRequests.
-  size_t backlog_bytes_ = 0;        // The data that they ask for.
-  size_t waiting_reply_count_ = 0;  // Their replies that wait for the link.
+  size_t request_bytes_ = 0;  // The memory of the unanswered ReadRequests.
+  size_t backlog_bytes_ = 0;  // The data that they ask for.
   Time compression_end_time_ = Time::min();
 };
 

@@ -76,7 +76,7 @@ TEST_F(ReadServiceTest, ReadsRegionsWithTheFillValue) {
   wire::Message request = make_get(1, "chunk");
   request.mutable_read()->mutable_items(0)->set_region(encode_region({{0, 8}}));
   EXPECT_EQ(describe_value(call_server(0, request)), "<invalid_argument>");
-  request.mutable_read()->set_fill_value("_.");
+  request.mutable_read()->mutable_objects(0)->set_fill_value("_.");
   EXPECT_EQ(describe_value(call_server(0, request)), "_.ABCD_.");
   request.mutable_read()->mutable_items(0)->set_region(encode_region({{6, 4}}));
   EXPECT_EQ(describe_value(call_server(0, request)), "<not_found>");
@@ -86,12 +86,59 @@ TEST_F(ReadServiceTest, ReadsRegionsWithTheFillValue) {
   EXPECT_EQ(describe_value(call_server(0, request)), "<invalid_argument>");
 }
 
+TEST_F(ReadServiceTest, OneRequestReadsSeveralObjects) {
+  constexpr ObjectId kOtherObject{8, 8};
+  write_to_servers(
+      kMembers,
+      make_batch(
+          {.kind = RecordKind::kPut, .object = kOtherObject, .key = "key", .payload = "second"},
+          {kContainer, 1, GroupId(0)}));
+  commit_put(1, "key", "first");
+  wire::Message request = make_get(1, "key");
+  wire::ReadRequest& read = *request.mutable_read();
+  wire::ReadRequest::Object& object = *read.add_objects();
+  object.set_id_high(kOtherObject.high);
+  object.set_id_low(kOtherObject.low);
+  for (const uint32_t object_index : {1, 0}) {
+    *read.add_items() = read.items(0);
+    read.mutable_items()->rbegin()->set_object_index(object_index);
+  }
+  EXPECT_EQ(call_server(0, request)->payload.view(), "firstsecondfirst");
+}
+
+TEST_F(ReadServiceTest, DeclinesOnlyTheCancelledRequestOfItsConnection) {
+  write_to_servers({0}, make_put(1, "key", "value"));
+  seal_epoch(1);
+  ASSERT_TRUE(wait_for_certificate(0, 1));
+  const auto channel = connect_client(0);
+  const auto other_channel = connect_client(0);
+  const auto start_read = [](Channel& reader, uint64_t read_id) {
+    wire::Message request = make_get(1, "key");
+    request.mutable_read()->set_read_id(read_id);
+    return start_call(reader, request);
+  };
+  auto cancelled_read = start_read(*channel, 1);
+  auto later_read = start_read(*channel, 2);
+  auto other_read = start_read(*other_channel, 1);
+  wire::Message cancellation;
+  cancellation.mutable_read()->set_cancelled_read_id(1);
+  ASSERT_TRUE(simulation.run_task(start_call(*channel, cancellation)).is_ok());
+  commit_epoch(1);
+  EXPECT_TRUE(
+      simulation.run_task(std::move(cancelled_read))->message.read_response().is_declined());
+  EXPECT_EQ(describe_value(simulation.run_task(std::move(later_read))), "value");
+  EXPECT_EQ(describe_value(simulation.run_task(std::move(other_read))), "value");
+}
+
 TEST_F(ReadServiceTest, ValidatesEveryField) {
   commit_put(1, "key", "value");
+  wire::Message request = make_get(1, "key");
+  request.mutable_read()->mutable_items(0)->set_object_index(1);
+  EXPECT_EQ(describe_value(call_server(0, request)), "<invalid_argument>");
   EXPECT_EQ(read_value(0, 1, "key", kGroupCount), "<invalid_argument>");
   EXPECT_EQ(read_value(0, 1, std::string(kMaxKeyBytes + 1, 'k')), "<limit_exceeded>");
   EXPECT_EQ(call_server(0, make_list(0, "")).status().code(), ErrorCode::kInvalidArgument);
-  wire::Message request = make_get(1, "key");
+  request = make_get(1, "key");
   request.mutable_read()->mutable_view()->set_container(0);
   EXPECT_EQ(describe_value(call_server(0, request)), "<not_found>");
 }

@@ -2,10 +2,12 @@
 
 namespace epochstore::server {
 
-Task<> ReplyScheduler::wait_for_turn(InboundConnection& connection, size_t byte_count) {
+Task<> ReplyScheduler::wait_for_turn(InboundConnection& connection, size_t byte_count,
+                                     uint64_t read_id) {
   if (byte_count <= LinkScheduler::kMaxUnscheduledBytes || link_.try_bypass(byte_count)) co_return;
   LinkScheduler::Permit permit =
       co_await link_.acquire_permit(connection.reply_flow, TrafficClass::kClient, byte_count);
+  if (connection.is_read_cancelled(read_id)) co_return;
   tasks_.spawn(confirm_delivery(connection.shared_from_this(), std::move(permit), byte_count));
 }
 

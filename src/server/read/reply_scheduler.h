@@ -12,11 +12,11 @@ class ReplyScheduler {
   explicit ReplyScheduler(ServerContext& context)
       : runtime_(context.runtime), link_(context.outbound_link) {}
 
-  // The caller sends its reply of `byte_count` in the loop step in which this returns.
-  Task<> wait_for_turn(InboundConnection& connection, size_t byte_count);
+  // The caller sends its reply of `byte_count` in the loop step in which this returns, unless the
+  // read with `read_id` is cancelled by then.
+  Task<> wait_for_turn(InboundConnection& connection, size_t byte_count, uint64_t read_id = 0);
   // Of the replies that wait for their turn.
   size_t get_queued_bytes() const { return link_.get_queued_bytes(); }
-  size_t get_window_bytes() const { return link_.get_window_bytes(); }
 
  private:
   Task<> confirm_delivery(std::shared_ptr<InboundConnection> connection,

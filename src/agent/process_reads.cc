@@ -1,0 +1,101 @@
+#include "agent/process_reads.h"
+
+#include "common/error.h"
+
+namespace epochstore::agent {
+namespace {
+
+// Each message wakes the process, so a read's results wait until it has ended or has this much.
+constexpr size_t kMaxUnsentBytes = size_t{2} << 20;
+// Items that are smaller on average are cheaper to copy than to pass one by one.
+constexpr size_t kMinSeparateItemBytes = size_t{8} << 10;
+
+Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
+                                              uint32_t group_count) {
+  wire::ReadRequest& encoded = *read.mutable_request();
+  if (encoded.objects_size() != 1 || encoded.items().empty() ||
+      read.byte_counts_size() != encoded.items_size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the read of {} items in {} objects is malformed", encoded.items_size(),
+                      encoded.objects_size());
+  }
+  const wire::ReadRequest::Object& object = encoded.objects(0);
+  client::ReadCall::Request request{
+      .target = {.container = ContainerId(encoded.view().container()),
+                 .epoch = encoded.view().epoch(),
+                 .is_lower_bound = encoded.view().is_lower_bound(),
+                 .object = {object.id_high(), object.id_low()},
+                 .fill_value = object.fill_value(),
+                 .policy = read.should_spread() ? client::ReplicaPolicy::kSpread
+                                                : client::ReplicaPolicy::kAffinity},
+      .unreachable_timeout = Duration(read.unreachable_timeout_ns())};
+  request.items.reserve(encoded.items().size());
+  for (int index = 0; wire::ReadRequest::Item & item : *encoded.mutable_items()) {
+    if (item.group() >= group_count) {
+      return make_error(ErrorCode::kInvalidArgument, "group {} is not below group_count {}",
+                        item.group(), group_count);
+    }
+    request.items.push_back({GroupId(item.group()), std::move(*item.mutable_key()),
+                             std::move(*item.mutable_region()), read.byte_counts(index++)});
+  }
+  return request;
+}
+
+}  // namespace
+
+ProcessReads::~ProcessReads() {
+  for (const auto& [id, read] : reads_) read.call->abandon_items();
+}
+
+Status ProcessReads::start_read(wire::AgentMessage::Read& read) {
+  Result<client::ReadCall::Request> request = decode_read(read, context_.monitor.get_group_count());
+  RETURN_IF_ERROR(request);
+  request->process_id = process_id_;
+  const uint64_t id = read.id();
+  cancel_read(id);  // No handler may outlive this object, even if an id repeats.
+  const auto call = std::make_shared<client::ReadCall>(
+      *std::move(request),
+      client::ReadCall::Handlers{
+          .is_cancelled = [] { return false; },
+          .on_item = std::bind_front(&ProcessReads::add_result, this, id),
+          .on_failure = std::bind_front(&ProcessReads::send_results, this, id)});
+  reads_[id].call = call;
+  context_.transport.start_read(call);
+  return {};
+}
+
+void ProcessReads::cancel_read(uint64_t id) {
+  if (const auto read = reads_.extract(id)) read.mapped().call->abandon_items();
+}
+
+void ProcessReads::add_result(uint64_t id, uint32_t index, std::optional<RegionData> data) {
+  Read& read = reads_.at(id);
+  wire::AgentMessage::ReadResults::Item& item = *read.results.add_items();
+  item.set_index(index);
+  if (data) {
+    item.set_byte_count(data->bytes.size());
+    for (wire::CompressedRecord& record : data->compressed_records) {
+      *item.add_compressed_records() = std::move(record);
+    }
+    read.byte_count += data->bytes.size();
+    if (!data->bytes.empty()) read.buffers.push_back(std::move(data->bytes));
+  }
+  if (read.call->is_ended() || read.byte_count >= kMaxUnsentBytes) send_results(id, {});
+}
+
+void ProcessReads::send_results(uint64_t id, const Status& status) {
+  Read& read = reads_.at(id);
+  wire::AgentMessage message;
+  wire::AgentMessage::ReadResults& results = *message.mutable_read_results();
+  results = std::exchange(read.results, {});
+  results.set_id(id);
+  if (!status.is_ok()) *results.mutable_error() = encode_error(status);
+  BufferList buffers = std::exchange(read.buffers, {});
+  if (std::exchange(read.byte_count, 0) < kMinSeparateItemBytes * buffers.size()) {
+    buffers = {concatenate_buffers(buffers)};
+  }
+  if (read.call->is_ended()) reads_.erase(id);
+  channel_.send_message(std::move(message), std::move(buffers));
+}
+
+}  // namespace epochstore::agent

@@ -1,0 +1,146 @@
+// Many processes on several hosts read a checkpoint of many fields in another decomposition. The
+// links are as slow as the share of one host among hundreds. All durations are simulated.
+
+#include "client_faults/client_fixture.h"
+#include "common/coding.h"
+#include "simulated_agent/agent_host.h"
+
+namespace epochstore::client {
+namespace {
+
+class RestartTest : public ClientFaultsTest {
+ protected:
+  static constexpr uint32_t kServerCount = 12;
+  static constexpr uint32_t kHostCount = 4;
+  static constexpr uint32_t kProcessCount = 32;
+  static constexpr uint32_t kFieldCount = 40;
+  static constexpr uint64_t kLinkBytesPerSecond = 1'000'000;
+  static constexpr uint64_t kPartBytes = 60'000;  // Of one process and field.
+  static constexpr uint64_t kFieldBytes = kProcessCount * kPartBytes;
+
+  void SetUp() override {
+    start_cluster(kServerCount, 5min, 10 * kServerCount);
+    while (data_.size() < kFieldBytes + kFieldCount)
+      append_fixed(data_, client_node_.generate_random());
+    const auto writer = open_epoch(1);
+    for (uint32_t field = 0; field < kFieldCount; ++field) {
+      const auto array = *run(writer->require_array(std::to_string(field),
+                                                    {DataType::kUint8, {kFieldBytes}, {33'000}}));
+      const MemoryView source{data_.data() + field, kFieldBytes};
+      ASSERT_TRUE(run(writer->write(*array, Hyperslab{{0}, {kFieldBytes}}, source)).is_ok());
+    }
+    ASSERT_TRUE(run(writer->commit()).is_ok());
+  }
+
+  // Returns the time that the links of `effective_server_count` servers need for the checkpoint,
+  // over the duration of the restart.
+  double run_restart(double effective_server_count) {
+    for (SimulatedNode* node : server_nodes_) {
+      node->attach_link(std::make_shared<simulation::SimulatedLink>(
+          simulation::LinkOptions{kLinkBytesPerSecond, 2'000'000}));
+    }
+    for (uint32_t index = 0; index < kHostCount; ++index) {
+      hosts_.emplace_back(simulation_, fmt::format("host-{}", index), cluster_,
+                          simulation::AgentHostOptions());
+    }
+    std::vector<Task<Status>> reads;
+    for (uint32_t index = 0; index < kProcessCount; ++index) {
+      SimulatedNode& node = simulation_.add_node(fmt::format("process-{}", index));
+      const auto connector = hosts_[index * kHostCount / kProcessCount].make_connector(node);
+      ClientCore& core =
+          processes_.emplace_back(node, cluster_, CoreOptions{.agent_connector = connector});
+      reads.push_back(read_parts(*run(core.open_container("test")), index));
+    }
+    const std::chrono::duration<double> duration = measure_duration(
+        [&] { EXPECT_EQ(run(wait_for_success(std::move(reads))).to_string(), "ok"); });
+    return static_cast<double>(kFieldCount * kFieldBytes) / duration.count() /
+           (effective_server_count * static_cast<double>(kLinkBytesPerSecond));
+  }
+
+  // Requests then wait in the server's sockets, where it cannot count them.
+  void limit_processor(uint32_t server, double share_of_link_rate) {
+    const std::chrono::duration<double> byte_time(1 / (share_of_link_rate * kLinkBytesPerSecond));
+    server_nodes_[server]->limit_processor(
+        {.per_copied_byte = std::chrono::duration_cast<Duration>(byte_time)});
+  }
+
+  std::deque<simulation::AgentHost> hosts_;
+  Callback<uint32_t> on_open_ = [](uint32_t /*field*/) {};
+
+ private:
+  static Task<Status> read_part(const SnapshotReader& snapshot, ReadableObject array,
+                                Selection selection, std::string& bytes) {
+    co_return co_await snapshot.read(array, selection, {bytes.data(), bytes.size()});
+  }
+
+  Task<Status> read_parts(ContainerClient container, uint32_t index) {
+    const auto snapshot = *co_await container.acquire_snapshot({});
+    const Selection selection = Hyperslab{{index * kPartBytes}, {kPartBytes}};
+    std::vector parts(kFieldCount, std::string(kPartBytes, '\0'));
+    std::vector<Task<Status>> reads;
+    for (uint32_t field = 0; field < kFieldCount; ++field) {
+      const std::string name = std::to_string(field);
+      const ReadableObject array = *co_await snapshot->open_array(name);
+      on_open_(field);
+      reads.push_back(read_part(*snapshot, array, selection, parts[field]));
+    }
+    CO_RETURN_IF_ERROR(co_await snapshot->run_reads(std::move(reads)));
+    for (uint32_t field = 0; field < kFieldCount; ++field) {
+      EXPECT_TRUE(parts[field] == data_.substr(index * kPartBytes + field, kPartBytes));
+    }
+    co_return Status();
+  }
+
+  std::string data_;  // Field n starts at byte n.
+  std::deque<ClientCore> processes_;
+};
+
+TEST_F(RestartTest, FillsTheLinksWithFewRequests) {
+  EXPECT_GT(run_restart(kServerCount), 0.8);
+  Metrics::Values metrics = simulation_.sum_metrics();
+  // A process's read has about three items, on as many servers.
+  EXPECT_LT(metrics["client_read_requests_total"], kProcessCount * kFieldCount * 2 / 3);
+  EXPECT_LT(metrics["client_read_bytes_total"], 1.05 * kFieldCount * kFieldBytes);
+}
+
+TEST_F(RestartTest, FillsTheLinksWithOneServerDown) {
+  server_nodes_[0]->crash(simulation::CrashKind::kPowerLoss);
+  EXPECT_GT(run_restart(kServerCount - 1), 0.8);
+}
+
+TEST_F(RestartTest, ServersThatAreShortOfCpuCauseNoTail) {
+  limit_processor(0, 0.5);
+  limit_processor(1, 0.2);
+  EXPECT_GT(run_restart(kServerCount - 1.3), 0.8);
+}
+
+TEST_F(RestartTest, AServerThatOnlyAnswersPingsCausesNoTail) {
+  server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;
+  EXPECT_GT(run_restart(kServerCount - 1), 0.8);
+}
+
+TEST_F(RestartTest, ProcessesUseACatalogListingThatArrivesLate) {
+  std::unique_ptr<Timer> timer;
+  // A process looks up three objects by name, and then waits for the listing.
+  on_open_ = [&](uint32_t field) {
+    if (field != 2 || timer) return;
+    for (SimulatedNode* node : server_nodes_) node->pause();
+    timer = client_node_.start_timer(2s, [&] {
+      for (SimulatedNode* node : server_nodes_) node->resume();
+    });
+  };
+  run_restart(kServerCount);
+  EXPECT_LT(simulation_.sum_metrics()["client_catalog_lookups_total"],
+            kProcessCount * kFieldCount / 4);
+}
+
+TEST_F(RestartTest, ANewAgentReadsWhatAKilledOneHasNotDelivered) {
+  const auto timer = client_node_.start_timer(3s, [&] {
+    for (simulation::AgentHost& host : hosts_) host.kill_agent(*host.list_agents().front());
+  });
+  EXPECT_GT(run_restart(kServerCount), 0.6);
+  EXPECT_EQ(simulation_.sum_metrics()["client_agent_failures_total"], kProcessCount);
+}
+
+}  // namespace
+}  // namespace epochstore::client
