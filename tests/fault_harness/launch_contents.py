@@ -11,6 +11,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import epochstore
 
 CONTAINER = "launches"
@@ -33,8 +35,9 @@ def read_object(snapshot: epochstore.Snapshot, name: str) -> dict[str, Any]:
         return dict(snapshot.attrs)
     if name == "table":
         return dict(snapshot.open_key_value(name).items())
-    rows = enumerate(snapshot.open_array(name)[...])
-    return {str(index): row.tobytes() for index, row in rows if row.any()}
+    # With another fill value, a row of written zeros differs from an unwritten one.
+    rows = enumerate(snapshot.open_array(name)._override_fill_value(np.ones((), "uint8"))[...])
+    return {str(index): row.tobytes() for index, row in rows if (row != 1).any()}
 
 
 def read_contents(snapshot: epochstore.Snapshot) -> dict[str, Any]:

@@ -11,6 +11,7 @@ from pathlib import Path
 from check_launches import report_violations
 from deployment import Deployment, HarnessError
 from faults import log_message
+from launch_contents import CONTAINER
 from launch_driver import RETAIN_COUNT, LaunchDriver, ModelLaunch, ToolLaunch
 
 RESTART = ["take_over", "acquire_pin", "read_restart", "finish_restart"]
@@ -127,8 +128,12 @@ class Episodes:
 
     def retain_by_age(self, rule_ms: tuple[int, int]) -> None:
         """A model commits under an age rule. A rollback then returns to the oldest epoch."""
+        # Any command may prune a killed model's pin, and so release an epoch that an audit listed.
+        self.driver.run_command("snapshot", "prune", CONTAINER)
         self.driver.set_retention(2, rule_ms)
-        model = self.start_model(0)
+        self.driver.audit_container()
+        model = ModelLaunch(self.driver)
+        model.run_steps([step for step in RESTART if step != "acquire_pin"])
         restart_index = self.random.randrange(7)
         for index in range(7):
             model.run_steps(CHECKPOINT)
