@@ -195,6 +195,21 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
 
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,
                                   const MutableMemoryView& destination) const {
+  co_return (co_await read_pieces(array, selection, destination, /*should_always_fill=*/true))
+      .status();
+}
+
+Task<Result<bool>> SnapshotReader::read_if_written(const ReadableObject& array,
+                                                   const Selection& selection,
+                                                   const MutableMemoryView& destination) const {
+  return read_pieces(array, selection, destination, /*should_always_fill=*/false);
+}
+
+// Returns whether it has filled `destination`.
+Task<Result<bool>> SnapshotReader::read_pieces(const ReadableObject& array,
+                                               const Selection& selection,
+                                               const MutableMemoryView& destination,
+                                               bool should_always_fill) const {
   CO_RETURN_IF_ERROR(check_held());
   const ArraySpec& spec = array.array.value();
   const auto splitter = split_selection(spec, selection, MemoryLayout(destination));
@@ -213,21 +228,28 @@ Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& 
     return true;
   };
   Buffer fill_data;
-  const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
-    const ChunkPiece piece = std::move(pieces.extract(number).mapped());
+  const auto store_piece = [&](const ChunkPiece& piece, std::optional<std::string_view> bytes) {
     if (!bytes && fill_data.size() < piece.byte_count) {
       fill_data = Buffer::allocate(piece.byte_count);
       fill_with_pattern(fill_data, spec.fill_value);
     }
     scatter_piece(piece, bytes.value_or(fill_data.view()).data(), destination.data);
   };
+  bool should_fill = should_always_fill;
+  const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
+    should_fill |= bytes.has_value();
+    if (should_fill) store_piece(pieces.extract(number).mapped(), bytes);
+  };
   ReadTarget target = make_target(array.id);
   target.fill_value = spec.fill_value;
   // Such a read shares no record with a neighbour's, and every rank may be making it.
   const auto* slab = std::get_if<Hyperslab>(&selection);
   if (slab != nullptr && slab->count == spec.shape) target.policy = ReplicaPolicy::kSpread;
-  co_return co_await context_.reads.read_items(context_.dispatcher, std::move(target), source,
-                                               sink);
+  CO_RETURN_IF_ERROR(
+      co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
+  if (!should_fill) co_return false;
+  for (const auto& [number, piece] : pieces) store_piece(piece, std::nullopt);
+  co_return true;
 }
 
 Task<Status> SnapshotReader::run_reads(std::vector<Task<Status>> reads) const {

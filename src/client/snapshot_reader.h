@@ -51,6 +51,9 @@ class SnapshotReader {
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;
+  // The same, but returns false without filling `destination` if no selected element is written.
+  Task<Result<bool>> read_if_written(const ReadableObject& array, const Selection& selection,
+                                     const MutableMemoryView& destination) const;
   // Runs tasks of read() concurrently, and starts no further one after an error.
   Task<Status> run_reads(std::vector<Task<Status>> reads) const;
   Task<Result<Values>> get_many(const ReadableObject& object,
@@ -65,6 +68,9 @@ class SnapshotReader {
   Status check_held() const;
   ReadTarget make_target(const ObjectId& object) const;
   Task<Result<ReadableObject>> open_object(std::string_view name) const;
+  Task<Result<bool>> read_pieces(const ReadableObject& array, const Selection& selection,
+                                 const MutableMemoryView& destination,
+                                 bool should_always_fill) const;
   Task<Result<Page<KeyValuePair>>> list_page(ObjectId object, ListOptions options) const;
   // Returns the encoded values by attribute name.
   Task<Result<std::map<std::string, std::string>>> read_attributes(

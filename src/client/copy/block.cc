@@ -158,7 +158,8 @@ Task<Status> Block::read_from(const SnapshotReader& snapshot, ReadableObject arr
                                       get_strides()};
   std::string& fill_value = array.array.value().fill_value;
   fill_value = make_sentinel(placeholder);
-  CO_RETURN_IF_ERROR(co_await snapshot.read(array, selection, destination));
+  const Result<bool> is_written = co_await snapshot.read_if_written(array, selection, destination);
+  if (!is_written.is_ok() || !*is_written) co_return is_written.status();
   uint64_t unwritten_count = 0;
   if (count_matches(elements, fill_value) > 0) {
     first_read_ = elements;
