@@ -258,9 +258,14 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   };
   RETURN_IF_ERROR(visit_files(&TreeWriter::create_temporary_file));
   const FileTasks tasks(*tree);
+  // Writes to one file wait for each other, so concurrent tasks are far apart in the tree.
+  const uint64_t stride = (tasks.get_task_count() + share.thread_count - 1) / share.thread_count;
   RETURN_IF_ERROR(client::run_tasks(
       {.thread_count = share.thread_count, .report_progress = share.report_progress},
-      tasks.get_task_count(), [&](uint32_t, uint64_t index) {
+      stride * share.thread_count, [&](uint32_t, uint64_t position) {
+        const uint64_t index =
+            position % share.thread_count * stride + position / share.thread_count;
+        if (index >= tasks.get_task_count()) return Status();
         return copy_blocks(snapshot, tasks.list_blocks(index), writer);
       }));
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
