@@ -39,7 +39,7 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
         .stored_bytes = container.stored_bytes(),
         .logical_bytes = container.logical_bytes()};
     for (const auto& epoch : container.retained_bytes()) {
-      entry.retained_bytes[epoch.epoch()] = epoch.byte_count();
+      entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
   }
 }

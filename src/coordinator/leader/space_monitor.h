@@ -45,7 +45,8 @@ class SpaceMonitor {
 
  private:
   struct ContainerSpace {
-    std::map<EpochNumber, uint64_t> retained_bytes;
+    // Ascending by epoch. Every report replaces all entries, which would be slow in a map.
+    std::vector<std::pair<EpochNumber, uint64_t>> retained_bytes;
     uint64_t checkpoint_bytes = 0;
     uint64_t max_checkpoint_bytes = 0;
     uint64_t stored_bytes = 0;
