@@ -11,7 +11,10 @@
 namespace epochstore::client {
 namespace {
 
-constexpr uint64_t kHealthyScanTicks = 10;
+// A scan of the pending batches starts every kScanTickCount ticks, and ends within as many. An
+// agent has tens of thousands, and visiting them at once would stall it for longer than credit lasts.
+constexpr uint64_t kScanTickCount = 10;
+constexpr size_t kMinScannedBatchesPerTick = 4096;  // About 2 ms.
 
 // Whether the same server can accept the batch later.
 bool is_retryable(ErrorCode code) {
@@ -388,6 +391,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
 
 void BatchSender::complete_batch(PendingBatch& pending, const Status& status) {
   const PendingPointer owner = std::move(*pending.position);
+  if (scan_position_ == pending.position) ++scan_position_;
   pending_.erase(pending.position);
   pending.is_done = true;
   on_done_(std::exchange(pending.batch, {}), status);
@@ -422,27 +426,35 @@ bool BatchSender::has_impaired_server() {
   return false;
 }
 
-void BatchSender::scan_batches(bool is_any_server_impaired) {
+void BatchSender::scan_batches() {
   const Time now = runtime_.get_time();
-  for (auto position = pending_.begin(); position != pending_.end();) {
-    const PendingPointer pending = *position++;
+  const bool is_any_server_impaired = has_impaired_server();
+  // With healthy servers, a scan only has to detect lag.
+  if (tick_count_ % kScanTickCount == 0 ||
+      (is_any_server_impaired && scan_position_ == pending_.end())) {
+    scan_position_ = pending_.begin();
+  }
+  for (size_t count = std::max(pending_.size() / kScanTickCount + 1, kMinScannedBatchesPerTick);
+       count != 0 && scan_position_ != pending_.end(); --count) {
+    const PendingPointer pending = *scan_position_++;
     if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
     if (is_any_server_impaired) relay_for_quorum(pending, now);
     check_deadlines(*pending, now);
   }
-  for (ServerQueue& queue : queues_) {
-    std::erase_if(queue.batches, [](const PendingPointer& pending) { return pending->is_done; });
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    std::deque<PendingPointer>& batches = queues_[index].batches;
+    if ((tick_count_ + index) % kScanTickCount == 0 ||
+        (!batches.empty() && links_.get_link(ServerId(index)).is_bypassed())) {
+      std::erase_if(batches, [](const PendingPointer& pending) { return pending->is_done; });
+    }
   }
 }
 
 void BatchSender::handle_tick() {
   tick_timer_.reset();
+  ++tick_count_;
   mark_blocking_servers();
-  // A scan visits every pending batch, and with healthy servers it only has to detect lag.
-  const bool is_any_server_impaired = has_impaired_server();
-  if (++tick_count_ % kHealthyScanTicks == 0 || is_any_server_impaired) {
-    scan_batches(is_any_server_impaired);
-  }
+  scan_batches();
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerId server(index);
     ServerQueue& queue = queues_[index];

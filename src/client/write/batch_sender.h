@@ -73,7 +73,7 @@ class BatchSender {
   void handle_tick();
   void mark_blocking_servers();
   bool has_impaired_server();
-  void scan_batches(bool is_any_server_impaired);
+  void scan_batches();
   void check_deadlines(PendingBatch& pending, Time now);
 
   Runtime& runtime_;
@@ -83,6 +83,7 @@ class BatchSender {
   ClusterMonitor& monitor_;
   BatchHandler on_done_;
   PendingList pending_;  // In order of submission.
+  PendingList::iterator scan_position_ = pending_.end();
   LinkScheduler outbound_link_;
   ServerPool links_;
   std::vector<ServerQueue> queues_;                      // Indexed by server id.
