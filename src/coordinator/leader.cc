@@ -154,7 +154,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   std::optional<wire::Deferral> deferral;
   if (request.has_join_epoch()) {
     id.epoch = request.join_epoch().epoch();
-    deferral = commits_.get_replication().plan_deferral(request.join_epoch());
+    deferral = commits_.get_deferral_planner().plan_deferral(request.join_epoch());
     writing_client = request.join_epoch().process().client_id();
   } else if (request.has_take_over()) {
     writing_client = request.take_over().process().client_id();

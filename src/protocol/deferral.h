@@ -1,37 +1,20 @@
+// The encoding of wire::Deferral. Any choice of members is safe, since a batch needs two
+// acknowledgements in any case. A commit needs no repair if all writers skip the same ones.
 #pragma once
 
-#include <array>
 #include <optional>
-#include <span>
-#include <vector>
 
 #include "common/identifiers.h"
 #include "protocol/schema/coordinator_service.pb.h"
 
 namespace epochstore {
 
-// Orders the three members of each group so that every server has each position about equally
-// often. Deferring one position therefore relieves all servers alike, and the next position defers
-// another member of every group. All writers derive the same table from the same map.
-class DeferralTable {
- public:
-  static constexpr uint32_t kRotationCount = 3;
+// `deferral` names no member of `group` yet. `member_index` is below 3.
+void set_deferred_member(wire::Deferral& deferral, GroupId group, int member_index);
 
-  // `map` is packed and valid. The rotation of `deferral` does not matter.
-  DeferralTable(const wire::ClusterMap& map, const wire::Deferral& deferral);
-
-  bool is_valid_for(uint64_t map_version, const wire::Deferral& deferral) const;
-  // Empty for a group whose members are changing.
-  std::optional<ServerId> find_deferred_member(GroupId group, uint32_t rotation) const;
-
- private:
-  using Members = std::array<uint32_t, kRotationCount>;
-
-  static void balance_positions(std::span<Members* const> groups, size_t server_count);
-
-  uint64_t map_version_;
-  std::vector<uint32_t> avoided_servers_;
-  std::vector<std::optional<Members>> groups_;  // An avoided server takes all positions.
-};
+// Empty if `deferral` names no member of `group`, or if its `members` are changing.
+std::optional<ServerId> find_deferred_member(
+    const wire::Deferral& deferral, GroupId group,
+    const google::protobuf::RepeatedPtrField<wire::Member>& members);
 
 }  // namespace epochstore

@@ -9,14 +9,6 @@ namespace {
 
 constexpr int kRegularMemberCount = 3;
 
-bool is_regular(const wire::GroupEntry& group) {
-  return group.members_size() == kRegularMemberCount &&
-         std::ranges::none_of(group.members(), [](const wire::Member& member) {
-           return member.is_learner() || member.has_replaced_server() ||
-                  member.departure_version() != 0;
-         });
-}
-
 uint64_t get_bit_offset(const wire::PackedGroups& groups, uint64_t group, int member_index) {
   return (group * kRegularMemberCount + member_index) *
          (groups.server_bit_count() + groups.assignment_bit_count());
@@ -47,6 +39,14 @@ uint64_t read_bits(std::string_view bytes, uint64_t offset, uint32_t bit_count) 
 
 }  // namespace
 
+bool are_members_regular(const google::protobuf::RepeatedPtrField<wire::Member>& members) {
+  return members.size() == kRegularMemberCount &&
+         std::ranges::none_of(members, [](const wire::Member& member) {
+           return member.is_learner() || member.has_replaced_server() ||
+                  member.departure_version() != 0;
+         });
+}
+
 wire::ClusterMap pack_map(wire::ClusterMap map) {
   if (map.has_packed_groups()) return map;
   uint32_t max_server = 1;
@@ -68,7 +68,7 @@ wire::ClusterMap pack_map(wire::ClusterMap map) {
   bytes.resize(get_byte_count(packed));
   for (int id = 0; id < map.groups_size(); ++id) {
     const wire::GroupEntry& group = map.groups(id);
-    if (!is_regular(group)) {
+    if (!are_members_regular(group.members())) {
       packed.add_irregular_ids(id);
       *packed.add_irregular_groups() = group;
       continue;

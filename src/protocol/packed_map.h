@@ -6,6 +6,9 @@
 
 namespace epochstore {
 
+// Whether a group has three members, none of which is joining or departing.
+bool are_members_regular(const google::protobuf::RepeatedPtrField<wire::Member>& members);
+
 // These move the groups between `groups` and `packed_groups`, and return a map that already has
 // the requested form unchanged.
 wire::ClusterMap pack_map(wire::ClusterMap map);

@@ -132,11 +132,11 @@ class SegmentStore final : public Store {
     return views_.open_view(replica, epoch);
   }
   BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const override {
-    const bool is_installed = epoch <= get_replica_state(replica).installed_through;
-    const std::vector<BatchSource> sources = is_installed ? installed_.list_sources(replica, epoch)
-                                                          : pending_.list_sources(replica, epoch);
-    return {is_installed ? installed_.count_batches(replica, epoch) : count_batches(replica, epoch),
-            estimate_group_bytes(list_segments(sources))};
+    if (epoch > get_replica_state(replica).installed_through) {
+      return {count_batches(replica, epoch), pending_.count_appended_bytes(replica, epoch)};
+    }
+    return {installed_.count_batches(replica, epoch),
+            estimate_group_bytes(list_segments(installed_.list_sources(replica, epoch)))};
   }
   std::unique_ptr<BatchExport> open_batch_export(ContainerId container) override {
     return make_batch_export(context_, reader_, pending_, installed_, container);

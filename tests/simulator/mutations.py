@@ -213,9 +213,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "deferral_rotation": [
         Edit(
-            "src/coordinator/state/container_replication.cc",
-            "deferral.set_rotation(next_deferral_rotation_);",
-            "",
+            "src/coordinator/commit/deferral_planner.cc",
+            "choice.eligible_members[index] = !is_behind;",
+            "choice.eligible_members[index] = true;",
         )
     ],
     "late_member_check": [

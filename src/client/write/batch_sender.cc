@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "protocol/data/batch.h"
+#include "protocol/deferral.h"
 #include "protocol/quorum.h"
 
 namespace epochstore::client {
@@ -104,19 +105,11 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
 }
 
 void BatchSender::defer_target(PendingBatch& pending) {
-  BatchEpoch& epoch = *pending.batch.epoch;
-  if (!epoch.deferral) return;
-  if (!epoch.deferral_table) {
-    if (!deferral_table_ ||
-        !deferral_table_->is_valid_for(epoch.min_map_version, *epoch.deferral)) {
-      // A table of another map could name another member than the other writers skip.
-      if (monitor_.get_map().version() != epoch.min_map_version) return;
-      deferral_table_ = std::make_shared<DeferralTable>(monitor_.get_map(), *epoch.deferral);
-    }
-    epoch.deferral_table = deferral_table_;
-  }
+  const std::optional<wire::Deferral>& deferral = pending.batch.epoch->deferral;
+  if (!deferral) return;
+  const GroupId group = pending.batch.group;
   const std::optional<ServerId> server =
-      epoch.deferral_table->find_deferred_member(pending.batch.group, epoch.deferral->rotation());
+      find_deferred_member(*deferral, group, monitor_.get_members(group));
   BatchTarget* const target = server ? pending.find_target(*server, Delivery::kQueued) : nullptr;
   if (target == nullptr) return;
   target->delivery = Delivery::kDeferred;

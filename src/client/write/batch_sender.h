@@ -87,7 +87,6 @@ class BatchSender {
   LinkScheduler outbound_link_;
   ServerPool links_;
   std::vector<ServerQueue> queues_;                      // Indexed by server id.
-  std::shared_ptr<const DeferralTable> deferral_table_;  // The last one, which epochs share.
   uint64_t tick_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;

@@ -9,7 +9,7 @@
 #include "common/identifiers.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
-#include "protocol/deferral.h"
+#include "protocol/schema/coordinator_service.pb.h"
 
 namespace epochstore::client {
 
@@ -24,8 +24,7 @@ struct BatchEpoch {
 
   // The remaining fields belong to the loop.
   uint64_t min_map_version = 0;  // Acknowledgements count only under a map that is this new.
-  std::optional<wire::Deferral> deferral;               // For the map of `min_map_version`.
-  std::shared_ptr<const DeferralTable> deferral_table;  // Set by the BatchSender.
+  std::optional<wire::Deferral> deferral;
   size_t pending_batch_count = 0;
   uint64_t process_id = 0;  // In an agent: the session that the batches came from.
 };

@@ -87,6 +87,7 @@ void CommitDriver::handle_session_end(ServerId server) {
 void CommitDriver::handle_tick(bool may_commit) {
   may_commit_ = may_commit;
   replication_.handle_tick();
+  deferral_planner_.handle_tick();
   for (const auto& [container, certification] : certifications_)
     evaluate_container(container, true);
 }
@@ -124,6 +125,7 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
     certification->is_decision_proposed = true;
+    deferral_planner_.record_group_bytes(container, epochs_[{container, certifier.get_epoch()}].reports);
     propose_decision({container, certifier.get_epoch()}, certifier.get_start_time(),
                      *std::move(command));
   } else if (context_.get_time() - certifier.get_start_time() >

@@ -6,7 +6,7 @@
 #include <unordered_set>
 
 #include "coordinator/commit/certifier.h"
-#include "coordinator/commit/replication_tracker.h"
+#include "coordinator/commit/deferral_planner.h"
 #include "coordinator/deferred_deleter.h"
 #include "coordinator/leader/server_sessions.h"
 
@@ -33,6 +33,7 @@ class CommitDriver {
   // Empty unless the epoch is being certified.
   std::string describe_wait(EpochId id) const;
   const ReplicationTracker& get_replication() const { return replication_; }
+  DeferralPlanner& get_deferral_planner() { return deferral_planner_; }
 
  private:
   struct EpochProgress {
@@ -59,6 +60,7 @@ class CommitDriver {
   ServerMonitor& monitor_;
   ServerSessions& sessions_;
   ReplicationTracker replication_{context_, monitor_};
+  DeferralPlanner deferral_planner_{context_, monitor_, replication_};
   std::map<EpochId, EpochProgress> epochs_;
   std::map<uint64_t, Certification> certifications_;  // By container.
   std::set<uint64_t> pending_containers_;

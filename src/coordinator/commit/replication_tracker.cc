@@ -7,8 +7,6 @@
 namespace epochstore::coordinator {
 namespace {
 
-// Every join response lists them. With more, deferring saves little.
-constexpr int kMaxAvoidedServerCount = 32;
 // The third copy takes half of the epoch's duration on idle links, and 1.5 times it beside the next
 // epoch's writes.
 constexpr uint64_t kLateDurationFactor = 2;
@@ -78,29 +76,6 @@ const ReplicationTracker::Backlog& ReplicationTracker::get_backlog(
   }
   std::ranges::sort(backlog.replicated_epochs);
   return backlog;
-}
-
-std::optional<wire::Deferral> ReplicationTracker::plan_deferral(
-    const wire::JoinEpochRequest& request) const {
-  const Container* container = find_or_null(context_.state.get_containers(), request.container());
-  if (!container || !container->get_settings().is_replication_deferred() ||
-      container->get_open_epochs().contains(request.epoch())) {
-    return std::nullopt;
-  }
-  // The commit would wait for a late member in the groups that defer another one.
-  if (get_backlog(*container).has_late_member) return std::nullopt;
-  wire::Deferral deferral;
-  for (const ServerId server : monitor_.get_suspected_servers()) {
-    if (!context_.get_membership().get_groups_of(server).empty()) {
-      deferral.add_avoided_servers(server.value);
-    }
-  }
-  // Of two slow members, writers skip the one with the higher id.
-  std::vector<ServerId> slow_servers = monitor_.get_slow_server_detector().get_slow_servers();
-  std::ranges::sort(slow_servers, std::greater());
-  for (const ServerId server : slow_servers) deferral.add_avoided_servers(server.value);
-  if (deferral.avoided_servers_size() > kMaxAvoidedServerCount) return std::nullopt;
-  return deferral;
 }
 
 void ReplicationTracker::handle_tick() {

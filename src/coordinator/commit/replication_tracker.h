@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -9,15 +8,17 @@
 
 namespace epochstore::coordinator {
 
-// Follows the third copies of deferred epochs: decides whether a new epoch may be deferred, logs
-// that an epoch has all its copies, and reports the backlog.
+// Follows the third copies of deferred epochs: logs that an epoch has all its copies, and reports
+// the backlog.
 class ReplicationTracker {
  public:
   ReplicationTracker(LeaderContext& context, const ServerMonitor& monitor)
       : context_(context), monitor_(monitor) {}
 
-  // Empty unless `request` may open a deferred epoch.
-  std::optional<wire::Deferral> plan_deferral(const wire::JoinEpochRequest& request) const;
+  // Whether a member that is neither down, nor slow, nor a learner is late with a copy.
+  bool has_late_member(const Container& container) const {
+    return get_backlog(container).has_late_member;
+  }
   void handle_tick();
 
   // Sets unreplicated_group_count and is_replication_under_way.
@@ -30,7 +31,7 @@ class ReplicationTracker {
     // For each group that lacks a copy of some commit, the epoch up to which it lacks none. Sorted.
     std::vector<EpochNumber> replicated_epochs;
     EpochNumber min_on_time_epoch = kMaxEpoch;  // The lowest of those whose members are on time.
-    bool has_late_member = false;               // That is neither down, nor slow, nor a learner.
+    bool has_late_member = false;
   };
 
   const Backlog& get_backlog(const Container& container) const;

@@ -1,4 +1,5 @@
 #include "coordinator/test_cluster.h"
+#include "protocol/deferral.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -25,6 +26,11 @@ class ReplicationTrackerTest : public ClusterTest {
 
   wire::JoinEpochResponse join_epoch(EpochNumber epoch) {
     return call_leader(make_join(epoch))->message.join_epoch_response();
+  }
+
+  ServerId get_deferred_member(EpochNumber epoch) {
+    const wire::Deferral deferral = join_epoch(epoch).deferral();
+    return find_deferred_member(deferral, GroupId(0), get_map().groups(0).members()).value();
   }
 
   wire::EpochInfo commit_without_server(EpochNumber epoch, uint32_t server) {
@@ -60,13 +66,19 @@ TEST_F(ReplicationTrackerTest, CommitsTwoCopiesWithoutARepairAndRetainsTheReplic
 }
 
 TEST_F(ReplicationTrackerTest, FirstJoinFixesTheModeAndSuccessiveEpochsRotate) {
-  const uint32_t rotation = join_epoch(2).deferral().rotation();
-  EXPECT_NE(join_epoch(5).deferral().rotation(), rotation);
+  const ServerId server = get_deferred_member(2);
+  EXPECT_NE(get_deferred_member(5), server);
   set_deferred(false);
   stop_coordinator(find_leader());
   EXPECT_TRUE(join_epoch(2).has_deferral());
-  EXPECT_EQ(join_epoch(2).deferral().rotation(), rotation);
+  EXPECT_EQ(get_deferred_member(2), server);
   EXPECT_FALSE(join_epoch(6).has_deferral());
+}
+
+TEST_F(ReplicationTrackerTest, DoesNotDeferAMemberThatLacksThePreviousCommit) {
+  const ServerId server = get_deferred_member(2);
+  commit_without_server(2, server.value);
+  EXPECT_NE(get_deferred_member(3), server);
 }
 
 TEST_F(ReplicationTrackerTest, LateCopyIsDegradedAndMakesTheNextEpochImmediate) {
@@ -91,7 +103,7 @@ TEST_F(ReplicationTrackerTest, GroupWithOneCopyIsDegradedAtOnce) {
 TEST_F(ReplicationTrackerTest, DefersAServerThatIsDownAndKeepsTheEpochFromBefore) {
   servers_[1]->stop_process();
   simulation_.run_for(1s);
-  EXPECT_THAT(join_epoch(2).deferral().avoided_servers(), ElementsAre(1));
+  EXPECT_EQ(get_deferred_member(2), ServerId(1));
   for (EpochNumber epoch = 2; epoch <= 20; ++epoch) EXPECT_EQ(commit_epoch(epoch), 2);
   EXPECT_FALSE(get_epoch(20).is_replication_under_way());
   const uint32_t leader = find_leader();

@@ -100,7 +100,6 @@ Container::Container(const stored::Container& saved)
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());
-  next_deferral_rotation_ = saved.next_deferral_rotation();
 }
 
 stored::Container Container::save_state() const {
@@ -114,7 +113,6 @@ stored::Container Container::save_state() const {
   *saved.mutable_ownership() = ownership_.get_state();
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   *saved.mutable_total() = encode_digest(total_digest_);
-  saved.set_next_deferral_rotation(next_deferral_rotation_);
   return saved;
 }
 

@@ -132,7 +132,7 @@ class Container {
   void record_recovery_epochs(ApplyContext& context);
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
-  void defer_replication(OpenEpoch& epoch, const ApplyContext& context);
+  void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   Status make_aborted_error(EpochNumber epoch) const;
@@ -157,7 +157,6 @@ class Container {
   Ownership ownership_;
   std::map<GroupId, wire::GroupHistory> histories_;
   Digest total_digest_;
-  uint32_t next_deferral_rotation_ = 0;
 };
 
 }  // namespace epochstore::coordinator

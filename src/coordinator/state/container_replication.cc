@@ -1,19 +1,13 @@
 // A container's deferred replication: the mode of each epoch, and the retention of the newest epoch
 // that has all its copies.
 #include "coordinator/state/container.h"
-#include "protocol/deferral.h"
 
 namespace epochstore::coordinator {
 
-// A member certifies an epoch only once it has all earlier ones. Deferring another member each time
-// therefore makes every commit wait for the third copy of the previous one, which bounds the
-// backlog.
-void Container::defer_replication(OpenEpoch& epoch, const ApplyContext& context) {
-  if (!get_settings().is_replication_deferred() || context.deferral == nullptr) return;
-  wire::Deferral deferral = *context.deferral;
-  deferral.set_rotation(next_deferral_rotation_);
-  next_deferral_rotation_ = (next_deferral_rotation_ + 1) % DeferralTable::kRotationCount;
-  epoch.set_deferral(std::move(deferral));
+void Container::defer_replication(OpenEpoch& epoch, const ApplyContext& context) const {
+  if (get_settings().is_replication_deferred() && context.deferral != nullptr) {
+    epoch.set_deferral(*context.deferral);
+  }
 }
 
 void Container::retain_replicated_epoch(const OpenEpoch& epoch,

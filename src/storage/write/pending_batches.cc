@@ -51,6 +51,11 @@ bool PendingBatches::has_batch(const BatchHeader& header) const {
   return group != nullptr && group->keys.contains_key(header.key);
 }
 
+uint64_t PendingBatches::count_appended_bytes(ReplicaId replica, EpochNumber epoch) const {
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr ? group->appended_bytes : 0;
+}
+
 Status PendingBatches::append_batch(const Batch& batch) {
   const BatchHeader& header = batch.header;
   const ReplicaId replica{header.container, header.group};
@@ -75,6 +80,7 @@ Status PendingBatches::append_batch(const Batch& batch) {
 
   context_.last_append_time = context_.runtime.get_time();
   if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
+  group->appended_bytes += batch.bytes.size();
   const NumberedBatch numbered_batch{batch.get_view(), group->keys.insert_key(header.key)};
   if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
