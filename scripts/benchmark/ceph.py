@@ -17,7 +17,10 @@ from runner import Host
 DEFAULT_MONITOR_PORT = 3300
 MEBIBYTE = 1 << 20
 PLACEMENT_GROUP_COUNT = 256
+REPLICA_COUNT = 3
 TIMEOUT_SECONDS = 180
+# The counts of data and parity chunks, by name.
+ERASURE_CODES = {"2+1": (2, 1), "4+2": (4, 2)}
 
 SETTINGS = {
     "ms_bind_msgr1": "false",
@@ -72,6 +75,7 @@ class CephCluster:
     """Every start formats the cluster anew, so that no run inherits another's garbage.
 
     `hosts` are those of the OSDs, followed by the monitor's. Without them, all use loopback.
+    `erasure_code` is a key of ERASURE_CODES. Without it, the pool has three copies.
     """
 
     def __init__(
@@ -81,7 +85,9 @@ class CephCluster:
         osd_bytes: int,
         settings: dict[str, str],
         hosts: Sequence[Host] = (),
+        erasure_code: str | None = None,
     ) -> None:
+        self.chunk_counts = ERASURE_CODES[erasure_code] if erasure_code else None
         self.hosts = hosts or [Host(None, "127.0.0.1")] * (osd_count + 1)
         self.settings = {**SETTINGS, **settings}
         self.block_files = [directory / f"block.{osd}" for osd in range(osd_count)]
@@ -106,10 +112,10 @@ class CephCluster:
                 self.daemons.pop().wait()
             shutil.rmtree(self.state_directory)
 
-    def run_tool(self, tool: str, *arguments: object) -> str:
+    def run_tool(self, tool: str, *arguments: object, input_text: str | None = None) -> str:
         command = [tool, "-c", str(self.config_path), *map(str, arguments)]
         result = subprocess.run(
-            command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False
+            command, input=input_text, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
         )
         if result.returncode != 0:
             raise RuntimeError(f"{' '.join(command)} failed: {result.stderr}")
@@ -170,20 +176,34 @@ class CephCluster:
             time.sleep(0.2)
 
     def balance_placement_groups(self) -> None:
-        """Does at once what Ceph's balancer would: the fullest OSD sets the checkpoint time."""
-        map_path, commands_path = self.state_directory / "osdmap", self.state_directory / "upmap"
+        """Gives all OSDs the same number of shards and of primaries, which pass on every write.
+
+        The busiest link sets the checkpoint time, and Ceph's own balancer ignores primaries.
+        """
         self.run_tool("ceph", "osd", "set-require-min-compat-client", "luminous")
-        self.run_tool("ceph", "osd", "getmap", "-o", map_path)
-        options = "--upmap-pool bench --upmap-deviation 1 --upmap-max 1000"
-        self.run_tool("osdmaptool", map_path, "--upmap", commands_path, *options.split())
-        commands = map(str.split, commands_path.read_text().splitlines())
-        with ThreadPoolExecutor(len(self.block_files)) as executor:
-            list(executor.map(lambda command: self.run_tool(*command), commands))
+        pools = json.loads(self.run_tool("ceph", "osd", "lspools", "-f", "json"))
+        pool_id = next(pool["poolnum"] for pool in pools if pool["poolname"] == "bench")
+        osd_count = len(self.block_files)
+        width = sum(self.chunk_counts) if self.chunk_counts else REPLICA_COUNT
+        commands = []
+        for group in range(PLACEMENT_GROUP_COUNT):
+            stride = 1 + group // osd_count % ((osd_count - 1) // (width - 1))
+            osds = (str((group + stride * index) % osd_count) for index in range(width))
+            commands.append(f"osd pg-upmap {pool_id}.{group:x} {' '.join(osds)}\n")
+        self.run_tool("ceph", input_text="".join(commands))
+        mappings = json.loads(self.run_tool("ceph", "osd", "dump", "-f", "json"))["pg_upmap"]
+        if len(mappings) != PLACEMENT_GROUP_COUNT:
+            raise RuntimeError(f"Ceph accepted {len(mappings)} of {len(commands)} mappings")
 
     def create_pool(self) -> None:
         self.wait_for_status("osdmap", "num_up_osds", len(self.block_files))
         self.run_tool("ceph", "osd", "set", "noscrub")
-        self.run_tool("ceph", "osd", "pool", "create", "bench", PLACEMENT_GROUP_COUNT)
+        options: list[object] = [PLACEMENT_GROUP_COUNT, PLACEMENT_GROUP_COUNT]
+        if self.chunk_counts:
+            profile = "k={} m={} crush-failure-domain=osd".format(*self.chunk_counts)
+            self.run_tool("ceph", "osd", "erasure-code-profile", "set", "bench", *profile.split())
+            options += ["erasure", "bench"]
+        self.run_tool("ceph", "osd", "pool", "create", "bench", *options)
         self.balance_placement_groups()
         # The manager's own pool has one more placement group.
         clean = [{"state_name": "active+clean", "count": PLACEMENT_GROUP_COUNT + 1}]

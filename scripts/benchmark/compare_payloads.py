@@ -20,9 +20,12 @@ from runner import Report, ResultTable, merge_options
 PAYLOADS = ["random", "ocean", "restart"]
 SYSTEMS = {
     "epochstore": "",
+    "epochstore-deferred": "--replication deferred",
     "ceph-rank-objects": "--system ceph --rank-objects",
     "ceph-blosc-lz4": "--system ceph --rank-objects --blosc lz4",
     "ceph-blosc-zstd": "--system ceph --rank-objects --blosc zstd",
+    "ceph-blosc-zstd-2+1": "--system ceph --rank-objects --blosc zstd --erasure-code 2+1",
+    "ceph-blosc-zstd-4+2": "--system ceph --rank-objects --blosc zstd --erasure-code 4+2",
 }
 
 

@@ -16,7 +16,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from ceph import CephCluster
+from ceph import ERASURE_CODES, CephCluster
 from runner import BINARY_DIRECTORY, Column, Host, Report, ResultTable, merge_options
 
 COORDINATOR_COUNT = 5
@@ -52,6 +52,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     )
     add = parser.add_argument
     add("--system", choices=["epochstore", "ceph"], default="epochstore", help="the store")
+    add("--erasure-code", choices=ERASURE_CODES, help="of Ceph's pool; None: three copies")
     add("--servers", type=int, default=12, help=f"at least {COORDINATOR_COUNT}")
     add("--groups", type=int, help="replica groups; None: that of cluster init")
     add("--client-hosts", type=int, default=3, help="hosts that share the processes")
@@ -74,6 +75,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         parser.error(f"--servers must be at least {COORDINATOR_COUNT}, and cover --slow-factors")
     if min(arguments.server_mbit, arguments.client_hosts, *arguments.slow_factors) <= 0:
         parser.error("--server-mbit, --client-hosts and --slow-factors must be positive")
+    if code := arguments.erasure_code:
+        if arguments.system != "ceph" or arguments.servers < sum(ERASURE_CODES[code]):
+            parser.error("--erasure-code needs --system ceph, and a server for each chunk")
     return arguments, benchmark_options
 
 
@@ -227,7 +231,9 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
         # Three epochs exist at a time, and as much again covers clones and late deletions.
         osd_bytes = MIN_OSD_BYTES + 6 * COPY_COUNT * epoch_bytes // len(servers)
         hosts = [*servers, coordinators[0]]
-        ceph = CephCluster(testbed.directory, len(servers), osd_bytes, {}, hosts)
+        ceph = CephCluster(
+            testbed.directory, len(servers), osd_bytes, {}, hosts, arguments.erasure_code
+        )
         report = testbed.run_ceph_benchmark(ceph, clients[0], options)
     else:
         for index, host in enumerate(servers):
