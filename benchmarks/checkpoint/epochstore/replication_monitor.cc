@@ -1,5 +1,7 @@
 #include "benchmarks/checkpoint/epochstore/replication_monitor.h"
 
+#include <algorithm>
+
 #include "benchmarks/checkpoint/clock.h"
 #include "benchmarks/checkpoint/report.h"
 
@@ -25,6 +27,19 @@ std::optional<ReplicationMonitor::WatchedCommit> ReplicationMonitor::find_oldest
   return commits_.empty() ? std::nullopt : std::optional(commits_.front());
 }
 
+// The missing copies then wait for that server's return, or for a rebuild after rebuild_delay.
+bool ReplicationMonitor::is_replication_blocked() {
+  wire::Message request;
+  request.mutable_get_cluster_status();
+  const auto response = admin_.call_leader(std::move(request));
+  if (!response.is_ok()) return false;
+  const wire::ClusterStatus& status = response->cluster_status();
+  return status.replicating_group_count() == 0 &&
+         std::ranges::any_of(status.servers(), [](const wire::ClusterStatus::Server& server) {
+           return !server.is_up() && server.group_count() != 0;
+         });
+}
+
 void ReplicationMonitor::poll_commits(const std::stop_token& stop) {
   for (; !stop.stop_requested(); sleep_seconds(kPollSeconds)) {
     while (const std::optional<WatchedCommit> commit = find_oldest_commit()) {
@@ -32,7 +47,11 @@ void ReplicationMonitor::poll_commits(const std::stop_token& stop) {
       request.mutable_get_epoch()->set_container(container_id_);
       request.mutable_get_epoch()->set_epoch(commit->epoch);
       const auto response = admin_.call_leader(std::move(request));
-      if (!response.is_ok() || response->epoch_info().unreplicated_group_count() != 0) break;
+      if (!response.is_ok()) break;
+      if (response->epoch_info().unreplicated_group_count() != 0) {
+        if (is_finishing_ && !response->epoch_info().is_replication_under_way() && is_replication_blocked()) is_blocked_ = true;
+        break;
+      }
       const std::lock_guard lock(mutex_);
       seconds_.push_back(get_time() - commit->time);
       deferred_count_ += response->epoch_info().is_replication_deferred();
@@ -43,7 +62,8 @@ void ReplicationMonitor::poll_commits(const std::stop_token& stop) {
 
 void ReplicationMonitor::finish(Json& report, double timeout_seconds) {
   const double deadline = get_time() + timeout_seconds;
-  while (find_oldest_commit() && get_time() < deadline) sleep_seconds(kPollSeconds);
+  is_finishing_ = true;
+  while (find_oldest_commit() && !is_blocked_ && get_time() < deadline) sleep_seconds(kPollSeconds);
   thread_.request_stop();
   thread_.join();
   report["replication_seconds"] = summarize_values(seconds_);

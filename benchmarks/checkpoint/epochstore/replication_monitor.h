@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -16,7 +17,8 @@ class ReplicationMonitor {
   ReplicationMonitor(cluster::AdminClient& admin, uint64_t container_id);
 
   void add_commit(EpochNumber epoch);
-  // Waits until all epochs have three copies, or for `timeout_seconds`, and adds the measurements.
+  // Waits until all epochs have three copies, except on servers that are down, or for
+  // `timeout_seconds`. Then adds the measurements.
   void finish(Json& report, double timeout_seconds);
 
  private:
@@ -26,6 +28,8 @@ class ReplicationMonitor {
   };
 
   std::optional<WatchedCommit> find_oldest_commit();
+  // Whether a server is down, and no other copy is under way.
+  bool is_replication_blocked();
   void poll_commits(const std::stop_token& stop);
 
   cluster::AdminClient& admin_;
@@ -34,6 +38,8 @@ class ReplicationMonitor {
   std::deque<WatchedCommit> commits_;  // Those without three copies, oldest first.
   std::vector<double> seconds_;
   uint32_t deferred_count_ = 0;
+  std::atomic<bool> is_finishing_ = false;
+  std::atomic<bool> is_blocked_ = false;
   std::jthread thread_;
 };
 
