@@ -40,7 +40,8 @@ class BatchFetcher {
   uint64_t estimate_remaining_bytes() const { return remaining_bytes_; }
 
  private:
-  static constexpr size_t kMaxStreamCount = 16;
+  // With the default group count, a third copy has about 20 sources.
+  static constexpr size_t kMaxStreamCount = 32;
 
   struct Request {
     storage::BatchSelection selection;

@@ -3,18 +3,17 @@
 namespace epochstore::server {
 namespace {
 
-// One part each for the source's disk, the link and the target's disk.
+// One part each for the source's disk, the link and the target's disk. Concurrent streams overlap
+// each other instead, and several parts from each would queue at the sources.
 constexpr size_t kPipelineDepth = 3;
-// Many streams together request 3/8 of the window. With more, the targets of an all-to-all exchange
-// enlarge their windows against each other's queues at the sources, and some get a third of their
-// link. With less, the window would stop growing before it fills a link with a long round trip.
-constexpr size_t kPartsPerWindowPerStream = 8;
+// With smaller parts, one core cannot fill a link of 200 Mbit/s. See journal/deferred-replication.md.
+constexpr size_t kMinPartBytes = size_t{64} << 10;
 
 }  // namespace
 
 Task<Response> PartStream::read_part() {
   const bool is_requesting = !unsent_requests_.empty();
-  while (responses_.size() < kPipelineDepth) {
+  while (responses_.size() < (kPipelineDepth - 1) / scheduler_.stream_count_ + 1) {
     unsent_requests_.emplace_back(responses_.emplace_back().make_callback());
   }
   if (!is_requesting) tasks_.spawn(request_parts());
@@ -29,11 +28,11 @@ Task<Response> PartStream::read_part() {
 Task<> PartStream::request_parts() {
   LinkScheduler& link = context_.inbound_link;
   while (!unsent_requests_.empty()) {
-    const size_t part_count =
-        kPipelineDepth + kPartsPerWindowPerStream * (scheduler_.stream_count_ - 1);
+    const size_t window_bytes = link.get_window_bytes();
+    const size_t share_bytes = std::max(kMinPartBytes, window_bytes / scheduler_.stream_count_);
     // Parts grow with the stream, so that a short one reserves little.
     const size_t byte_count =
-        std::min({context_.limits.part_bytes, link.get_window_bytes() / part_count,
+        std::min({context_.limits.part_bytes, window_bytes / kPipelineDepth, share_bytes,
                   std::max(LinkScheduler::kMinTransferBytes, 4 * received_bytes_)});
     LinkScheduler::Permit permit = co_await link.acquire_permit(
         flow_, options_.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground,
