@@ -281,7 +281,8 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   report.set_finished_repair_attempt(state.finished_attempt);
   if (digest.batch_count != 0) {
     *report.mutable_digest() = encode_digest(digest);
-    report.set_estimated_bytes(store.measure_exportable_batches(replica, seal.epoch).estimated_bytes);
+    report.set_estimated_bytes(
+        store.measure_exportable_batches(replica, seal.epoch).estimated_bytes);
   }
   const Status& error = seal.flush_status.is_ok() ? state.store_status : seal.flush_status;
   if (!error.is_ok()) {

@@ -8,9 +8,13 @@
 namespace epochstore::server {
 namespace {
 
-constexpr size_t kMaxBackgroundTransferCount = 4;
+// A running transfer takes one slot for every `part_bytes` that it has left, from one to this many.
+// Round trips and flushes limit a small transfer, so only many at a time use the link and the
+// disks.
+constexpr size_t kMaxSlotsPerTransfer = 8;
+constexpr size_t kBackgroundSlotCount = 4 * kMaxSlotsPerTransfer;
 // The other slots are reserved for urgent transfers.
-constexpr size_t kMaxTransferCount = 8;
+constexpr size_t kSlotCount = 8 * kMaxSlotsPerTransfer;
 // A replica that is still behind after this many transfers gains nothing on the commits with the
 // share of background transfers.
 constexpr uint32_t kTransferCountBeforeUrgency = 2;
@@ -68,6 +72,16 @@ uint64_t CatchUp::estimate_running_bytes() const {
   return total_bytes;
 }
 
+size_t CatchUp::count_used_slots() const {
+  if (opened_count_ == 0) return running_jobs_.size() * kMaxSlotsPerTransfer;
+  size_t slot_count = 0;
+  for (const auto& [replica, bytes] : running_jobs_) {
+    const uint64_t part_count = bytes.value_or(estimate_job_bytes()) / context_.limits.part_bytes;
+    slot_count += std::min<uint64_t>(part_count + 1, kMaxSlotsPerTransfer);
+  }
+  return slot_count;
+}
+
 uint64_t CatchUp::estimate_remaining_bytes() const {
   const size_t waiting_count = jobs_.size() - running_jobs_.size() - fetching_replicas_.size();
   return waiting_count * estimate_job_bytes() + estimate_running_bytes() +
@@ -119,9 +133,7 @@ void CatchUp::start_transfers() {
     const auto job = jobs_.find(replica);
     if (job == jobs_.end() || !context_.cluster.is_assigned(replica)) continue;
     const bool is_urgent_job = job->second.is_urgent;
-    if (running_jobs_.size() >= (is_urgent_job ? kMaxTransferCount : kMaxBackgroundTransferCount)) {
-      return;
-    }
+    if (count_used_slots() >= (is_urgent_job ? kSlotCount : kBackgroundSlotCount)) return;
     // A transfer keeps segments alive on both servers. While clients write, concurrent large
     // transfers would only share the same remaining bandwidth, so they run one at a time.
     if (!is_urgent_job && context_.inbound_link.has_client_transfers() &&
@@ -380,7 +392,8 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
                                  [this, replica] { return jobs_.at(replica).is_urgent; },
                                  [transfer_id](uint64_t part_index, size_t max_bytes) {
                                    return make_part_request(transfer_id, part_index, max_bytes);
-                                 }});
+                                 },
+                                 running_jobs_.at(replica).value_or(0)});
   while (context_.cluster.is_assigned(replica)) {
     Response response = co_await stream.read_part();
     const Result<size_t> part_bytes = co_await add_part(replica, std::move(response), target);

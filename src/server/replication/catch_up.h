@@ -69,6 +69,7 @@ class CatchUp {
   void start_transfers();
   uint64_t estimate_job_bytes() const;
   uint64_t estimate_running_bytes() const;
+  size_t count_used_slots() const;
   void observe_seals();
   // An urgent transfer goes first and has a larger share of the link.
   bool is_urgent(ReplicaId replica) const;

@@ -124,6 +124,32 @@ TEST_F(CatchUpTest, PartialEpochIsReplacedByATransferIfNoSourceHasItsBatches) {
   EXPECT_EQ(get_metric(2, "incremental_transfers_total"), 1);
 }
 
+TEST_F(CatchUpTest, ManySmallTransfersRunConcurrently) {
+  constexpr uint32_t kManyGroupCount = 128;
+  constexpr auto kRoundTripTime = 40ms;
+  for (uint32_t group = kGroupCount; group < kManyGroupCount; ++group) {
+    coordinator.state.mutable_map()->add_groups();
+    get_container().add_groups()->set_group(group);
+  }
+  set_members(kMembers);
+  crash_server(2);
+  for (uint32_t group = 0; group < kManyGroupCount; ++group) {
+    write_to_servers({0, 1}, make_put(1, "other", "value", group));
+  }
+  commit_put(1, "key", "value", {0, 1});
+  drop_digests();
+  auto& network_options = simulation.get_network().get_options();
+  network_options.min_latency = network_options.max_latency = kRoundTripTime / 2;
+  start_server(2);
+  ASSERT_TRUE(wait_for_metric(2, "full_transfers_total"));
+  const Time start_time = get_node(2).get_time();
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return get_metric(2, "full_transfers_total") == kManyGroupCount; }, kTimeout));
+  // Each transfer takes at least two round trips, so four at a time would need 62 more.
+  EXPECT_LT((get_node(2).get_time() - start_time) / kRoundTripTime, 31);
+  EXPECT_EQ(read_value(2, 1, "other", kManyGroupCount - 1), "value");
+}
+
 TEST_F(CatchUpTest, AbortedBatchesOnAnOldDiskNeverBecomeVisible) {
   commit_put(1, "key", "first");
   write_to_servers(kMembers, make_put(2, "aborted", "value"));

@@ -6,7 +6,8 @@ namespace {
 // One part each for the source's disk, the link and the target's disk. Concurrent streams overlap
 // each other instead, and several parts from each would queue at the sources.
 constexpr size_t kPipelineDepth = 3;
-// With smaller parts, one core cannot fill a link of 200 Mbit/s. See journal/deferred-replication.md.
+// With smaller parts, one core cannot fill a link of 200 Mbit/s. See
+// journal/deferred-replication.md.
 constexpr size_t kMinPartBytes = size_t{64} << 10;
 
 }  // namespace
@@ -30,10 +31,11 @@ Task<> PartStream::request_parts() {
   while (!unsent_requests_.empty()) {
     const size_t window_bytes = link.get_window_bytes();
     const size_t share_bytes = std::max(kMinPartBytes, window_bytes / scheduler_.stream_count_);
-    // Parts grow with the stream, so that a short one reserves little.
+    // A short stream reserves little, so that many of them fit the window.
     const size_t byte_count =
         std::min({context_.limits.part_bytes, window_bytes / kPipelineDepth, share_bytes,
-                  std::max(LinkScheduler::kMinTransferBytes, 4 * received_bytes_)});
+                  std::max({LinkScheduler::kMaxUnscheduledBytes, options_.expected_bytes,
+                            4 * received_bytes_})});
     LinkScheduler::Permit permit = co_await link.acquire_permit(
         flow_, options_.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground,
         byte_count);

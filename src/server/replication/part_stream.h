@@ -31,6 +31,7 @@ class PartStream {
     PeerClient::FailurePolicy policy = PeerClient::FailurePolicy::kFailFast;
     std::function<bool()> is_urgent;
     std::function<wire::Message(uint64_t part_index, size_t max_bytes)> make_request;
+    size_t expected_bytes = LinkScheduler::kMinTransferBytes;  // Need not be accurate.
   };
 
   PartStream(FetchScheduler& scheduler, Options options)
