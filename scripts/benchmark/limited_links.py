@@ -75,9 +75,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         parser.error(f"--servers must be at least {COORDINATOR_COUNT}, and cover --slow-factors")
     if min(arguments.server_mbit, arguments.client_hosts, *arguments.slow_factors) <= 0:
         parser.error("--server-mbit, --client-hosts and --slow-factors must be positive")
-    if code := arguments.erasure_code:
-        if arguments.system != "ceph" or arguments.servers < sum(ERASURE_CODES[code]):
-            parser.error("--erasure-code needs --system ceph, and a server for each chunk")
+    code = arguments.erasure_code
+    if code and (arguments.system != "ceph" or arguments.servers < sum(ERASURE_CODES[code])):
+        parser.error("--erasure-code needs --system ceph, and a server for each chunk")
     return arguments, benchmark_options
 
 

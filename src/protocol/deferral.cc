@@ -27,7 +27,8 @@ std::optional<ServerId> find_deferred_member(
   const std::string& bytes = deferral.member_numbers();
   const size_t offset = group.value / kGroupsPerByte;
   if (offset >= bytes.size() || !are_members_regular(members)) return std::nullopt;
-  const int number = static_cast<uint8_t>(bytes[offset]) >> get_shift(group) & ((1 << kBitsPerGroup) - 1);
+  const int number =
+      static_cast<uint8_t>(bytes[offset]) >> get_shift(group) & ((1 << kBitsPerGroup) - 1);
   if (number == 0) return std::nullopt;
   return ServerId(members[number - 1].server());
 }

@@ -239,13 +239,34 @@ class DriverTest(BenchTestCase):
         self.assertIn("--writer-processes 3 exceeds --writers 2", process.stderr.read())
         self.assertEqual(process.wait(), 2)
 
-    def test_hosts_share_one_run(self):
+    def start_cluster(self):
+        """Returns the options that select it."""
         cluster = [BENCH.with_name("epochstore"), "cluster"]
         location = ["--directory", self.directory / "cluster"]
         self.addCleanup(subprocess.run, [*cluster, "down", *location], check=True)
         subprocess.run(
             [*cluster, "up", *location, "--servers", "4", "--coordinators", "1"], check=True
         )
+        return location
+
+    def test_deferred_run_does_not_wait_for_a_killed_server(self):
+        location = self.start_cluster()
+        status_command = [BENCH.with_name("epochstore"), "cluster", "status", "--json", *location]
+        os.kill(
+            json.loads(subprocess.check_output(status_command))["nodes"][-1]["pid"], signal.SIGKILL
+        )
+        # A run that waited would see the rebuild, which begins after five minutes.
+        process = self.start_checkpoint(
+            config=self.directory / "cluster/cluster.toml",
+            replication="deferred",
+            timeout_seconds=1000,
+        )
+        report = self.wait_for_report(process)
+        self.assertEqual(report["violation_count"], 0)
+        self.assertEqual(report["unreplicated_epoch_count"], 5)
+
+    def test_hosts_share_one_run(self):
+        self.start_cluster()
         sink_address = self.reserve_address()
         sink = self.enterContext(subprocess.Popen([BENCH, "link-sink", "--listen", sink_address]))
         self.addCleanup(sink.terminate)

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "flow_control/link_fixture.h"
 
 namespace epochstore::client {
@@ -26,6 +28,21 @@ class DeferredReplicationTest : public LinkFixture {
     return std::chrono::duration<double>(simulation_.get_elapsed() - start_time).count();
   }
 
+  // Returns the most bytes that a server receives in a checkpoint, over the mean.
+  double measure_peak_load() {
+    std::vector<double> loads(server_nodes_.size());
+    const auto add_loads = [&](double sign) {
+      for (size_t index = 0; auto* const node : server_nodes_) {
+        loads[index++] += sign * node->get_metrics().get_series("client_write_bytes_total");
+      }
+    };
+    add_loads(-1);
+    run_checkpoint();
+    add_loads(1);
+    return std::ranges::max(loads) * static_cast<double>(loads.size()) /
+           std::accumulate(loads.begin(), loads.end(), 0.0);
+  }
+
   double record_seconds(const std::string& name, double seconds) {
     RecordProperty(name, std::to_string(seconds));
     return seconds;
@@ -43,6 +60,15 @@ TEST_F(DeferredReplicationTest, CommitTakesTheTimeOfTwoCopies) {
   EXPECT_EQ(sum_metric("repair_orders_total") + sum_metric("transferred_bytes_total"), 0);
   EXPECT_EQ(sum_metric("client_write_bytes_total"), 2 * sum_metric("repaired_bytes_total"));
   run_restart();
+}
+
+// Each group has about ten chunks.
+TEST_F(DeferredReplicationTest, SizesOfEarlierEpochsEvenOutTheLoads) {
+  container_options_.replication = Replication::kDeferred;
+  start_cluster({.server_count = 12, .epoch_bytes = 19'200'000});
+  const double first_excess = measure_peak_load() - 1;
+  wait_for_third_copy();
+  EXPECT_LT(measure_peak_load() - 1, first_excess / 2);
 }
 
 TEST_F(DeferredReplicationTest, BackToBackEpochsTakeTheTimeOfThreeCopies) {

@@ -220,8 +220,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "late_member_check": [
         Edit(
-            "src/coordinator/commit/replication_tracker.cc",
-            "if (get_backlog(*container).has_late_member) return std::nullopt;",
+            "src/coordinator/commit/deferral_planner.cc",
+            "if (replication_.has_late_member(*container)) return std::nullopt;",
             "",
         )
     ],

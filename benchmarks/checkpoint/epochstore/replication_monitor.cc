@@ -49,7 +49,9 @@ void ReplicationMonitor::poll_commits(const std::stop_token& stop) {
       const auto response = admin_.call_leader(std::move(request));
       if (!response.is_ok()) break;
       if (response->epoch_info().unreplicated_group_count() != 0) {
-        if (is_finishing_ && !response->epoch_info().is_replication_under_way() && is_replication_blocked()) is_blocked_ = true;
+        if (is_finishing_ && !response->epoch_info().is_replication_under_way() &&
+            is_replication_blocked())
+          is_blocked_ = true;
         break;
       }
       const std::lock_guard lock(mutex_);

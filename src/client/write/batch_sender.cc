@@ -13,7 +13,8 @@ namespace epochstore::client {
 namespace {
 
 // A scan of the pending batches starts every kScanTickCount ticks, and ends within as many. An
-// agent has tens of thousands, and visiting them at once would stall it for longer than credit lasts.
+// agent has tens of thousands, and visiting them at once would stall it for longer than credit
+// lasts.
 constexpr uint64_t kScanTickCount = 10;
 constexpr size_t kMinScannedBatchesPerTick = 4096;  // About 2 ms.
 

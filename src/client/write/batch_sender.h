@@ -86,7 +86,7 @@ class BatchSender {
   PendingList::iterator scan_position_ = pending_.end();
   LinkScheduler outbound_link_;
   ServerPool links_;
-  std::vector<ServerQueue> queues_;                      // Indexed by server id.
+  std::vector<ServerQueue> queues_;  // Indexed by server id.
   uint64_t tick_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;

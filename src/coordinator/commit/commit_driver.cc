@@ -125,7 +125,8 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
     certification->is_decision_proposed = true;
-    deferral_planner_.record_group_bytes(container, epochs_[{container, certifier.get_epoch()}].reports);
+    deferral_planner_.record_group_bytes(container,
+                                         epochs_[{container, certifier.get_epoch()}].reports);
     propose_decision({container, certifier.get_epoch()}, certifier.get_start_time(),
                      *std::move(command));
   } else if (context_.get_time() - certifier.get_start_time() >

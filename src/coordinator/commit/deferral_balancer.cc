@@ -80,7 +80,8 @@ class Balancer {
       const uint32_t first_index = next_index;  // Lower ones belong to earlier servers.
       for (const auto [group, member_index] : moves) {
         for (size_t peer_index = 0; peer_index < kPeerCount; ++peer_index) {
-          const ServerId peer = choices_[group].members[(member_index + 1 + peer_index) % kReplicaCount];
+          const ServerId peer =
+              choices_[group].members[(member_index + 1 + peer_index) % kReplicaCount];
           uint32_t& index = indexes_by_peer[peer.value];
           if (index < first_index) index = next_index++;
           failover_indexes_[group][member_index][peer_index] = index;
@@ -124,14 +125,16 @@ class Balancer {
   // group is deferred in another one, so that its load changes only by the difference.
   bool try_move_pair(Move move) {
     const Move previous = get_current_choice(move.group);
-    if (previous.member_index == move.member_index || remaining_evaluation_count_ <= 0) return false;
+    if (previous.member_index == move.member_index || remaining_evaluation_count_ <= 0)
+      return false;
     const double weight = choices_[move.group].weight;
     const double max_cost = -kMinGain * weight * weight - compute_cost(move);
     apply_move(move);
     if (max_cost > 0) return true;
     const std::vector<Move>& second_moves = memberships_[get_server(previous)];
     remaining_evaluation_count_ -= std::ssize(second_moves);
-    const Move best = std::ranges::min(second_moves, {}, [this](Move second) { return compute_cost(second); });
+    const Move best =
+        std::ranges::min(second_moves, {}, [this](Move second) { return compute_cost(second); });
     const bool has_gained = compute_cost(best) < max_cost;
     apply_move(has_gained ? best : previous);
     return has_gained;

@@ -39,7 +39,8 @@ void DeferralPlanner::record_group_bytes(uint64_t container,
     for (const wire::SealReport::Group& entry : report.groups()) {
       const GroupId group(entry.group());
       if (!epoch_bytes.contains(group)) continue;
-      epoch_bytes[group] = std::max(epoch_bytes[group], static_cast<double>(entry.estimated_bytes()));
+      epoch_bytes[group] =
+          std::max(epoch_bytes[group], static_cast<double>(entry.estimated_bytes()));
     }
   }
   IdVector<GroupId, double>& sums = group_bytes_[container];
