@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import subprocess
 import sys
 import uuid
 import warnings
@@ -290,6 +291,15 @@ def test_writing_commands_yield_to_a_running_job(container, output_directory):
     for command in "import", "put-files":
         assert "is running" in run_cli(command, container.name, output_directory, exit_code=1)
     assert container.get_next_epoch() == 2
+
+
+def test_progress_lines_need_no_terminal(container, output_directory):
+    with write_epoch(container) as epoch:
+        epoch.require_array("field", 4, chunk_shape=1)[:] = 1
+    for command in "export", "import":
+        arguments = [command, container.name, output_directory, "--threads=1", "--progress"]
+        result = subprocess.run([EXECUTABLE, *arguments], capture_output=True, check=True)
+        assert result.stderr == b"rank 0: 25%\nrank 0: 50%\nrank 0: 75%\nrank 0: 100%\n"
 
 
 def test_archive_guide(client, container, output_directory):

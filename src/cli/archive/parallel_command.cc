@@ -1,5 +1,7 @@
 #include "cli/archive/parallel_command.h"
 
+#include <iostream>
+
 #include "cli/archive/launch.h"
 #include "runtime/process_limits.h"
 
@@ -28,6 +30,18 @@ void add_share_options(CLI::App& parser, client::WorkShare& share) {
   add_number(parser, "--threads", share.thread_count,
              fmt::format("Threads per process (default: {})", share.thread_count), 1,
              client::kMaxThreadCount);
+  const auto print_progress = [&share, printed_percent = uint64_t{0}](uint64_t completed_count,
+                                                                      uint64_t task_count) mutable {
+    const uint64_t percent = completed_count * 100 / task_count;
+    if (percent > printed_percent) {
+      std::cerr << fmt::format("rank {}: {}%\n", share.rank, percent);
+      printed_percent = percent;
+    }
+    return Status();
+  };
+  parser.add_flag_callback(
+      "--progress", [&share, print_progress] { share.report_progress = print_progress; },
+      "Print each percent on standard error, instead of a terminal's bar");
 }
 
 Result<client::WorkShare> prepare_share(client::WorkShare share, ProgressBar& progress) {
@@ -37,8 +51,13 @@ Result<client::WorkShare> prepare_share(client::WorkShare share, ProgressBar& pr
   }
   // Each task allocates several MiB, whose page faults would cost more than the copy.
   retain_freed_memory(32 << 20);
-  share.report_progress = [&progress](uint64_t completed_count, uint64_t task_count) {
-    progress.show_progress(static_cast<double>(completed_count), static_cast<double>(task_count));
+  share.report_progress = [&progress, print_progress = share.report_progress](
+                              uint64_t completed_count, uint64_t task_count) {
+    if (print_progress) {
+      RETURN_IF_ERROR(print_progress(completed_count, task_count));
+    } else {
+      progress.show_progress(static_cast<double>(completed_count), static_cast<double>(task_count));
+    }
     return check_interrupt();
   };
   return share;

@@ -11,7 +11,7 @@
 // What the commands share that run as several processes.
 namespace epochstore::cli {
 
-// Adds --rank, --rank-count and --threads.
+// Adds --rank, --rank-count, --threads and --progress. `share` must outlive the command.
 void add_share_options(CLI::App& parser, client::WorkShare& share);
 // Validates `share`, and makes it draw `progress` and stop on a signal.
 Result<client::WorkShare> prepare_share(client::WorkShare share, ProgressBar& progress);
