@@ -1,11 +1,6 @@
 #include "simulator/administrator.h"
 
 namespace epochstore::simulation {
-namespace {
-
-constexpr Duration kNodeCallTimeout = std::chrono::seconds(3);
-
-}  // namespace
 
 Task<Response> Administrator::call_leader(wire::Message request) {
   Completion<Response> completion;
@@ -14,15 +9,14 @@ Task<Response> Administrator::call_leader(wire::Message request) {
 }
 
 Task<Response> Administrator::call_node(const ClusterNode& node, wire::Message request,
-                                        BufferList payload) {
+                                        BufferList payload, Duration timeout) {
   Channel channel(runtime_, runtime_.get_network().connect(node.get_address()),
                   definition_.settings, {});
   Completion<Response> completion;
   channel.call(std::move(request), std::move(payload), completion.make_callback());
-  const auto timer =
-      runtime_.start_timer(kNodeCallTimeout, [complete = completion.make_callback()] {
-        complete(Status(ErrorCode::kTimeout, "the node did not answer"));
-      });
+  const auto timer = runtime_.start_timer(timeout, [complete = completion.make_callback()] {
+    complete(Status(ErrorCode::kTimeout, "the node did not answer"));
+  });
   co_return co_await completion;
 }
 

@@ -10,6 +10,7 @@ namespace epochstore::simulation {
 // The operator's requests, sent from a node that no fault targets.
 class Administrator {
  public:
+  static constexpr Duration kNodeCallTimeout = std::chrono::seconds(3);
   static constexpr Duration kPollInterval = std::chrono::milliseconds(200);
 
   Administrator(Runtime& runtime, const ClusterDefinition& definition, SimulatedCluster& cluster)
@@ -20,8 +21,8 @@ class Administrator {
 
   // Waits for a leader without a timeout.
   Task<Response> call_leader(wire::Message request);
-  // Fails with kTimeout after a few seconds.
-  Task<Response> call_node(const ClusterNode& node, wire::Message request, BufferList payload = {});
+  Task<Response> call_node(const ClusterNode& node, wire::Message request, BufferList payload = {},
+                           Duration timeout = kNodeCallTimeout);
 
   Task<Result<wire::NodeStatus>> get_node_status(const ClusterNode& node);
   Task<Result<wire::ClusterStatus>> get_cluster_status();

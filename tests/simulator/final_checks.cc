@@ -9,6 +9,9 @@
 namespace epochstore::simulation {
 namespace {
 
+// With the smallest cache and the slowest disk, a replica needs seconds to read its whole view.
+constexpr Duration kComparisonTimeout = std::chrono::seconds(30);
+
 // Fails if a replica does not answer, as while it repairs damage that this check has revealed.
 Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
   wire::Message request;
@@ -30,7 +33,7 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
     }
   }
   environment.count_event("replica_comparisons");
-  co_return co_await environment.prober.probe_replicas(id, std::move(replicas));
+  co_return co_await environment.prober.probe_replicas(id, std::move(replicas), kComparisonTimeout);
 }
 
 }  // namespace
@@ -57,8 +60,9 @@ Task<Status> check_retained_epochs(TestEnvironment& environment, const Container
     // A reader may have released its pin meanwhile.
     if (!is_required && snapshot.status().code() == ErrorCode::kSnapshotReleased) continue;
     CO_RETURN_IF_ERROR(snapshot);
-    CO_RETURN_IF_ERROR(
-        co_await SnapshotChecker(environment, id.container, **snapshot).read_all_objects());
+    SnapshotChecker checker(environment, id.container, **snapshot,
+                            environment.final_check_answer_count);
+    CO_RETURN_IF_ERROR(co_await checker.read_all_objects());
     while (true) {
       const Status status = co_await compare_replicas(environment, id);
       if (status.is_ok()) break;

@@ -119,7 +119,7 @@ Task<Status> ReaderWorkload::read_until_pin_expires(SimulatedNode& node,
 // Without a pin, a read may be refused at any time, but it must never be wrong.
 Task<Status> ReaderWorkload::read_without_pin(SimulatedNode& node, ContainerId container,
                                               const client::SnapshotReader& snapshot) {
-  SnapshotChecker checker(environment_, container, snapshot);
+  SnapshotChecker checker(environment_, container, snapshot, environment_.reader_answer_count);
   Status status;
   for (int round = 0; round < 4 && status.is_ok(); ++round) {
     status = co_await checker.read_random_object();
@@ -153,7 +153,7 @@ Task<Status> ReaderWorkload::read_named_snapshot(SimulatedNode& node, const Cont
 Task<Status> ReaderWorkload::hold_snapshot(SimulatedNode& node, ContainerId container,
                                            client::SnapshotReader& snapshot) {
   node.log(LogLevel::kDebug, "holds {}", EpochId{container, snapshot.get_epoch()});
-  SnapshotChecker checker(environment_, container, snapshot);
+  SnapshotChecker checker(environment_, container, snapshot, environment_.reader_answer_count);
   const int round_count = random_.pick_value({1, 1, 1, 1, 3, 3, 10, 1000});
   for (int round = 0; round < round_count && !is_stopping_; ++round) {
     if (round > 0) co_await node.sleep_for(random_.generate_duration({}, 1s));

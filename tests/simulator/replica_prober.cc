@@ -2,19 +2,21 @@
 
 namespace epochstore::simulation {
 
-Task<Status> ReplicaProber::probe_replicas(EpochId id, std::vector<Replica> replicas) {
+Task<Status> ReplicaProber::probe_replicas(EpochId id, std::vector<Replica> replicas,
+                                           Duration timeout) {
   std::vector<Task<Status>> probes;
-  for (const Replica& replica : replicas) probes.push_back(probe_replica(id, replica));
+  for (const Replica& replica : replicas) probes.push_back(probe_replica(id, replica, timeout));
   for (const Status& status : co_await wait_for_all(std::move(probes))) CO_RETURN_IF_ERROR(status);
   co_return Status();
 }
 
-Task<Status> ReplicaProber::probe_replica(EpochId id, Replica replica) {
+Task<Status> ReplicaProber::probe_replica(EpochId id, Replica replica, Duration timeout) {
   wire::Message request;
   request.mutable_verify()->mutable_view()->set_container(id.container.value);
   request.mutable_verify()->mutable_view()->set_epoch(id.epoch);
   request.mutable_verify()->set_group(replica.group);
-  const Response response = co_await administrator_.call_node(*replica.server, std::move(request));
+  const Response response =
+      co_await administrator_.call_node(*replica.server, std::move(request), {}, timeout);
   CO_RETURN_IF_ERROR(response);
   const FirstAnswer answer{replica.server->get_index(),
                            response->message.verify_response().SerializeAsString()};

@@ -23,7 +23,8 @@ class ReplicaProber {
       : administrator_(administrator), history_(history) {}
 
   // Returns the first refusal, after all of `replicas` have been asked.
-  Task<Status> probe_replicas(EpochId id, std::vector<Replica> replicas);
+  Task<Status> probe_replicas(EpochId id, std::vector<Replica> replicas,
+                              Duration timeout = Administrator::kNodeCallTimeout);
 
  private:
   struct FirstAnswer {
@@ -31,7 +32,7 @@ class ReplicaProber {
     std::string view_summary;
   };
 
-  Task<Status> probe_replica(EpochId id, Replica replica);
+  Task<Status> probe_replica(EpochId id, Replica replica, Duration timeout);
 
   Administrator& administrator_;
   History& history_;

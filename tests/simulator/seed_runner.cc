@@ -45,7 +45,8 @@ class SeedRun {
     run_phase("injecting faults", run_workload_under_faults());
     run_phase("finishing the epochs", finish_writing());
     run_phase("waiting for health", wait_for_health());
-    run_phase("checking retained epochs", check_all_retained_epochs());
+    run_phase("checking retained epochs", check_all_retained_epochs(),
+              environment_.final_check_answer_count);
     if (environment_.random.generate_bool(0.3)) {
       run_phase("writing with nodes down", write_with_nodes_down());
       run_phase("waiting for health", wait_for_health());
@@ -60,7 +61,7 @@ class SeedRun {
       run_phase("writing after a power cycle", write_after_power_cycle());
       run_phase("waiting for health", wait_for_health());
     }
-    run_phase("stopping readers", stop_readers());
+    run_phase("stopping readers", stop_readers(), environment_.reader_answer_count);
     if (environment_.random.generate_bool(0.08)) {
       run_phase("retaining epochs by age", run_retention_workload(environment_));
     }
@@ -93,18 +94,25 @@ class SeedRun {
     }
   }
 
-  void run_phase(std::string_view name, Task<Status> task) {
+  // The duration of a phase that only reads grows with the data. Such a phase passes its
+  // `answer_count`, and kPhaseTimeout then limits the time between two answers.
+  void run_phase(std::string_view name, Task<Status> task, const uint64_t& answer_count = 0) {
     History& history = environment_.history;
     if (history.get_violation()) return;
     environment_.controller.log(LogLevel::kInfo, "phase: {}", name);
     phase_status_.reset();
     phase_tasks_->spawn(std::move(task),
                         [this](Status status) { phase_status_ = std::move(status); });
-    if (!environment_.simulation.run_until([&] { return phase_status_ || history.get_violation(); },
-                                           kPhaseTimeout)) {
+    const auto has_ended = [&] { return phase_status_ || history.get_violation(); };
+    while (!has_ended()) {
+      const auto has_progress = [&, previous_count = answer_count] {
+        return has_ended() || answer_count != previous_count;
+      };
+      if (environment_.simulation.run_until(has_progress, kPhaseTimeout)) continue;
       history.report_violation("no progress while {} {}", name,
                                environment_.administrator.get_health_problem());
-    } else if (phase_status_ && !phase_status_->is_ok()) {
+    }
+    if (phase_status_ && !phase_status_->is_ok()) {
       history.report_violation("error while {}: {}", name, phase_status_->to_string());
     }
   }
@@ -124,7 +132,8 @@ class SeedRun {
       run_phase("writing after disjoint corruption",
                 write_after_disjoint_corruption(environment_, jobs_.front()));
       run_phase("waiting for health", wait_for_health());
-      run_phase("checking retained epochs", check_all_retained_epochs());
+      run_phase("checking retained epochs", check_all_retained_epochs(),
+                environment_.final_check_answer_count);
     }
     if (environment_.simulation.sum_metrics()["detected_losses_total"] != 0) {
       environment_.history.report_violation(

@@ -39,7 +39,7 @@ Task<Result<std::vector<ObjectInfo>>> SnapshotChecker::list_objects(ListOptions 
   while (true) {
     const auto page = co_await snapshot_.list_objects(options);
     CO_RETURN_IF_ERROR(page);
-    check_page_size(page->entries.size(), options);
+    record_page(page->entries.size(), options);
     for (const ObjectInfo& object : page->entries) {
       answer.push_back(format_object_entry(object.name, object.array));
       objects.push_back(object);
@@ -47,7 +47,7 @@ Task<Result<std::vector<ObjectInfo>>> SnapshotChecker::list_objects(ListOptions 
     if (!page->next_start_key) break;
     options.start_key = *page->next_start_key;
   }
-  environment_.history.record_read(id_, std::move(query), std::move(answer));
+  record_read(std::move(query), std::move(answer));
   co_return objects;
 }
 
@@ -57,8 +57,7 @@ Task<Status> SnapshotChecker::read_attributes(std::string object_name) {
   Answer answer;
   for (const auto& [name, value] : *attributes)
     answer.push_back(format_value_entry(name, value.bytes));
-  environment_.history.record_read(
-      id_, {.kind = Query::Kind::kGetAttributes, .object = object_name}, std::move(answer));
+  record_read({.kind = Query::Kind::kGetAttributes, .object = object_name}, std::move(answer));
   co_return Status();
 }
 
@@ -80,7 +79,7 @@ Task<Status> SnapshotChecker::read_array(std::string name, bool should_read_all)
   for (size_t offset = 0; offset < bytes.size(); offset += spec.element_bytes) {
     answer.push_back(bytes.substr(offset, spec.element_bytes));
   }
-  environment_.history.record_read(id_, std::move(query), std::move(answer));
+  record_read(std::move(query), std::move(answer));
   co_return Status();
 }
 
@@ -96,7 +95,7 @@ Task<Status> SnapshotChecker::get_random_values(std::string name) {
   for (size_t index = 0; index < values->size(); ++index) {
     answer.push_back(format_value_entry(query.keys.at(index), (*values)[index]));
   }
-  environment_.history.record_read(id_, std::move(query), std::move(answer));
+  record_read(std::move(query), std::move(answer));
   co_return Status();
 }
 
@@ -108,19 +107,25 @@ Task<Status> SnapshotChecker::list_keys(std::string name, ListOptions options) {
   while (true) {
     const auto page = co_await snapshot_.list_keys(*object, options);
     CO_RETURN_IF_ERROR(page);
-    check_page_size(page->entries.size(), options);
+    record_page(page->entries.size(), options);
     for (const auto& [key, value] : page->entries) answer.push_back(format_value_entry(key, value));
     if (!page->next_start_key) break;
     options.start_key = *page->next_start_key;
   }
-  environment_.history.record_read(id_, std::move(query), std::move(answer));
+  record_read(std::move(query), std::move(answer));
   co_return Status();
 }
 
-void SnapshotChecker::check_page_size(size_t entry_count, const ListOptions& options) {
+void SnapshotChecker::record_page(size_t entry_count, const ListOptions& options) {
+  ++answer_count_;
   if (entry_count <= options.limit) return;
   environment_.history.report_violation("a page at {} has {} entries; limit is {}", id_,
                                         entry_count, options.limit);
+}
+
+void SnapshotChecker::record_read(Query query, Answer answer) {
+  ++answer_count_;
+  environment_.history.record_read(id_, std::move(query), std::move(answer));
 }
 
 }  // namespace epochstore::simulation

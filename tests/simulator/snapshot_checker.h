@@ -9,12 +9,14 @@ namespace epochstore::simulation {
 // Reads a snapshot through the client, and hands every answer to the history.
 class SnapshotChecker {
  public:
+  // `answer_count` is incremented for each answered request.
   SnapshotChecker(TestEnvironment& environment, ContainerId container,
-                  const client::SnapshotReader& snapshot)
+                  const client::SnapshotReader& snapshot, uint64_t& answer_count)
       : environment_(environment),
         random_(environment.random),
         id_{container, snapshot.get_epoch()},
-        snapshot_(snapshot) {}
+        snapshot_(snapshot),
+        answer_count_(answer_count) {}
 
   Task<Status> read_random_object();
   Task<Status> read_all_objects();
@@ -25,12 +27,14 @@ class SnapshotChecker {
   Task<Status> read_array(std::string name, bool should_read_all);
   Task<Status> get_random_values(std::string name);
   Task<Status> list_keys(std::string name, ListOptions options);
-  void check_page_size(size_t entry_count, const ListOptions& options);
+  void record_page(size_t entry_count, const ListOptions& options);
+  void record_read(Query query, Answer answer);
 
   TestEnvironment& environment_;
   Random& random_;
   const EpochId id_;
   const client::SnapshotReader& snapshot_;
+  uint64_t& answer_count_;
 };
 
 }  // namespace epochstore::simulation

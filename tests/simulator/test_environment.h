@@ -46,6 +46,9 @@ struct TestEnvironment {
   std::vector<ContainerHandle> containers;
   ClientList writers;
   ClientList readers;
+  // Answered requests of the reader workload, and of check_retained_epochs().
+  uint64_t reader_answer_count = 0;
+  uint64_t final_check_answer_count = 0;
   bool has_filled_disks = false;  // From then on, readers may be refused a pin with kNoSpace.
 };
 
