@@ -16,7 +16,7 @@ namespace {
 // agent has tens of thousands, and visiting them at once would stall it for longer than credit
 // lasts.
 constexpr uint64_t kScanTickCount = 10;
-constexpr size_t kMinScannedBatchesPerTick = 4096;  // About 2 ms.
+constexpr size_t kMinScannedBatchesPerTick = 1024;  // 1 to 3 ms, mostly cache misses.
 
 // Whether the same server can accept the batch later.
 bool is_retryable(ErrorCode code) {
