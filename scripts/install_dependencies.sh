@@ -15,7 +15,7 @@ readonly build_packages=(
   libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
 )
 readonly test_packages=(
-  ccache clang-format-19 clang-tidy-19 gcc iproute2 llvm-19 nftables python3 shellcheck spin
+  ccache clang-format-19 clang-tidy-19 e2fsprogs gcc iproute2 llvm-19 nftables python3 shellcheck spin
   libclang-rt-19-dev libgmock-dev libgoogle-perftools-dev libgtest-dev librapidcheck-dev
   dpkg-dev ferret-datasets file gfortran git libmpich-dev lintian mpich pkg-config
   libdbus-1-3 libhwloc15 libjson-c5 liblua5.1-0 libmunge2 libnuma1 libreadline8 libyaml-0-2

@@ -14,16 +14,19 @@ import sys
 import tempfile
 import time
 import tomllib
+from contextlib import ExitStack
 from pathlib import Path
 
 from ceph import ERASURE_CODES, CephCluster
+from impairments import DelayLine, create_disk_cgroup, mount_slow_disk, run_commands
 from runner import BINARY_DIRECTORY, Column, Host, Report, ResultTable, merge_options
 
 COORDINATOR_COUNT = 5
 COPY_COUNT = 3
 BYTES_PER_MEGABIT = 125_000
 QUEUE_BYTES = {"deep": 2_000_000, "shallow": 100_000}
-MIN_OSD_BYTES = 1 << 30
+REORDER_DELAY_SECONDS = 0.01
+MIN_DISK_BYTES = 1 << 30
 SINK_PORT = 7950
 RENDEZVOUS_PORT = 7900
 HEALTH_TIMEOUT_SECONDS = 120
@@ -62,6 +65,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--first-client-mbit", type=float, help="link rate of one host; None: --client-mbit")
     add("--loss-percent", type=float, default=0, help="of every host's packets; needs nft")
     add("--first-client-loss-percent", type=float, help="of one host; None: --loss-percent")
+    add("--reorder-percent", type=float, default=0, help="of the clients' packets; needs nft")
+    add("--round-trip-ms", type=float, default=0, help="added for the clients; needs nft")
+    add("--disk-mbit", type=float, default=0, help="each server's write rate; 0: unlimited")
     add("--queue", choices=QUEUE_BYTES, default="deep", help=f"bytes per link: {QUEUE_BYTES}")
     add("--slow-factors", type=float, nargs="*", default=[], help="of the first servers' rates")
     add("--nominal-seconds", type=float, default=10, help="per epoch at --server-mbit")
@@ -70,20 +76,24 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--log-directory", type=Path, help="keeps the nodes' logs and final metrics")
     add("--output", type=Path, help="appends the report as a line of JSON")
     add("--private-directory", type=Path, help=argparse.SUPPRESS)
+    add("--private-cgroup", type=Path, help=argparse.SUPPRESS)
     arguments, benchmark_options = parser.parse_known_args()
     if arguments.servers < max(COORDINATOR_COUNT, len(arguments.slow_factors)):
         parser.error(f"--servers must be at least {COORDINATOR_COUNT}, and cover --slow-factors")
     if min(arguments.server_mbit, arguments.client_hosts, *arguments.slow_factors) <= 0:
         parser.error("--server-mbit, --client-hosts and --slow-factors must be positive")
+    if min(arguments.reorder_percent, arguments.round_trip_ms, arguments.disk_mbit) < 0:
+        parser.error("--reorder-percent, --round-trip-ms and --disk-mbit must not be negative")
+    if arguments.disk_mbit and arguments.system == "ceph":
+        parser.error("--disk-mbit needs --system epochstore")
     code = arguments.erasure_code
     if code and (arguments.system != "ceph" or arguments.servers < sum(ERASURE_CODES[code])):
         parser.error("--erasure-code needs --system ceph, and a server for each chunk")
     return arguments, benchmark_options
 
 
-def run_commands(*commands: str) -> None:
-    for command in commands:
-        subprocess.run(command.split(), check=True)
+def format_random_match(percent: float) -> str:
+    return f"numgen random mod 1000000 < {round(percent * 10_000)}"
 
 
 def wait_for_report(process: subprocess.Popen[bytes]) -> Report:
@@ -136,9 +146,29 @@ class Testbed:
                 f"nft add table ip {name}",
                 f"nft add chain ip {name} loss {{ type filter hook forward priority 0 ; }}",
                 f"nft add rule ip {name} loss iifname {name}"
-                f" numgen random mod 1000000 < {round(loss_percent * 10_000)} drop",
+                f" {format_random_match(loss_percent)} drop",
             )
         return Host(name, f"{subnet}.2")
+
+    def delay_packets(self, clients: list[Host]) -> None:
+        if self.arguments.round_trip_ms:
+            # Only towards the clients: the other direction carries more than Python can forward.
+            line = DelayLine(1, self.arguments.round_trip_ms / 1000)
+            for host in clients:
+                line.add_packets(f"ip daddr {host.address}")
+        if self.arguments.reorder_percent:
+            line = DelayLine(2, REORDER_DELAY_SECONDS)
+            random_match = format_random_match(self.arguments.reorder_percent)
+            for host in clients:
+                line.add_packets(f"ip saddr {host.address} {random_match}")
+
+    def limit_disks(self, disk_bytes: int) -> None:
+        cgroup: Path = self.arguments.private_cgroup
+        bytes_per_second = int(self.arguments.disk_mbit * BYTES_PER_MEGABIT)
+        for index in range(self.arguments.servers):
+            directory = self.directory / f"data/server-{index}"
+            mount_slow_disk(directory, disk_bytes, bytes_per_second, cgroup)
+        (cgroup / "cgroup.procs").write_text("0")  # This process, and so its later children.
 
     def make_command(self, host: Host, executable: str, *words: object) -> list[str]:
         return host.make_command(self.arguments.bin_directory / executable, *words)
@@ -219,6 +249,7 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
     first_mbit = arguments.first_client_mbit or arguments.client_mbit
     clients = [testbed.add_host(first_mbit, arguments.first_client_loss_percent)]
     clients += [testbed.add_host(arguments.client_mbit) for _ in range(1, arguments.client_hosts)]
+    testbed.delay_packets(clients)
 
     server_bytes_per_second = arguments.server_mbit * BYTES_PER_MEGABIT / COPY_COUNT
     epoch_bytes = int(arguments.nominal_seconds * len(servers) * server_bytes_per_second)
@@ -227,12 +258,14 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
     defaults += f" --readers {3 * len(servers) // 4} --reads-per-second 2"
     defaults += f" --epochs 3 --epoch-bytes {epoch_bytes}"
     options = merge_options(defaults.split(), benchmark_options)
+    # Three epochs exist at a time, and as much again covers clones and late deletions.
+    disk_bytes = MIN_DISK_BYTES + 6 * COPY_COUNT * epoch_bytes // len(servers)
+    if arguments.disk_mbit:
+        testbed.limit_disks(disk_bytes)
     if arguments.system == "ceph":
-        # Three epochs exist at a time, and as much again covers clones and late deletions.
-        osd_bytes = MIN_OSD_BYTES + 6 * COPY_COUNT * epoch_bytes // len(servers)
         hosts = [*servers, coordinators[0]]
         ceph = CephCluster(
-            testbed.directory, len(servers), osd_bytes, {}, hosts, arguments.erasure_code
+            testbed.directory, len(servers), disk_bytes, {}, hosts, arguments.erasure_code
         )
         report = testbed.run_ceph_benchmark(ceph, clients[0], options)
     else:
@@ -260,8 +293,11 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # The script runs again as the first process of a PID namespace, whose exit ends all others.
     command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, "-B"]
-    with tempfile.TemporaryDirectory() as directory:
-        return subprocess.call([*command, *sys.argv, "--private-directory", directory])
+    with ExitStack() as stack:
+        options = ["--private-directory", stack.enter_context(tempfile.TemporaryDirectory())]
+        if arguments.disk_mbit:
+            options += ["--private-cgroup", str(stack.enter_context(create_disk_cgroup()))]
+        return subprocess.call([*command, *sys.argv, *options])
 
 
 if __name__ == "__main__":
