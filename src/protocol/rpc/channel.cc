@@ -47,6 +47,8 @@ struct Channel::State : std::enable_shared_from_this<State> {
   uint64_t retransmitted_bytes = 0;  // As last reported to the peer.
   Duration silence{};
   Duration ping_delay{};  // What remains of the delay that the peer asked for.
+  // What remains of the time that the peer expects to need for the pending calls.
+  Duration announced_delay{};
 
   PingPacer* ping_pacer = nullptr;
   Time caller_contact_time = runtime.get_time();  // In the future while the peer delays its pings.
@@ -108,10 +110,15 @@ struct Channel::State : std::enable_shared_from_this<State> {
   }
 
   void receive_response(Envelope envelope) {
+    const auto delay = std::min<Duration>(
+        std::chrono::milliseconds(envelope.message.ping_delay_ms()), PingPacer::kMaxDelay);
     if (envelope.message.request_id() == kPingRequestId) {
       is_ping_outstanding = false;
-      ping_delay = std::min<Duration>(std::chrono::milliseconds(envelope.message.ping_delay_ms()),
-                                      PingPacer::kMaxDelay);
+      ping_delay = delay;
+    } else {
+      // Any later response ends it, since the caller may then send a frame. If that frame's last
+      // packet is lost, a ping reveals the loss before TCP's timeout does.
+      announced_delay = delay;
     }
     auto call = calls.extract(envelope.message.request_id());
     if (call.empty()) return;
@@ -129,7 +136,9 @@ struct Channel::State : std::enable_shared_from_this<State> {
     if (calls.empty() || !connection) return;
     const uint64_t previous_bytes = std::exchange(received_bytes, connection->get_received_bytes());
     ping_delay -= std::min(ping_delay, elapsed);
-    const bool is_silent = received_bytes == previous_bytes && ping_delay == Duration::zero();
+    announced_delay -= std::min(announced_delay, elapsed);
+    const bool is_silent = received_bytes == previous_bytes &&
+                           std::max(ping_delay, announced_delay) == Duration::zero();
     silence = is_silent ? silence + elapsed : Duration::zero();
     if (silence > Duration::zero() && !std::exchange(is_ping_outstanding, true)) {
       wire::Message ping;
@@ -200,7 +209,7 @@ void Channel::call(wire::Message request, BufferList payload, Callback<Response>
   state.send_message(request, std::move(payload));
   if (!state.ping_timer) {
     state.received_bytes = state.connection->get_received_bytes();
-    state.ping_delay = {};
+    state.ping_delay = state.announced_delay = {};
     state.clock.handle_tick();
     state.start_ping_timer();
   }

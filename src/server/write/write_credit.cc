@@ -10,6 +10,8 @@ constexpr Duration kMaxFlushDuration = std::chrono::milliseconds(125);
 constexpr size_t kMinUnflushedBytes = size_t{2} << 20;
 // Frames with overdue grants can raise the unflushed bytes to this multiple of the write budget.
 constexpr size_t kMaxOverdueFactor = 3;
+// A waiting sender's next ping is due a little after its next turn.
+constexpr double kPingDelayTurnCount = 1.25;
 
 }  // namespace
 
@@ -36,12 +38,15 @@ Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
   auto turn = context_.inbound_link.acquire_permit(sender->flow, TrafficClass::kClient,
                                                    request.byte_count());
   admission.reset();
+  const Time request_time = context_.runtime.get_time();
   ++sender->link_waiter_count;
   if (!turn.await_ready()) {
     context_.increment_metric("write_credit_waits_total");
     sender->update_rate(context_.runtime.get_time());
   }
   LinkScheduler::Permit permit = co_await turn;
+  // The request has waited one turn for each of the sender's requests.
+  sender->turn_duration = (context_.runtime.get_time() - request_time) / sender->link_waiter_count;
   --sender->link_waiter_count;
   if (sender->is_closed) co_return make_closed_error();
 
@@ -134,6 +139,12 @@ Task<> WriteCredit::wait_for_disk(uint64_t connection_id) {
 size_t WriteCredit::get_max_uncredited_bytes() const {
   return std::min(kUncreditedWriteBytes,
                   context_.inbound_link.get_window_bytes() / std::max<size_t>(senders_.size(), 1));
+}
+
+Duration WriteCredit::get_ping_delay(uint64_t connection_id) {
+  const Sender& sender = *get_sender(connection_id);
+  if (sender.link_waiter_count == 0 || !sender.grants.empty()) return {};
+  return std::chrono::duration_cast<Duration>(kPingDelayTurnCount * sender.turn_duration);
 }
 
 void WriteCredit::update_client_limit() {

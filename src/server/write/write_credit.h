@@ -28,6 +28,9 @@ class WriteCredit {
   // While the disk is behind, delays the acknowledgement of a write that had no grant.
   Task<> wait_for_disk(uint64_t connection_id);
   size_t get_max_uncredited_bytes() const;
+  // Until a sender's next turn, the server's silence is no sign of a failure. With 100 senders,
+  // their pings would outnumber their frames.
+  Duration get_ping_delay(uint64_t connection_id);
 
   // Called after the store's buffered bytes have changed.
   void update_client_limit();
@@ -51,6 +54,7 @@ class WriteCredit {
     LinkScheduler::Flow flow;
     Semaphore admission;  // Keeps the requests in order while one waits for memory.
     size_t link_waiter_count = 0;
+    Duration turn_duration{};  // The estimated time between its grants.
     std::deque<Grant> grants;
     PieceMemory::ReservationPointer reservation;  // Of the write whose pieces are arriving.
     bool is_closed = false;

@@ -25,6 +25,8 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, En
   if (!*had_credit) co_await credit_.wait_for_disk(connection.id);
   response.set_map_version(context_.cluster.get_map().version());
   response.set_max_uncredited_bytes(static_cast<uint32_t>(credit_.get_max_uncredited_bytes()));
+  reply.message.set_ping_delay_ms(
+      static_cast<uint32_t>(credit_.get_ping_delay(connection.id) / std::chrono::milliseconds(1)));
   co_return reply;
 }
 
