@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kKiB = 1 << 10;
 constexpr uint64_t kMiB = 1 << 20;
+// In the first epoch, windows start at their minimum, and hosts have yet to find their own limit.
+constexpr double kMinFirstLinkShare = 0.6;
 
 struct Condition {
   LinkShape shape;
@@ -76,8 +78,7 @@ std::vector<Condition> list_conditions() {
       shape.loss_probability = shape.first_host_loss_probability = 0.003;
       condition.max_read_seconds = 0.3;
     });
-    add_sized("GigabitRoundTrip10ms", [](Condition& condition, LinkShape& shape) {
-      condition.min_link_share = 0.8;  // The epoch lasts 1.6 s, with 0.1 s of round trips.
+    add_sized("GigabitRoundTrip10ms", [](Condition&, LinkShape& shape) {
       shape.server_count = 3;
       shape.server_mbit = 1000;
       shape.round_trip_time = 10ms;
@@ -93,6 +94,7 @@ std::vector<Condition> list_conditions() {
     shape.loss_probability = shape.first_host_loss_probability = 0.003;
     condition.max_read_seconds = 0.3;
   });
+  add("Jitter_64KiB", [](Condition&, LinkShape& shape) { shape.max_frame_delay = 20ms; });
   add("OneSlowHostOnly_64KiB", [](Condition&, LinkShape& shape) {
     shape.writer_count = shape.writer_host_count = 1;
     shape.first_host_mbit = 300;
@@ -126,6 +128,7 @@ TEST_P(ConditionTest, CheckpointFillsTheLinksAndKeepsThreeCopies) {
       1000 * second.commit_seconds, 1000 * get_read_seconds(0.99), copy_count,
       sum_metric("repaired_batches_total"),
       150 * sum_metric("relayed_bytes_total") / sum_metric("client_write_bytes_total"));
+  EXPECT_GT(first.link_share, kMinFirstLinkShare);
   EXPECT_GT(second.link_share, condition.min_link_share);
   EXPECT_LT(get_read_seconds(0.99), condition.max_read_seconds);
   EXPECT_EQ(copy_count, 3);

@@ -111,6 +111,27 @@ TEST_F(FlowControlTest, SlowWriterHostMakesNoServerSlow) {
   EXPECT_EQ(sum_metric("slow_servers_total"), 0);
 }
 
+TEST_F(FlowControlTest, WritersRarelyPingAServerAtWhichTheyAwaitTheirTurn) {
+  start_cluster({.server_count = 3,
+                 .writer_count = 100,
+                 .writer_host_count = 100,
+                 .server_mbit = 200,
+                 .epoch_bytes = 200'000'000});
+  run_checkpoint();
+  const double frame_count = sum_metric("client_write_frames_total") / 3;
+  EXPECT_LT(first_server_ping_count_, 0.75 * frame_count);
+}
+
+TEST_F(FlowControlTest, JitterMakesNoHostRelay) {
+  start_cluster({.writer_count = 100,
+                 .writer_host_count = 100,
+                 .server_mbit = 200,
+                 .max_frame_delay = 80ms,
+                 .epoch_bytes = 200'000'000});
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(run_checkpoint().min_copy_count, 3);
+  EXPECT_LT(sum_metric("relayed_bytes_total"), 0.01 * sum_metric("client_write_bytes_total"));
+}
+
 TEST_F(FlowControlTest, RestartFillsTheLinksWithOneServerDown) {
   const LinkShape shape{.writer_count = 100};
   start_cluster(shape);

@@ -31,6 +31,8 @@ struct LinkShape {
   double first_host_loss_probability = loss_probability;
   double reorder_probability = 0;  // Of the writers' packets.
   Duration round_trip_time{};
+  // One frame in four is delayed by up to this time, as if its receiver were short of CPU.
+  Duration max_frame_delay{};
   uint64_t disk_mbit = 0;          // 0: unlimited.
   uint32_t slow_server_count = 0;  // Their links have a quarter of the rate.
   uint64_t epoch_bytes = 75'000'000;
@@ -76,11 +78,17 @@ class LinkFixture : public testing::Test {
           *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()})));
     }
     start_clients();
+    if (shape.max_frame_delay != Duration::zero()) {
+      simulation_.get_network().get_options().stall_probability = 0.25;
+      simulation_.get_network().get_options().max_stall = shape.max_frame_delay;
+    }
     simulation_.get_network().set_frame_observer(
-        [this](const simulation::Host&, const simulation::Host&, std::string_view header) {
+        [this](const simulation::Host&, const simulation::Host& target, std::string_view header) {
           wire::Message message;
-          if (message.ParseFromString(std::string(header)) && message.has_write_response()) {
-            acknowledgement_seconds_ = get_seconds();
+          if (!message.ParseFromString(std::string(header))) return;
+          if (message.has_write_response()) acknowledgement_seconds_ = get_seconds();
+          if (message.has_ping() && target.link == server_nodes_[0]->get_host().link) {
+            ++first_server_ping_count_;
           }
         });
   }
@@ -136,6 +144,7 @@ class LinkFixture : public testing::Test {
   Nodes coordinator_nodes_;
   Nodes server_nodes_;
   Nodes client_nodes_;  // The writers, and then the reader.
+  double first_server_ping_count_ = 0;
 
  private:
   simulation::LinkOptions make_link_options(uint64_t mbit, uint64_t queue_bytes) const {

@@ -6,17 +6,47 @@
 namespace epochstore {
 namespace {
 
-// Limits the window to this multiple of what the delivered rate needs, and its change per round.
+// Limits the window's change per round.
 constexpr double kMaxGain = 2;
-constexpr int kSmoothedRoundCount = 4;
+// Averages move by this fraction of their distance to a new sample.
+constexpr double kSampleWeight = 0.25;
+// Below this fraction of the peak rate, the window grows. Noise raises the peak by a few percent.
+constexpr double kMinRateFraction = 0.96;
+// Below this fraction of the peak rate, the link's queue is not the cause of a loss.
+constexpr double kFullRateFraction = 0.75;
+
+// The target latency is this fraction of Options::queue_delay, plus some round trips of the path: a
+// transfer spends more than one on it, in slow start or on retransmissions.
+constexpr double kTargetQueueFraction = 2.0 / 3;
+constexpr double kTargetRoundTripCount = 1.5;
+// A round lasts this many target latencies, so that it sees the effect of the last change.
+constexpr int kRoundLatencyCount = 2;
+// A transfer is overdue after this multiple of Options::queue_delay and the path's latency.
+constexpr int kOverdueFactor = 2;
 constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
-// A faulty cable loses fewer packets than this, and an overflowing queue loses more.
+// A sender that starts on a busy link has never seen it without a queue, so any latency above this
+// counts as one.
+constexpr Duration kMaxIdleLatency = std::chrono::milliseconds(10);
+// Among fewer transfers, the lowest latency often contains a peer's own delay.
+constexpr int kMinSampleTransferCount = 8;
+
+// A faulty cable loses fewer packets than the maximum, and an overflowing queue loses more. A link
+// that holds a long queue evidently does not overflow, so the tolerance grows with the queue.
+constexpr double kMinRandomLossFraction = 0.002;
 constexpr double kMaxRandomLossFraction = 0.02;
-// Per round, the loss limit grows and the peak rate decays by this factor: twofold in about 4 s.
-constexpr double kRecoveryFactor = 1 + 1.0 / 128;
+// A random loss can repeat a whole transfer or an offloaded packet of 64 KiB, but rarely three.
+constexpr size_t kMaxRandomLossBytes = size_t{128} << 10;
+constexpr double kLossDecreaseFactor = 2.0 / 3;
+// The growth of the loss limit per round: twofold in about 4 s on a full link, and else in 0.5 s.
+constexpr double kFullLinkRecoveryFactor = 1 + 1.0 / 128;
+constexpr double kIdleLinkRecoveryFactor = 1 + 1.0 / 16;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
+}
+
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
 }  // namespace
@@ -26,29 +56,42 @@ DeliveryWindow::DeliveryWindow(Options options)
   resize(static_cast<double>(options.initial_bytes));
 }
 
-// It does not follow the recent latencies, or slow peers could keep the whole window.
-Duration DeliveryWindow::get_overdue_latency() const {
-  return 2 * (options_.queue_delay + std::min(min_latency_.value_or(Duration()), kMaxBaseLatency));
+size_t DeliveryWindow::get_nominal_bytes() const {
+  if (is_starting_) return byte_count_;
+  const double seconds = convert_to_seconds(get_target_latency()) / kTargetQueueFraction;
+  return std::clamp(static_cast<size_t>(peak_bytes_per_second_ * seconds), kMinBytes, byte_count_);
 }
 
-// A transfer over a long path spends further round trips in slow start or on retransmissions.
+// It does not follow the recent latencies, or slow peers could keep the whole window.
+Duration DeliveryWindow::get_overdue_latency() const {
+  return kOverdueFactor *
+         (options_.queue_delay + std::min(min_latency_.value_or(Duration()), kMaxBaseLatency));
+}
+
 Duration DeliveryWindow::get_target_latency() const {
-  return options_.queue_delay * 2 / 3 + std::min(base_latency_, kMaxBaseLatency) * 3 / 2;
+  return scale_duration(options_.queue_delay, kTargetQueueFraction) +
+         scale_duration(std::min(base_latency_, kMaxBaseLatency), kTargetRoundTripCount);
+}
+
+bool DeliveryWindow::is_link_full() const {
+  return bytes_per_second_ > kFullRateFraction * peak_bytes_per_second_;
 }
 
 void DeliveryWindow::record_delivery(Time now, const Delivery& delivery) {
   if (!round_start_time_) round_start_time_ = delivery.start_time;
   round_bytes_ += delivery.byte_count;
   min_latency_ = std::min(min_latency_.value_or(delivery.latency), delivery.latency);
-  // A link that holds a long queue evidently does not overflow, so more of its loss is random.
+  // The tolerance is at its maximum from half of Options::queue_delay on.
   const double random_loss_fraction =
-      kMaxRandomLossFraction * std::clamp(2.0 * queue_delay_ / options_.queue_delay, 0.1, 1.0);
+      std::clamp(kMaxRandomLossFraction * queue_delay_ / (options_.queue_delay / 2),
+                 kMinRandomLossFraction, kMaxRandomLossFraction);
   excess_retransmitted_bytes_ -= std::min(
       excess_retransmitted_bytes_, random_loss_fraction * static_cast<double>(delivery.byte_count));
   base_latency_ = std::min(base_latency_, delivery.latency);
   if (delivery.start_time < *round_start_time_) return;
   round_latency_ = std::min(round_latency_, delivery.latency);
-  if (now - *round_start_time_ >= 2 * get_target_latency() ||
+  ++sample_transfer_count_;
+  if (now - *round_start_time_ >= kRoundLatencyCount * get_target_latency() ||
       (is_starting_ && round_bytes_ >= byte_count_)) {
     finish_round(now);
   }
@@ -58,9 +101,8 @@ void DeliveryWindow::record_delivery(Time now, const Delivery& delivery) {
 void DeliveryWindow::record_retransmissions(Time now, size_t byte_count) {
   if (now < loss_end_time_ || !min_latency_) return;
   excess_retransmitted_bytes_ += static_cast<double>(byte_count);
-  // A random loss can repeat a whole transfer or an offloaded packet of 64 KiB, but rarely three.
-  if (excess_retransmitted_bytes_ < static_cast<double>(std::min(byte_count_ / 2, 2 * kMinBytes)))
-    return;
+  const size_t tolerated_bytes = std::min(byte_count_ / 2, kMaxRandomLossBytes);
+  if (excess_retransmitted_bytes_ < static_cast<double>(tolerated_bytes)) return;
   excess_retransmitted_bytes_ = 0;
   if (!is_link_full()) return;
   loss_end_time_ = now + get_overdue_latency();
@@ -68,7 +110,7 @@ void DeliveryWindow::record_retransmissions(Time now, size_t byte_count) {
                                      bytes_per_second_ * convert_to_seconds(get_target_latency()));
   // Up to this size, the window causes no queue.
   const double path_bytes = peak_bytes_per_second_ * convert_to_seconds(*min_latency_);
-  loss_limit_bytes_ = std::max({used_bytes * 2 / 3, path_bytes, double{kMinBytes}});
+  loss_limit_bytes_ = std::max({used_bytes * kLossDecreaseFactor, path_bytes, double{kMinBytes}});
   resize(loss_limit_bytes_);
 }
 
@@ -80,30 +122,46 @@ void DeliveryWindow::finish_round(Time now) {
   // The smallest window causes no queue, so the latency then belongs to the path or the peers. A
   // higher base is accepted only then, or the window's own queue would raise it without bound.
   if (byte_count_ == kMinBytes) base_latency_ = latency;
-  queue_delay_ += (std::min(latency - *min_latency_, options_.queue_delay) - queue_delay_) /
-                  kSmoothedRoundCount;
-  bytes_per_second_ += (rate - bytes_per_second_) / kSmoothedRoundCount;
-  // Only a queue shows that the link has become slower.
-  if (latency > get_target_latency()) peak_bytes_per_second_ /= kRecoveryFactor;
-  peak_bytes_per_second_ = std::max(peak_bytes_per_second_, bytes_per_second_);
+  update_queue_delay(latency);
+  bytes_per_second_ += (rate - bytes_per_second_) * kSampleWeight;
+  // The link has become slower only if even the longest queue does not restore its rate.
+  if (bytes_per_second_ > peak_bytes_per_second_) {
+    peak_bytes_per_second_ = bytes_per_second_;
+  } else if (latency > get_overdue_latency()) {
+    peak_bytes_per_second_ += (bytes_per_second_ - peak_bytes_per_second_) * kSampleWeight;
+  }
   if (excess_retransmitted_bytes_ == 0) {
-    const double growth = is_link_full() ? kRecoveryFactor : std::pow(kRecoveryFactor, 8);
+    const double growth = is_link_full() ? kFullLinkRecoveryFactor : kIdleLinkRecoveryFactor;
     loss_limit_bytes_ =
         std::min(loss_limit_bytes_ * growth, static_cast<double>(options_.max_bytes));
   }
 
-  const Duration target = get_target_latency();
-  // The square root damps the oscillation that the feedback's delay would cause.
-  const double factor = std::clamp(std::sqrt(1.0 * target / latency), 1 / kMaxGain, kMaxGain);
-  const double usual_rate = is_starting_ ? rate : bytes_per_second_;
-  double needed_bytes = kMaxGain * usual_rate * convert_to_seconds(target);
-  // Without any queue, slow peers may be holding the window, each transfer until it is overdue.
-  if (4 * latency < target) {
-    needed_bytes = usual_rate * convert_to_seconds(get_overdue_latency()) + kMinBytes;
-  }
+  // The round cannot have used more, even if slow peers held every transfer until it was overdue.
+  const double usable_bytes = rate * convert_to_seconds(get_overdue_latency()) + kMinBytes;
   const auto byte_count = static_cast<double>(byte_count_);
-  resize(std::min(factor * byte_count, std::max(byte_count, needed_bytes)));
+  resize(std::min(compute_growth_factor(rate, latency) * byte_count,
+                  std::max(byte_count, usable_bytes)));
   is_starting_ &= static_cast<double>(byte_count_) >= kMaxGain * byte_count;
+}
+
+void DeliveryWindow::update_queue_delay(Duration latency) {
+  sample_latency_ = std::min(sample_latency_, latency);
+  if (sample_transfer_count_ < kMinSampleTransferCount) return;
+  sample_transfer_count_ = 0;
+  const Duration delay =
+      std::exchange(sample_latency_, Duration::max()) - std::min(*min_latency_, kMaxIdleLatency);
+  queue_delay_ +=
+      scale_duration(std::min(delay, options_.queue_delay) - queue_delay_, kSampleWeight);
+}
+
+double DeliveryWindow::compute_growth_factor(double rate, Duration latency) const {
+  double factor = 1.0 * get_target_latency() / latency;
+  // A link below its peak rate has no queue, whatever delays the transfers.
+  if (latency <= get_overdue_latency() && rate > 0) {
+    factor = std::max(factor, kMinRateFraction * peak_bytes_per_second_ / rate);
+  }
+  // The square root damps the oscillation that the feedback's delay would cause.
+  return std::clamp(std::sqrt(factor), 1 / kMaxGain, kMaxGain);
 }
 
 void DeliveryWindow::resize(double byte_count) {

@@ -12,13 +12,14 @@ namespace epochstore {
 // the link has a short queue at any rate.
 //
 // The link's queue delays every transfer, while a slow or lossy peer delays only its own. The
-// window therefore follows the lowest latency of each round. See journal/link-scheduler.md.
+// window therefore follows the lowest latency of each round. Busy hosts or switches can delay every
+// transfer too, but then the link falls below its peak rate. See journal/link-scheduler.md.
 class DeliveryWindow {
  public:
   static constexpr size_t kMinBytes = size_t{64} << 10;
 
   struct Options {
-    Duration queue_delay{};  // A full link keeps a queue of two thirds of this, and rarely more.
+    Duration queue_delay{};  // A full link keeps a queue of this length, and at most twice as much.
     size_t initial_bytes = kMinBytes;
     size_t max_bytes = 0;
   };
@@ -36,6 +37,8 @@ class DeliveryWindow {
   void record_unscheduled_bytes(size_t byte_count) { round_bytes_ += byte_count; }
 
   size_t get_bytes() const { return byte_count_; }
+  // The part of the window that a full link needs if its peers answer at once.
+  size_t get_nominal_bytes() const;
   // A transfer that takes longer is held up by its peer or by a retransmission timeout.
   Duration get_overdue_latency() const;
   // By how much every transfer of the last few rounds was later than the fastest one ever, up to
@@ -44,8 +47,11 @@ class DeliveryWindow {
 
  private:
   Duration get_target_latency() const;
-  bool is_link_full() const { return bytes_per_second_ > 0.75 * peak_bytes_per_second_; }
+  bool is_link_full() const;
   void finish_round(Time now);
+  void update_queue_delay(Duration latency);
+  // `rate` and `latency` are those of the round that has ended.
+  double compute_growth_factor(double rate, Duration latency) const;
   void resize(double byte_count);
 
   const Options options_;
@@ -58,6 +64,9 @@ class DeliveryWindow {
   Duration base_latency_ = Duration::max();  // The part that this window does not cause.
   std::optional<Duration> min_latency_;
   Duration queue_delay_{};
+  // The lowest latency and the transfers since the last update of `queue_delay_`.
+  Duration sample_latency_ = Duration::max();
+  int sample_transfer_count_ = 0;
   bool is_starting_ = true;  // Every round has had the largest growth, so rounds end early.
 
   std::optional<Time> round_start_time_;

@@ -71,6 +71,13 @@ bool LinkScheduler::try_bypass(size_t byte_count) {
   return true;
 }
 
+void LinkScheduler::record_retransmissions(size_t byte_count) {
+  const size_t previous_bytes = window_.get_bytes();
+  window_.record_retransmissions(runtime_.get_time(), byte_count);
+  if (window_.get_bytes() < previous_bytes)
+    runtime_.get_metrics().increment("link_overflows_total");
+}
+
 void LinkScheduler::set_client_limit(size_t byte_count) {
   ClassState& state = classes_[static_cast<size_t>(TrafficClass::kClient)];
   state.max_transit_bytes = byte_count;
@@ -171,7 +178,8 @@ void LinkScheduler::admit_waiters() {
 // A single flow never waits. Its backlog shows as bytes in transit, which a link with spare
 // capacity would deliver at once.
 void LinkScheduler::update_backlog() {
-  const bool has_backlog = waiter_count_ != 0 || count_transit_bytes() >= window_.get_bytes() / 2;
+  const bool has_backlog =
+      waiter_count_ != 0 || count_transit_bytes() >= window_.get_nominal_bytes() / 2;
   if (has_backlog == backlog_start_time_.has_value()) return;
   backlog_time_ = get_backlog_time();
   backlog_start_time_.reset();

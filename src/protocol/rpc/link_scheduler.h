@@ -38,7 +38,7 @@ class LinkScheduler {
   static constexpr size_t kMinTransferBytes = size_t{16} << 10;
   // Up to this size, a reply occupies the link about as long as its confirmation would.
   static constexpr size_t kMaxUnscheduledBytes = 1024;
-  // What heartbeats and small reads wait on a node's full link, at most.
+  // What heartbeats and small reads wait on a node's full link; up to twice as long under jitter.
   static constexpr Duration kNodeQueueDelay = std::chrono::milliseconds(24);
   // The same for a client host. Its latencies include the servers' queues, so a lower value would
   // hold its frames back although its link is not the limit.
@@ -79,25 +79,21 @@ class LinkScheduler {
   // Well below the link's rate, a transfer needs no permit, which saves its confirmation.
   bool try_bypass(size_t byte_count);
   // What a sender on this link has reported.
-  void record_retransmissions(size_t byte_count) {
-    window_.record_retransmissions(runtime_.get_time(), byte_count);
-  }
+  void record_retransmissions(size_t byte_count);
   // TrafficClass::kClient gets permits only while it has less than `byte_count` in transit.
   void set_client_limit(size_t byte_count);
 
   // The size into which senders should divide their data.
   size_t get_transfer_bytes() const {
-    return std::max(kMinTransferBytes, window_.get_bytes() / kTransfersPerWindow);
+    return std::max(kMinTransferBytes, window_.get_nominal_bytes() / kTransfersPerWindow);
   }
   size_t get_window_bytes() const { return window_.get_bytes(); }
   size_t get_queued_bytes() const { return queued_bytes_; }
   bool has_client_transfers() const {
     return classes_[static_cast<size_t>(TrafficClass::kClient)].transit_bytes != 0;
   }
-  // What all transfers currently wait, on this link or at all peers alike.
-  Duration get_queue_delay() const {
-    return transfers_.empty() ? Duration::zero() : window_.get_queue_delay();
-  }
+  // What all of the last transfers waited, on this link or at all peers alike.
+  Duration get_queue_delay() const { return window_.get_queue_delay(); }
   // The total time during which the flows have offered more than the link carried.
   Duration get_backlog_time() const;
 

@@ -126,8 +126,10 @@ TEST_F(LinkSchedulerTest, OnlyHeavyLossShrinksTheWindowAndOnlyWhileTheLinkIsFull
   run_link(kRate);
   const size_t initial_bytes = scheduler_.get_window_bytes();
   EXPECT_GT(initial_bytes, kRate / 100);
+  const double overflow_count = simulation_.sum_metrics()["link_overflows_total"];
   sender.retransmitted_fraction = 0.1;
   run_link(kRate);
+  EXPECT_GT(simulation_.sum_metrics()["link_overflows_total"], overflow_count);
   EXPECT_LT(scheduler_.get_window_bytes(), initial_bytes / 3);
   EXPECT_GT(sender.link_share, 0.6);
   sender.retransmitted_fraction = 0;
