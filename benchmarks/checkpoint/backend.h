@@ -82,6 +82,9 @@ struct RoleUsage {
   double message_count = 0;
   double received_bytes = 0;
   double written_bytes = 0;
+  double relayed_bytes = 0;
+  double overdue_transfer_count = 0;
+  double overflow_count = 0;
   double client_read_bytes = 0;
   double declined_read_count = 0;
   double disk_read_bytes = 0;

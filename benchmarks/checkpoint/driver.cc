@@ -36,8 +36,9 @@ struct AttemptOutcome {
   double acknowledgement_time = 0;
   double decision_time = 0;
   uint64_t written_bytes = 0;
+  std::map<uint32_t, HostMeasurement> hosts;
 
-  void add_arrival(const Arrival& arrival) {
+  void add_arrival(const Arrival& arrival, uint32_t host_index) {
     if (arrival.has_join_time()) {
       join_seconds = std::max(join_seconds, arrival.join_time() - start_time);
     }
@@ -51,6 +52,10 @@ struct AttemptOutcome {
     acknowledgement_time = std::max(acknowledgement_time, arrival.acknowledgement_time());
     decision_time = std::max(decision_time, arrival.decision_time());
     written_bytes += arrival.written_bytes();
+    HostMeasurement& host = hosts[host_index];
+    host.acknowledgement_seconds =
+        std::max(host.acknowledgement_seconds, arrival.acknowledgement_time() - start_time);
+    host.user_bytes += arrival.written_bytes();
   }
 };
 
@@ -141,15 +146,20 @@ class Driver {
     const auto interval = convert_to_duration(get_sample_interval());
     while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) {
       const double time = get_time() - start_time_;
-      const RoleUsage usage = deployment_.sample_usage(2 * get_sample_interval()).servers;
-      measurements_.timeline.push_back({time, usage.written_bytes, usage.used_bytes});
+      add_sample(time, deployment_.sample_usage(2 * get_sample_interval()));
     }
+  }
+
+  void add_sample(double time, const Usage& usage) {
+    measurements_.timeline.push_back(
+        {time, usage.servers.written_bytes, usage.servers.used_bytes, usage.by_server});
   }
 
   Status run_checkpoints() {
     const Range writers{0, options_.writer_process_count};
     const double initial_writer_cpu_seconds = workers_.sum_cpu_seconds(writers);
     measurements_.initial_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
+    add_sample(0, measurements_.initial_usage);
     start_time_ = measurements_.start_time = get_time();
     std::jthread sampler([this](const std::stop_token& stop) { record_timeline(stop); });
     double checkpoint_seconds = 0;
@@ -187,7 +197,8 @@ class Driver {
                                    .blocked_seconds = outcome->blocked_seconds,
                                    .commit_seconds = end_time - outcome->acknowledgement_time,
                                    .user_bytes = outcome->written_bytes,
-                                   .min_copy_count = outcome->min_copy_count});
+                                   .min_copy_count = outcome->min_copy_count,
+                                   .hosts = outcome->hosts});
     if (outcome->min_copy_count < 2) {
       record_violation(measurements_.reads, fmt::format("epoch {} committed with {} copies",
                                                         last_epoch_, outcome->min_copy_count));
@@ -226,7 +237,7 @@ class Driver {
       if (arrival.is_failing()) {
         fault.time = arrival.send_time();
       } else if (!has_successor || arrival.worker_index() != 0) {
-        outcome.add_arrival(arrival);
+        outcome.add_arrival(arrival, arrival.worker_index() % options_.host_count);
       } else if (!arrival.is_aborted()) {
         record_violation(measurements_.reads, fmt::format("epoch {} committed for a paused writer",
                                                           release.abandoned_epoch()));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "benchmarks/checkpoint/checkpoint_profile.h"
 #include "protocol/quorum.h"
 
 namespace epochstore::bench {
@@ -253,7 +254,8 @@ Json list_epochs(const Measurements& measurements) {
          {"user_bytes", step.user_bytes},
          {"min_copy_count", step.min_copy_count},
          {"read_count", read_seconds[index].size()},
-         {"read_p99_seconds", convert_to_json(find_percentile(read_seconds[index], 0.99))}});
+         {"read_p99_seconds", convert_to_json(find_percentile(read_seconds[index], 0.99))},
+         {"links", describe_checkpoint_links(step, measurements.timeline)}});
   }
   return epochs;
 }

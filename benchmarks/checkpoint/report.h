@@ -1,12 +1,19 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "benchmarks/checkpoint/backend.h"
 
 namespace epochstore::bench {
+
+struct HostMeasurement {
+  double acknowledgement_seconds = 0;  // The last one, from the start of the attempt.
+  uint64_t user_bytes = 0;
+};
 
 // Times are relative to the start of the first checkpoint.
 struct StepMeasurement {
@@ -18,6 +25,7 @@ struct StepMeasurement {
   double commit_seconds = 0;
   uint64_t user_bytes = 0;
   uint32_t min_copy_count = 0;
+  std::map<uint32_t, HostMeasurement> hosts;  // By host index.
 
   double get_seconds() const { return end_time - start_time; }
 };
@@ -26,6 +34,7 @@ struct UsageSample {
   double time = 0;
   double written_bytes = 0;
   double used_bytes = 0;
+  std::map<uint32_t, RoleUsage> by_server;
 };
 
 struct Measurements {
@@ -33,7 +42,7 @@ struct Measurements {
   std::vector<StepMeasurement> steps;
   std::vector<std::string> abort_reasons;  // One per aborted attempt.
   Arrival reads;                           // Merged over all workers and phases.
-  std::vector<UsageSample> timeline;
+  std::vector<UsageSample> timeline;       // Starts with `initial_usage`.
 
   std::optional<double> link_roofline_bytes_per_second;  // User bytes.
   std::optional<double> connect_seconds;

@@ -16,7 +16,7 @@ def plot_timeline(reports: list[Report], epoch_margin: int) -> Figure:
     figure = Figure(figsize=(9, 2.6 * len(reports)), layout="constrained")
     panels = figure.subplots(len(reports), squeeze=False)[:, 0]
     for axes, report in zip(panels, reports, strict=True):
-        samples = [{"time": 0, "written_bytes": 0}, *report["timeline"]]
+        samples = report["timeline"]
         rates = [
             (after["written_bytes"] - before["written_bytes"]) / (after["time"] - before["time"])
             for before, after in pairwise(samples)

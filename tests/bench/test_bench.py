@@ -290,6 +290,10 @@ class DriverTest(BenchTestCase):
         self.assertGreater(report["blocked_seconds"], 0)
         for epoch in report["epochs"]:
             self.assertLess(epoch["blocked_seconds"], epoch["checkpoint_seconds"])
+            hosts = epoch["links"]["hosts"]
+            self.assertEqual(sorted(host["host"] for host in hosts), [0, 1, 2])
+            self.assertEqual(sum(host["user_bytes"] for host in hosts), epoch["user_bytes"])
+            self.assertEqual(hosts[0]["idle_seconds"], epoch["links"]["host_idle_seconds"]["max"])
 
     def test_roofline(self):
         options = {

@@ -13,6 +13,9 @@ void add_counters(RoleUsage& total, const RoleUsage& usage) {
   total.received_bytes += usage.received_bytes;
   total.aggregated_record_count += usage.aggregated_record_count;
   total.written_bytes += usage.written_bytes;
+  total.relayed_bytes += usage.relayed_bytes;
+  total.overdue_transfer_count += usage.overdue_transfer_count;
+  total.overflow_count += usage.overflow_count;
   total.client_read_bytes += usage.client_read_bytes;
   total.declined_read_count += usage.declined_read_count;
   total.disk_read_bytes += usage.disk_read_bytes;
@@ -33,6 +36,9 @@ RoleUsage parse_node_usage(const wire::NodeStatus& status) {
       {"network_received_frames_total", &RoleUsage::message_count},
       {"network_received_bytes_total", &RoleUsage::received_bytes},
       {"storage_written_bytes_total", &RoleUsage::written_bytes},
+      {"relayed_bytes_total", &RoleUsage::relayed_bytes},
+      {"link_overdue_transfers_total", &RoleUsage::overdue_transfer_count},
+      {"link_overflows_total", &RoleUsage::overflow_count},
       {"client_read_bytes_total", &RoleUsage::client_read_bytes},
       {"declined_reads_total", &RoleUsage::declined_read_count},
       {"disk_read_bytes_total", &RoleUsage::disk_read_bytes},
