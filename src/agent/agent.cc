@@ -22,6 +22,8 @@ namespace {
 constexpr int kCpusPerThread = 4;
 // A thread sends about 1.5 GB/s, so this many fill a link of 200 Gbit/s.
 constexpr int kMaxDefaultThreadCount = 20;
+// Per thread. Regrowing a heap for each checkpoint takes a lock that all threads' page faults need.
+constexpr uint64_t kRetainedHeapBytes = uint64_t{16} << 20;
 
 // MPI binds the rank that starts the agent to one core, but the agent works for all ranks. The
 // job's cpuset still limits it. Returns the number of usable CPUs.
@@ -67,6 +69,7 @@ Status serve_processes(AcceptorOptions options) {
     std::ignore = std::signal(signal_number, SIG_IGN);
   raise_address_space_limit();
   reserve_descriptor_table();
+  retain_freed_memory(kRetainedHeapBytes);
   options.worker.pid = static_cast<uint32_t>(::getpid());
   const auto runtime = create_agent_runtime(options, UINT64_MAX);
   RETURN_IF_ERROR(runtime);

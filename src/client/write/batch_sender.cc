@@ -55,8 +55,18 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
 void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
   const Time now = runtime_.get_time();
   runtime_.get_metrics().increment("client_batches_total", static_cast<double>(batches.size()));
-  for (OutgoingBatch& batch : batches) {
-    const auto pending = std::make_shared<PendingBatch>();
+  // Small batches would spend a sixth of the sender's CPU time in malloc. The limit bounds the
+  // memory that one undelivered batch keeps allocated.
+  constexpr size_t kMaxBlockLength = 64;
+  std::shared_ptr<std::vector<PendingBatch>> block;
+  for (size_t index = 0; OutgoingBatch & batch : batches) {
+    const size_t offset = index % kMaxBlockLength;
+    if (offset == 0) {
+      block = std::make_shared<std::vector<PendingBatch>>(
+          std::min(kMaxBlockLength, batches.size() - index));
+    }
+    ++index;
+    const PendingPointer pending(block, &(*block)[offset]);
     pending->batch = std::move(batch);
     pending->submit_time = now;
     pending->position = pending_.insert(pending_.end(), pending);
