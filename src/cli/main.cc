@@ -1,9 +1,21 @@
 #include <iostream>
+#include <new>
 
 #include "cli/archive/commands.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/version.h"
+#include "runtime/small_block_cache.h"
+
+// The sanitizers replace these themselves. The array, nothrow and sized forms call them.
+#ifndef EPOCHSTORE_HAS_SANITIZERS
+void* operator new(size_t byte_count) {
+  void* const block = epochstore::SmallBlockCache::allocate_block(byte_count);
+  return block != nullptr ? block : throw std::bad_alloc();
+}
+
+void operator delete(void* block) noexcept { epochstore::SmallBlockCache::free_block(block); }
+#endif
 
 namespace epochstore::cli {
 namespace {

@@ -12,6 +12,7 @@
 #include "common/version.h"
 #include "coordinator/coordinator.h"
 #include "runtime/process_limits.h"
+#include "runtime/small_block_cache.h"
 #include "server/server.h"
 
 namespace epochstore::cli {
@@ -142,6 +143,7 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   RETURN_IF_ERROR(check_node_config(*config, options.node));
   RETURN_IF_ERROR(check_data_directory(*config, options.node));
   retain_freed_memory(config->settings.server_memory_bytes / 4);
+  const SmallBlockCache small_block_cache;
   reserve_descriptor_table();
   std::signal(SIGPIPE, SIG_IGN);
   const std::string name = get_node_name(options.node);

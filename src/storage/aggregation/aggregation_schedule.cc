@@ -9,6 +9,8 @@ namespace {
 // changed container are this far apart for each entry that it has.
 constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
 constexpr auto kUrgentAnalysisDelayPerEntry = std::chrono::microseconds(2);
+// A step without work takes about 1 us per segment, and every commit schedules one.
+constexpr auto kStepDelayPerSegment = std::chrono::microseconds(200);
 constexpr auto kMaxPendingAnalysisDelay = std::chrono::seconds(3);
 
 // An estimate, which only decides when to analyze: a new byte hides at most one older byte, except
@@ -68,6 +70,7 @@ void schedule_next_step(const StoreContext& context, ContainerState& state,
                         std::span<const SegmentUsage> usages) {
   const Time now = context.runtime.get_time();
   Time time = state.needs_analysis ? get_analysis_deadline(context, state, usages) : Time::max();
+  state.earliest_step_time = now + std::ssize(usages) * kStepDelayPerSegment;
   // The stricter limit on dead space applies once the writes have ended.
   state.is_awaiting_idle = context.is_busy();
   if (now < state.earliest_compaction_time) time = std::min(time, state.earliest_compaction_time);

@@ -19,6 +19,7 @@ struct ContainerState {
   std::optional<Time> next_step_time;
   bool is_next_step_optional = false;
   bool is_awaiting_idle = false;  // It needs a step when the writes end or free space shrinks.
+  Time earliest_step_time;        // Overrides `next_step_time`.
   Time earliest_compaction_time;
   // From the last analysis.
   Time analysis_time = Time::min();
@@ -31,8 +32,7 @@ struct ContainerState {
 
 bool is_analysis_due(const StoreContext& context, const ContainerState& state,
                      std::span<const SegmentUsage> usages);
-// Sets `next_step_time`, `is_next_step_optional` and `is_awaiting_idle` after a step that found no
-// work.
+// Schedules the next step after one that found no work.
 void schedule_next_step(const StoreContext& context, ContainerState& state,
                         std::span<const SegmentUsage> usages);
 

@@ -119,7 +119,8 @@ Task<> Aggregator::run_steps() {
     for (auto next = scheduled_containers_.begin(); next != scheduled_containers_.end();) {
       const ContainerId container = *next;
       ContainerState& state = containers_.at(container);
-      if (state.next_step_time && *state.next_step_time <= context_.runtime.get_time()) {
+      if (state.next_step_time && std::max(*state.next_step_time, state.earliest_step_time) <=
+                                      context_.runtime.get_time()) {
         has_progress |= co_await run_step(container, state);
       }
       if (state.is_awaiting_idle && waiting_containers_.insert(container).second &&

@@ -75,8 +75,9 @@ void ReplicaTable::set_metadata(const std::string& key, std::string value) {
 
 const Replica& ReplicaTable::get_replica(ReplicaId id) const {
   static const Replica kEmptyReplica;
-  const auto position = replica_index_.find({id.container.value, id.group.value});
-  return position != replica_index_.end() ? *position->second : kEmptyReplica;
+  const auto* const groups = find_or_null(replica_index_, id.container.value);
+  const auto* const replica = groups != nullptr ? find_or_null(*groups, id.group.value) : nullptr;
+  return replica != nullptr ? **replica : kEmptyReplica;
 }
 
 const InstalledSegments& ReplicaTable::get_segments(ContainerId container) const {
@@ -122,7 +123,7 @@ Replica& ReplicaTable::change_replica(ReplicaId id) {
   Replica& replica = replicas_[id];
   if (replica.generation == 0) {
     replica.generation = next_generation_++;
-    replica_index_[{id.container.value, id.group.value}] = &replica;
+    replica_index_[id.container.value][id.group.value] = &replica;
   }
   changes_.replicas.try_emplace(id);
   is_dirty_ = true;
@@ -201,8 +202,9 @@ void ReplicaTable::drop_replica(ReplicaId id) {
   if (!replicas_.contains(id)) return;
   clear_replica(id);
   replicas_.erase(id);
-  replica_index_.erase({id.container.value, id.group.value});
-  EPOCHSTORE_CHECK(replica_index_.size() == replicas_.size());
+  auto& groups = replica_index_.at(id.container.value);
+  EPOCHSTORE_CHECK(groups.erase(id.group.value) == 1);
+  if (groups.empty()) replica_index_.erase(id.container.value);
 }
 
 void ReplicaTable::check_for_damage(ReplicaId id, uint64_t generation, const Status& status) {

@@ -107,7 +107,10 @@ class ReplicaTable {
   ManifestFile manifest_file_{context_};
   std::map<ReplicaId, Replica> replicas_;
   // A commit looks up every group of its container several times, among all containers' replicas.
-  boost::unordered_flat_map<std::pair<uint64_t, uint32_t>, const Replica*> replica_index_;
+  // A table per container keeps those lookups within a few pages.
+  boost::unordered_flat_map<uint64_t /*container*/,
+                            boost::unordered_flat_map<uint32_t /*group*/, const Replica*>>
+      replica_index_;
   std::map<ContainerId, InstalledSegments> segments_;
   std::map<ContainerId, SegmentBytes> segment_bytes_;
   Metadata metadata_;

@@ -9,7 +9,7 @@ namespace epochstore::storage {
 
 void InstalledBatches::add_epoch(ReplicaId replica, EpochNumber epoch, uint64_t batch_count,
                                  std::span<const BatchSource> sources) {
-  Epoch& entry = epochs_[{replica, epoch}] = {batch_count};
+  Epoch& entry = epochs_[replica.container][{replica.group, epoch}] = {batch_count};
   entry.sources.reserve(sources.size());
   for (const BatchSource& source : sources)
     entry.sources.push_back({source.segment, source.section});
@@ -18,12 +18,16 @@ void InstalledBatches::add_epoch(ReplicaId replica, EpochNumber epoch, uint64_t 
 void InstalledBatches::retain_epochs(ReplicaId replica, EpochNumber after_epoch,
                                      EpochNumber held_through) {
   SegmentList segments;
-  for (auto entry = epochs_.erase(epochs_.lower_bound({replica, 0}),
-                                  epochs_.upper_bound({replica, after_epoch}));
-       entry != epochs_.end() && entry->first <= std::pair(replica, held_through); ++entry) {
-    for (BatchSource& source : list_sources(replica, entry->first.second)) {
-      segments.push_back(std::move(source.segment));
+  if (auto* const epochs = find_or_null(epochs_, replica.container)) {
+    for (auto entry = epochs->erase(epochs->lower_bound({replica.group, 0}),
+                                    epochs->upper_bound({replica.group, after_epoch}));
+         entry != epochs->end() && entry->first <= std::pair(replica.group, held_through);
+         ++entry) {
+      for (BatchSource& source : list_sources(replica, entry->first.second)) {
+        segments.push_back(std::move(source.segment));
+      }
     }
+    if (epochs->empty()) epochs_.erase(replica.container);
   }
   if (!segments.empty()) {
     held_segments_[replica.container][replica.group] = std::move(segments);
@@ -33,12 +37,23 @@ void InstalledBatches::retain_epochs(ReplicaId replica, EpochNumber after_epoch,
   }
 }
 
+void InstalledBatches::forget_epoch(ReplicaId replica, EpochNumber epoch) {
+  if (auto* const epochs = find_or_null(epochs_, replica.container))
+    epochs->erase({replica.group, epoch});
+}
+
+const InstalledBatches::Epoch* InstalledBatches::find_epoch(ReplicaId replica,
+                                                            EpochNumber epoch) const {
+  const auto* const epochs = find_or_null(epochs_, replica.container);
+  return epochs != nullptr ? find_or_null(*epochs, std::pair(replica.group, epoch)) : nullptr;
+}
+
 std::vector<BatchSource> InstalledBatches::list_sources(ReplicaId replica,
                                                         EpochNumber epoch) const {
-  const auto entry = epochs_.find({replica, epoch});
-  if (entry == epochs_.end()) return {};
+  const Epoch* const entry = find_epoch(replica, epoch);
+  if (entry == nullptr) return {};
   std::vector<BatchSource> sources;
-  for (const Source& source : entry->second.sources) {
+  for (const Source& source : entry->sources) {
     if (source.segment.expired()) return {};
     sources.push_back({source.segment.lock(), source.section});
   }
@@ -46,7 +61,7 @@ std::vector<BatchSource> InstalledBatches::list_sources(ReplicaId replica,
 }
 
 uint64_t InstalledBatches::count_batches(ReplicaId replica, EpochNumber epoch) const {
-  return list_sources(replica, epoch).empty() ? 0 : epochs_.at({replica, epoch}).batch_count;
+  return list_sources(replica, epoch).empty() ? 0 : find_epoch(replica, epoch)->batch_count;
 }
 
 uint64_t InstalledBatches::count_held_bytes(ContainerId container) const {

@@ -27,7 +27,7 @@ class InstalledBatches {
   std::vector<BatchSource> list_sources(ReplicaId replica, EpochNumber epoch) const;
   uint64_t count_batches(ReplicaId replica, EpochNumber epoch) const;
   // After some of its batches failed a checksum.
-  void forget_epoch(ReplicaId replica, EpochNumber epoch) { epochs_.erase({replica, epoch}); }
+  void forget_epoch(ReplicaId replica, EpochNumber epoch);
 
   // Releases the holds of each container in which they alone keep more bytes than its installed
   // segments have, since a transfer is then smaller, or more than half of the available space.
@@ -45,11 +45,13 @@ class InstalledBatches {
     std::vector<Source> sources;
   };
 
+  const Epoch* find_epoch(ReplicaId replica, EpochNumber epoch) const;
   uint64_t count_held_bytes(ContainerId container) const;
 
   StoreContext& context_;
   const ReplicaTable& table_;
-  std::map<std::pair<ReplicaId, EpochNumber>, Epoch> epochs_;
+  // Nested, because a commit searches for each group of one container.
+  std::map<ContainerId, std::map<std::pair<GroupId, EpochNumber>, Epoch>> epochs_;
   std::map<ContainerId, std::map<GroupId, SegmentList>> held_segments_;
 };
 
