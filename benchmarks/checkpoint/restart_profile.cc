@@ -1,5 +1,7 @@
 #include "benchmarks/checkpoint/restart_profile.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "benchmarks/checkpoint/report.h"
