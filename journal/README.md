@@ -67,6 +67,7 @@ entry, or a part of it.
 | [erasing-records](erasing-records.md) | range tombstones and punches at scale | |
 | [object-ids](object-ids.md) | colliding ids, and their migration | |
 | [disk-space](disk-space.md) | keeping room for the next checkpoint | |
+| [quotas](quotas.md) | what a container's quota counts, and where it is checked | |
 | [failed-disks](failed-disks.md) | a failed disk under a running server | |
 | [salvage](salvage.md) | repair without an intact replica, and lost data | |
 

@@ -41,6 +41,29 @@ epochstore_status epochstore_get_retention(const epochstore_container* container
   });
 }
 
+epochstore_status epochstore_set_quota(const epochstore_container* container,
+                                       uint64_t quota_bytes) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(container);
+    return container->container.set_quota(quota_bytes != 0 ? std::optional(quota_bytes)
+                                                           : std::nullopt);
+  });
+}
+
+epochstore_status epochstore_get_quota(const epochstore_container* container, uint64_t* quota_bytes,
+                                       uint64_t* used_bytes) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(container);
+    RETURN_IF_NULL(quota_bytes);
+    RETURN_IF_NULL(used_bytes);
+    const Result<Quota> quota = container->container.get_quota();
+    RETURN_IF_ERROR(quota);
+    *quota_bytes = quota->quota_bytes.value_or(0);
+    *used_bytes = quota->used_bytes;
+    return {};
+  });
+}
+
 epochstore_status epochstore_list_retained_epochs(const epochstore_container* container,
                                                   epochstore_epoch_callback callback,
                                                   void* context) {

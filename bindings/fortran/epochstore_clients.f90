@@ -29,7 +29,7 @@ module epochstore_clients
     procedure :: open_epoch, acquire_snapshot, borrow_snapshot
     procedure :: get_committed_epoch, get_next_epoch, wait_for_epoch
     procedure :: create_named_snapshot, delete_named_snapshot, list_named_snapshots
-    procedure :: set_retention, get_retention, list_retained_epochs
+    procedure :: set_retention, get_retention, list_retained_epochs, set_quota, get_quota
     procedure :: close => close_container
   end type
 
@@ -374,6 +374,25 @@ contains
     type(epochstore_age_rule), allocatable, intent(out) :: retain_by_age(:)
     integer, intent(out), optional :: status
     call finish_call(get_policy(self%handle, retain_count, retain_by_age), status)
+  end subroutine
+
+  !> A `quota_bytes` of 0 removes the quota. Needs the cluster key.
+  subroutine set_quota(self, quota_bytes, status)
+    class(epochstore_container), intent(in) :: self
+    integer(int64), intent(in) :: quota_bytes
+    integer, intent(out), optional :: status
+    integer :: code
+    code = epochstore_ok
+    call check_minimum('quota_bytes', [quota_bytes], 0, code)
+    if (code == epochstore_ok) code = c_set_quota(self%handle, quota_bytes)
+    call finish_call(code, status)
+  end subroutine
+
+  subroutine get_quota(self, quota_bytes, used_bytes, status)
+    class(epochstore_container), intent(in) :: self
+    integer(int64), intent(out) :: quota_bytes, used_bytes
+    integer, intent(out), optional :: status
+    call finish_call(c_get_quota(self%handle, quota_bytes, used_bytes), status)
   end subroutine
 
   subroutine close_container(self)

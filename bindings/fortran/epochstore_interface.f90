@@ -141,6 +141,20 @@ module epochstore_interface
       type(c_ptr), intent(inout) :: container
     end function
 
+    integer(c_int32_t) function c_set_quota(container, quota_bytes) &
+        bind(c, name='epochstore_set_quota')
+      import
+      type(c_ptr), value :: container
+      integer(c_int64_t), value :: quota_bytes
+    end function
+
+    integer(c_int32_t) function c_get_quota(container, quota_bytes, used_bytes) &
+        bind(c, name='epochstore_get_quota')
+      import
+      type(c_ptr), value :: container
+      integer(c_int64_t), intent(out) :: quota_bytes, used_bytes
+    end function
+
     integer(c_int32_t) function c_open_container(client, name, container) &
         bind(c, name='epochstore_open_container')
       import

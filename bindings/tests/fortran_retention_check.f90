@@ -5,6 +5,7 @@ program fortran_retention_check
   implicit none
   character(64) :: name
   integer :: index, retain_count, status
+  integer(int64) :: quota_bytes, used_bytes
   type(epochstore_client) :: client
   type(epochstore_container) :: container
   type(epochstore_age_rule), allocatable :: rules(:)
@@ -22,6 +23,11 @@ program fortran_retention_check
   call container%set_retention(7, &
     [epochstore_age_rule(1.5, 60), epochstore_age_rule(86400, 2592000)])
   call container%get_retention(retain_count, rules)
+  call container%set_quota(-1_int64, status)
+  if (status /= epochstore_invalid_argument) error stop 'quota_bytes -1 was accepted'
+  call container%set_quota(5000000000_int64)
+  call container%get_quota(quota_bytes, used_bytes)
+  if (used_bytes == 0) error stop 'used_bytes is 0'
   call container%list_retained_epochs(epochs)
   call container%list_named_snapshots(snapshots)
   do index = 1, size(epochs)
@@ -31,6 +37,7 @@ program fortran_retention_check
   do index = 1, size(snapshots)
     print '(2a, 1x, i0)', 'snapshot ', snapshots(index)%name, snapshots(index)%epoch
   end do
+  print '(a, i0)', 'quota_bytes ', quota_bytes
   print '(a, i0)', 'retain_count ', retain_count
   do index = 1, size(rules)
     print '(a, i0, 1x, i0)', 'rule ', nint(1000 * rules(index)%interval, int64), &

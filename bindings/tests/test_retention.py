@@ -133,6 +133,7 @@ def test_c_and_fortran(container, install_prefix, output_directory, compiler, so
     assert run_command(program, container.name).splitlines() == [
         *(f"epoch {epoch} {round(1000 * time.timestamp())}" for epoch, time in epochs),
         *(f"snapshot {'é' * epoch} {epoch}" for epoch in range(1, 6)),
+        "quota_bytes 5000000000",
         "retain_count 7",
         "rule 1500 60000",
         "rule 86400000 2592000000",

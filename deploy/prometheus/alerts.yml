@@ -106,6 +106,16 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has less than 15% of its space left."
           runbook: docs/guides/operators.md#full-disk
+      - alert: EpochStoreQuotaNearlyUsed
+        expr: >-
+          (epochstore_container_used_bytes + epochstore_container_last_commit_stored_bytes)
+          / epochstore_container_quota_bytes > 0.9
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Another epoch like its last would take {{ $labels.container }} above 90% of its quota."
+          runbook: docs/guides/operators.md#quotas
       - alert: EpochStoreOldPin
         expr: epochstore_container_oldest_pin_age_seconds > 86400
         for: 10m

@@ -85,6 +85,9 @@ class Container {
   // Releases at once the epochs that `policy` does not retain. Needs the cluster key, and fails
   // with kNoSpace if the policy would leave no room for the next checkpoint.
   Status set_retention(const RetentionPolicy& policy) const;
+  Result<Quota> get_quota() const;
+  // An empty `quota_bytes` removes the quota. Deletes nothing, and needs the cluster key.
+  Status set_quota(std::optional<uint64_t> quota_bytes) const;
 
   // Linearizable. Returns 0 before the first commit.
   Result<EpochNumber> get_committed_epoch() const;

@@ -247,6 +247,12 @@ epochstore_status epochstore_set_retention(const epochstore_container* container
 epochstore_status epochstore_get_retention(const epochstore_container* container,
                                            uint32_t* retain_count, epochstore_age_rule* rules,
                                            size_t* rule_count);
+// An epoch that writes data aborts if its bytes and the container's used bytes together exceed
+// `quota_bytes`. 0 removes the quota. Needs the cluster key.
+epochstore_status epochstore_set_quota(const epochstore_container* container, uint64_t quota_bytes);
+// `used_bytes` estimates one copy of the retained epochs, after compression.
+epochstore_status epochstore_get_quota(const epochstore_container* container, uint64_t* quota_bytes,
+                                       uint64_t* used_bytes);
 
 // A checkpointer takes the container over, restarts a job and numbers its epochs. All ranks call
 // the collective functions in the same order, and get the same result. EPOCHSTORE_FENCED means that

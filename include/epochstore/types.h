@@ -151,6 +151,15 @@ struct ContainerOptions {
   // Retains these epochs besides the newest `retain_count`. Default: no rules.
   std::optional<std::vector<AgeRule>> retain_by_age;
   std::optional<Replication> replication;  // Default kImmediate.
+  std::optional<uint64_t> quota_bytes;     // See Quota. Default: no quota.
+};
+
+inline constexpr uint64_t kMaxQuotaBytes = uint64_t{1} << 62;
+
+// An epoch that writes data aborts if its bytes and `used_bytes` together exceed `quota_bytes`.
+struct Quota {
+  std::optional<uint64_t> quota_bytes;  // From 1 to kMaxQuotaBytes.
+  uint64_t used_bytes = 0;  // An estimate of one copy of the retained epochs, after compression.
 };
 
 struct EpochOptions {

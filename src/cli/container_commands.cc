@@ -15,6 +15,7 @@ struct ContainerArguments {
   uint64_t stall_timeout_ms = 0;
   uint64_t epoch_timeout_ms = 0;
   std::string replication;
+  std::optional<uint64_t> quota_bytes;  // 0 removes the quota.
   bool force = false;
 };
 
@@ -29,6 +30,7 @@ Result<wire::ContainerSettings> encode_settings(const ContainerArguments& argume
   settings.set_writer_timeout_ms(arguments.writer_timeout_ms);
   settings.set_stall_timeout_ms(arguments.stall_timeout_ms);
   settings.set_epoch_timeout_ms(arguments.epoch_timeout_ms);
+  if (arguments.quota_bytes) settings.set_quota_bytes(*arguments.quota_bytes);
   if (!arguments.replication.empty()) {
     settings.set_is_replication_deferred(arguments.replication == "deferred");
   }
@@ -37,6 +39,7 @@ Result<wire::ContainerSettings> encode_settings(const ContainerArguments& argume
 
 Json describe_container(const wire::ContainerInfo& container) {
   const bool has_commit = container.highest_committed_epoch() != 0;
+  const uint64_t quota_bytes = container.settings().quota_bytes();
   return {
       {"name", container.name()},
       {"id", container.id()},
@@ -57,7 +60,8 @@ Json describe_container(const wire::ContainerInfo& container) {
        container.has_replicated_epoch() ? Json(container.replicated_epoch()) : Json()},
       {"writer_timeout_ms", container.settings().writer_timeout_ms()},
       {"stall_timeout_ms", container.settings().stall_timeout_ms()},
-      {"epoch_timeout_ms", container.settings().epoch_timeout_ms()}};
+      {"epoch_timeout_ms", container.settings().epoch_timeout_ms()},
+      {"quota_bytes", quota_bytes != 0 ? Json(quota_bytes) : Json()}};
 }
 
 Status run_create(Session& session, const ContainerArguments& arguments) {
@@ -93,6 +97,7 @@ Status run_show(Session& session, const ContainerArguments& arguments) {
   RETURN_IF_ERROR(response);
   const wire::ContainerInfo& container = response->container_info();
   Json record = describe_container(container);
+  record["used_bytes"] = container.used_bytes();
   record["logical_bytes"] = container.logical_bytes();
   record["stored_bytes"] = container.stored_bytes();
   print_record(record, session.use_json());
@@ -149,6 +154,16 @@ void add_name_and_settings(const CommandTable::Command<ContainerArguments>& comm
              "Abort an epoch when no unfinished rank writes for this long", 1, kMaxTimeoutValue);
   add_number(parser, "--epoch-timeout-ms", arguments.epoch_timeout_ms,
              "Abort an epoch that is undecided for this long", 1, kMaxTimeoutValue);
+  const auto parse_quota = [validate =
+                                make_decimal_validator(1, kMaxQuotaBytes)](std::string& text) {
+    if (text != "none") return validate(text);
+    text = "0";
+    return std::string();
+  };
+  parser
+      .add_option("--quota-bytes", arguments.quota_bytes,
+                  "Limit on one compressed copy of the retained epochs and a new one; or `none`")
+      ->transform(CLI::Validator(parse_quota, ""));
   parser
       .add_option("--replication", arguments.replication,
                   "deferred: commit with two copies, and make the third afterwards")

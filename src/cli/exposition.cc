@@ -141,7 +141,18 @@ Status add_container_samples(Session& session, const wire::ContainerInfo& contai
   RETURN_IF_ERROR(epochs);
   const auto pins = session.list_pins(container.id());
   RETURN_IF_ERROR(pins);
+  wire::Message request;
+  request.mutable_get_container()->set_container(container.id());
+  request.mutable_get_container()->set_include_usage(true);
+  const auto usage = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(usage);
   const std::string label = format_label("container", container.name());
+  const uint64_t quota_bytes = container.settings().quota_bytes();
+  exposition.add_sample("container_quota_bytes", label,
+                        quota_bytes != 0 ? static_cast<double>(quota_bytes)
+                                         : std::numeric_limits<double>::infinity());
+  exposition.add_sample("container_used_bytes", label,
+                        static_cast<double>(usage->container_info().used_bytes()));
   exposition.add_sample("container_committed_epoch", label,
                         static_cast<double>(container.highest_committed_epoch()));
   if (container.highest_committed_epoch() != 0) {

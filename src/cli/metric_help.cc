@@ -36,6 +36,8 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"container_oldest_pin_age_seconds", "Age of the oldest pin, or 0."},
     {"container_open_epochs", "Undecided epochs."},
     {"container_pins", "Pins of readers."},
+    {"container_quota_bytes", "The container's quota; infinite if it has none."},
+    {"container_used_bytes", "One compressed copy of the retained epochs, as the quota counts it."},
     {"disk_written_bytes_total", "Bytes that the node has written to its disk."},
     {"network_keys", "Cluster keys that the node accepts: 2 during a rotation, otherwise 1."},
     {"network_received_bytes_total", "Bytes that the node has received."},

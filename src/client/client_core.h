@@ -64,6 +64,8 @@ class ContainerClient {
   Task<Result<std::vector<RetainedEpoch>>> list_retained_epochs() const;
   Task<Result<RetentionPolicy>> get_retention() const;
   Task<Status> set_retention(RetentionPolicy policy) const;
+  Task<Result<Quota>> get_quota() const;
+  Task<Status> set_quota(std::optional<uint64_t> quota_bytes) const;
 
   Task<Result<EpochNumber>> get_committed_epoch() const;
   Task<Result<EpochNumber>> get_next_epoch() const;

@@ -169,6 +169,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
       continue;
     }
     record.kind = RecordKind::kWrite;
+    session_->adds_data.store(true, std::memory_order_relaxed);
     session_->logical_bytes += piece.byte_count;
     buffer_->add_record(
         group, record, piece.byte_count,
@@ -183,6 +184,7 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
                                 std::string_view value) {
   object.has_records = true;
   writes_.add_key(object.name, key);
+  if (kind == RecordKind::kPut) session_->adds_data.store(true, std::memory_order_relaxed);
   session_->logical_bytes += key.size() + value.size();
   buffer_->add_record(get_group(object.id, key, group_count_),
                       {.kind = kind, .object = object.id, .key = key, .payload = value},

@@ -256,6 +256,9 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
   PartialUpdateGuard guard(*this);
   if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   writes_.add_attribute(object_name, record.key);
+  if (record.kind == RecordKind::kPut && record.payload != kDeletedAttributeValue) {
+    session_->adds_data.store(true, std::memory_order_relaxed);
+  }
   record.object = get_attribute_object_id(object_name);
   buffer_->add_record(get_catalog_group(object_name, group_count_), record);
   guard.dismiss();

@@ -1,4 +1,4 @@
-// A container's retention policy, and the listings of what it retains.
+// A container's retention policy and quota, and the listings of what it retains.
 #include "client/client_core.h"
 #include "client/context.h"
 #include "client/session/container_settings.h"
@@ -10,7 +10,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-Task<Response> update_settings(Context& context, wire::Message request) {
+Task<Response> update_settings(Context& context, ContainerId container,
+                               wire::ContainerSettings settings) {
+  wire::Message request;
+  request.mutable_update_container()->set_container(container.value);
+  *request.mutable_update_container()->mutable_settings() = std::move(settings);
   request.mutable_update_container()->set_token(context.runtime.generate_random());
   co_return co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
 }
@@ -28,11 +32,29 @@ Task<Status> ContainerClient::set_retention(RetentionPolicy policy) const {
   auto settings = encode_settings(
       {.retain_count = policy.retain_count, .retain_by_age = std::move(policy.retain_by_age)});
   CO_RETURN_IF_ERROR(settings);
+  co_return get_status(co_await context_->dispatcher.call(
+      update_settings(*context_, state_->id, *std::move(settings))));
+}
+
+Task<Status> ContainerClient::set_quota(std::optional<uint64_t> quota_bytes) const {
+  auto settings = encode_settings({.quota_bytes = quota_bytes});
+  CO_RETURN_IF_ERROR(settings);
+  if (!quota_bytes) settings->set_quota_bytes(0);
+  co_return get_status(co_await context_->dispatcher.call(
+      update_settings(*context_, state_->id, *std::move(settings))));
+}
+
+Task<Result<Quota>> ContainerClient::get_quota() const {
   wire::Message request;
-  request.mutable_update_container()->set_container(state_->id.value);
-  *request.mutable_update_container()->mutable_settings() = *std::move(settings);
-  co_return get_status(
-      co_await context_->dispatcher.call(update_settings(*context_, std::move(request))));
+  request.mutable_get_container()->set_container(state_->id.value);
+  request.mutable_get_container()->set_include_usage(true);
+  const Response response = co_await context_->dispatcher.call(
+      context_->monitor.call(std::move(request), wire::Message::kContainerInfo));
+  CO_RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& info = response->message.container_info();
+  Quota quota{.used_bytes = info.used_bytes()};
+  if (info.settings().quota_bytes() != 0) quota.quota_bytes = info.settings().quota_bytes();
+  co_return quota;
 }
 
 Task<Result<RetentionPolicy>> ContainerClient::get_retention() const {

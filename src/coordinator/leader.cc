@@ -37,8 +37,9 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
           context_, monitor_,
           [this](ServerId server, const Container& container, wire::ContainerDirective& directive) {
             commits_.add_seal_orders(server, container, directive);
+            directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
           }),
-      commits_(context_, monitor_, sessions_),
+      commits_(context_, monitor_, sessions_, quotas_),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
@@ -191,6 +192,7 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   const auto record_heartbeat = [&](const wire::HeartbeatRequest& entry) {
     contacts_.record_contact(requester.principal, entry.client_id());
     leases_.record_heartbeat(requester.principal, entry);
+    quotas_.record_heartbeat(requester.principal, entry);
   };
   record_heartbeat(heartbeat);
   std::ranges::for_each(heartbeat.merged(), record_heartbeat);
@@ -346,6 +348,7 @@ void Leader::handle_tick() {
   contacts_.handle_tick(monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         context_.connections.is_relay_interrupted());
   leases_.handle_tick();
+  quotas_.handle_tick();
   verifier_.handle_tick();
   release_held_requests();
   if (map_version_ != 0 && !verifier_.is_log_stale()) membership_.handle_tick();

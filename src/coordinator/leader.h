@@ -68,6 +68,7 @@ class Leader {
   ServerProfiler profiler_{context_, monitor_};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
+  QuotaMonitor quotas_{context_, monitor_.get_space(), sessions_};
   CommitDriver commits_;
   DigestPruner pruner_;
   ContactTable contacts_{context_};

@@ -30,6 +30,7 @@ class TestServer {
   uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
   uint64_t capacity_bytes = 0;        // Each retained epoch takes 1,000 bytes per group.
   bool has_small_old_epochs = false;  // All but the newest take one byte instead.
+  uint64_t live_bytes_per_group = 0;
   std::string catalog_conflict;
   std::string repair_error;
   wire::ClusterMap map;
@@ -172,6 +173,7 @@ class TestServer {
       }
     }
     if (is_heartbeat) previously_installed_ = installed;
+    progress.set_live_bytes(live_bytes_per_group * progress.groups_size());
     report.set_capacity_bytes(capacity_bytes);
     report.set_available_bytes(capacity_bytes);
     if (capacity_bytes != 0) report_space(progress);

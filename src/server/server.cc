@@ -83,6 +83,10 @@ class ServerCore {
     }
     // Before the waiting reads resume, so that they find the new epoch installed.
     update_containers();
+    for (const wire::ContainerDirective& container : directive.containers()) {
+      if (container.requests_analysis())
+        context_.store.request_analysis(ContainerId(container.container()));
+    }
     context_.recorder.record_directive(directive);
     context_.state_changed.notify_all();
   }

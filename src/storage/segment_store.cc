@@ -167,13 +167,18 @@ class SegmentStore final : public Store {
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const override {
     return aggregator_.get_retained_bytes(container);
   }
+  void request_analysis(ContainerId container) override { aggregator_.request_analysis(container); }
   ContainerUsage get_container_usage(ContainerId container) const override {
     const auto found = checkpoints_.find(container);
     const CheckpointEstimator estimator =
         found != checkpoints_.end() ? found->second : CheckpointEstimator();
     const SegmentBytes bytes = table_.get_segment_bytes(container);
-    return {estimator.get_checkpoint_bytes(), estimator.get_max_checkpoint_bytes(),
-            aggregator_.get_index_bytes(container), bytes.stored_bytes, bytes.logical_bytes};
+    return {estimator.get_checkpoint_bytes(),
+            estimator.get_max_checkpoint_bytes(),
+            aggregator_.get_index_bytes(container),
+            bytes.stored_bytes,
+            bytes.logical_bytes,
+            aggregator_.estimate_live_bytes(container)};
   }
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),

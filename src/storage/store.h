@@ -52,6 +52,8 @@ struct ContainerUsage {
   uint64_t index_bytes = 0;    // Live bytes beyond get_retained_bytes(), as aggregation last found.
   uint64_t stored_bytes = 0;   // Of the installed segments.
   uint64_t logical_bytes = 0;  // The same without compression.
+  // The part of stored_bytes that the last analysis has not found to be dead.
+  uint64_t live_bytes = 0;
 };
 
 struct ListQuery {
@@ -231,6 +233,8 @@ class Store {
                                    std::vector<EpochNumber> retained_epochs) = 0;
   // Per retained epoch, the bytes visible at it and at no later one, as aggregation last found.
   virtual std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const = 0;
+  // Starts an analysis that is outstanding, instead of waiting until much may have died.
+  virtual void request_analysis(ContainerId container) = 0;
   virtual ContainerUsage get_container_usage(ContainerId container) const = 0;
   virtual StoreUsage get_usage() const = 0;
 

@@ -183,3 +183,20 @@ tests:
             exp_annotations:
               summary: A pin on ocean is more than a day old.
               runbook: docs/guides/operators.md#leaked-pin
+  - interval: 1m
+    input_series:
+      - series: 'epochstore_container_used_bytes{container="ocean"}'
+        values: 60x15 65x15
+      - series: 'epochstore_container_last_commit_stored_bytes{container="ocean"}'
+        values: 30x31
+      - series: 'epochstore_container_quota_bytes{container="ocean"}'
+        values: 100x31
+    alert_rule_test:
+      - {eval_time: 15m, alertname: EpochStoreQuotaNearlyUsed, exp_alerts: []}
+      - eval_time: 27m
+        alertname: EpochStoreQuotaNearlyUsed
+        exp_alerts:
+          - exp_labels: {severity: warning, container: ocean}
+            exp_annotations:
+              summary: Another epoch like its last would take ocean above 90% of its quota.
+              runbook: docs/guides/operators.md#quotas

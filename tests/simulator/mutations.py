@@ -278,6 +278,16 @@ MUTATIONS: dict[str, list[Edit]] = {
     "timeout_of_hung_source": [
         Edit("src/server/replication/commit_fetcher.cc", "kSkipIfLagging", "kFailFast"),
     ],
+    "quota_before_commit": [
+        Edit(
+            "src/coordinator/commit/commit_driver.cc",
+            "command->has_commit_epoch() && quotas_",
+            "false && quotas_",
+        )
+    ],
+    "analysis_before_quota_abort": [
+        Edit("src/coordinator/leader/quota_monitor.cc", "!space_.is_analyzed(container)", "false")
+    ],
     "hold_release_without_space": [
         Edit(
             "src/storage/segment_store.cc",

@@ -4,6 +4,7 @@
 #include "simulator/disk_failure_phases.h"
 #include "simulator/final_checks.h"
 #include "simulator/full_disk_workload.h"
+#include "simulator/quota_workload.h"
 #include "simulator/reader_workload.h"
 #include "simulator/relaunch_workload.h"
 #include "simulator/retention_workload.h"
@@ -64,6 +65,9 @@ class SeedRun {
     run_phase("stopping readers", stop_readers(), environment_.reader_answer_count);
     if (environment_.random.generate_bool(0.08)) {
       run_phase("retaining epochs by age", run_retention_workload(environment_));
+    }
+    if (environment_.random.generate_bool(0.05)) {
+      run_phase("filling a quota", run_quota_workload(environment_));
     }
     run_phase("freeing deleted objects", delete_objects());
     run_phase("freeing deleted containers", delete_containers());

@@ -26,7 +26,7 @@ from .errors import (
     VersionMismatchError,
 )
 from .reader import ArrayReader, KeyValueReader, ObjectInfo, Snapshot
-from .retention import AgeRule, RetainedEpoch, RetentionPolicy
+from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import ArrayWriter, AttributeWriter, CommitResult, Epoch, KeyValueWriter
 
 __all__ = [
@@ -58,6 +58,7 @@ __all__ = [
     "NotFoundError",
     "ObjectInfo",
     "PermissionDeniedError",
+    "Quota",
     "RetainedEpoch",
     "RetentionPolicy",
     "Snapshot",

@@ -14,7 +14,7 @@ from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
 from .reader import Snapshot
-from .retention import AgeRule, RetainedEpoch, RetentionPolicy
+from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
 
 
@@ -190,6 +190,13 @@ class Container:
             check_unsigned("retain_count", retain_count, 32), list(retain_by_age)
         )
 
+    def get_quota(self) -> Quota:
+        return Quota(*self._handle.get_quota())
+
+    def set_quota(self, quota_bytes: int | None) -> None:
+        """None removes the quota. Deletes nothing, and needs the cluster key."""
+        self._handle.set_quota(check_optional_unsigned("quota_bytes", quota_bytes, 64))
+
     def get_committed_epoch(self) -> int:
         """Returns the highest committed epoch, or 0 before the first commit."""
         return self._handle.get_committed_epoch()
@@ -228,6 +235,7 @@ class Client:
         stall_timeout: float | None = None,
         epoch_timeout: float | None = None,
         replication: Literal["immediate", "deferred"] = "immediate",
+        quota_bytes: int | None = None,
     ) -> Container:
         """Raises AlreadyExistsError if `name` is in use."""
         if replication not in ("immediate", "deferred"):
@@ -242,6 +250,7 @@ class Client:
             epoch_timeout,
             list(retain_by_age),
             replication == "deferred",
+            check_optional_unsigned("quota_bytes", quota_bytes, 64),
         )
         return Container(self, name, handle)
 

@@ -1,4 +1,4 @@
-"""What a container keeps readable; see Container.set_retention()."""
+"""What a container keeps readable; see Container.set_retention() and set_quota()."""
 
 from datetime import datetime
 from typing import NamedTuple
@@ -14,6 +14,14 @@ class AgeRule(NamedTuple):
 class RetentionPolicy(NamedTuple):
     retain_count: int
     retain_by_age: list[AgeRule]
+
+
+class Quota(NamedTuple):
+    """An epoch that writes data aborts if its bytes and `used_bytes` exceed `quota_bytes`."""
+
+    quota_bytes: int | None
+    used_bytes: int
+    """An estimate of one copy of the retained epochs, after compression."""
 
 
 class RetainedEpoch(NamedTuple):

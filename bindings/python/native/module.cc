@@ -402,6 +402,17 @@ void bind_retention(nb::class_<Container>& container) {
              const RetentionPolicy policy{retain_count, to_age_rules(rules)};
              call_blocking([&] { return self.set_retention(policy); });
            })
+      .def(
+          "set_quota",
+          [](const Container& self, std::optional<uint64_t> quota_bytes) {
+            call_blocking([&] { return self.set_quota(quota_bytes); });
+          },
+          nb::arg("quota_bytes").none())
+      .def("get_quota",
+           [](const Container& self) {
+             const Quota quota = call_blocking([&] { return self.get_quota(); });
+             return std::tuple(quota.quota_bytes, quota.used_bytes);
+           })
       .def("get_retention",
            [](const Container& self) {
              const RetentionPolicy policy = call_blocking([&] { return self.get_retention(); });
@@ -541,19 +552,22 @@ void bind_client(nb::module_& module) {
           "create_container",
           [](const Client& self, std::string_view name, std::optional<uint32_t> retain_count,
              Seconds writer_timeout, Seconds stall_timeout, Seconds epoch_timeout,
-             const AgeRuleSeconds& retain_by_age, bool is_replication_deferred) {
+             const AgeRuleSeconds& retain_by_age, bool is_replication_deferred,
+             std::optional<uint64_t> quota_bytes) {
             const ContainerOptions options{
                 retain_count,
                 to_milliseconds("writer_timeout", writer_timeout),
                 to_milliseconds("stall_timeout", stall_timeout),
                 to_milliseconds("epoch_timeout", epoch_timeout),
                 to_age_rules(retain_by_age),
-                is_replication_deferred ? Replication::kDeferred : Replication::kImmediate};
+                is_replication_deferred ? Replication::kDeferred : Replication::kImmediate,
+                quota_bytes};
             return call_blocking([&] { return self.create_container(name, options); });
           },
           nb::arg("name"), nb::arg("retain_count").none(), nb::arg("writer_timeout").none(),
           nb::arg("stall_timeout").none(), nb::arg("epoch_timeout").none(),
-          nb::arg("retain_by_age"), nb::arg("is_replication_deferred"))
+          nb::arg("retain_by_age"), nb::arg("is_replication_deferred"),
+          nb::arg("quota_bytes").none())
       .def("open_container",
            [](const Client& self, std::string_view name) {
              return call_blocking([&] { return self.open_container(name); });

@@ -88,6 +88,14 @@ Result<RetentionPolicy> Container::get_retention() const {
   return state_->client->run(state_->container.get_retention());
 }
 
+Result<Quota> Container::get_quota() const {
+  return state_->client->run(state_->container.get_quota());
+}
+
+Status Container::set_quota(std::optional<uint64_t> quota_bytes) const {
+  return state_->client->run(state_->container.set_quota(quota_bytes));
+}
+
 Status Container::set_retention(const RetentionPolicy& policy) const {
   return state_->client->run(state_->container.set_retention(policy));
 }

@@ -8,6 +8,10 @@ Result<wire::ContainerSettings> encode_settings(const ContainerOptions& options)
   if (options.retain_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "retain_count is 0; it must be at least 1");
   }
+  if (options.quota_bytes == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "quota_bytes is 0; it must be at least 1, or absent for no quota");
+  }
   RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
   RETURN_IF_ERROR(validate_timeout("stall_timeout", options.stall_timeout));
   RETURN_IF_ERROR(validate_timeout("epoch_timeout", options.epoch_timeout));
@@ -16,6 +20,7 @@ Result<wire::ContainerSettings> encode_settings(const ContainerOptions& options)
   settings.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
   settings.set_stall_timeout_ms(encode_timeout(options.stall_timeout));
   settings.set_epoch_timeout_ms(encode_timeout(options.epoch_timeout));
+  if (options.quota_bytes) settings.set_quota_bytes(*options.quota_bytes);
   if (options.replication) {
     settings.set_is_replication_deferred(options.replication == Replication::kDeferred);
   }

@@ -78,6 +78,7 @@ struct EpochSession : BatchEpoch {
   wire::EpochOrigin origin;
   Duration writer_timeout{};
   size_t unfinished_rank_count = 0;
+  uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
   RankWrites unsent_writes;  // Cover at least `unsent_finishes`.
   bool is_abort_requested = false;
@@ -97,12 +98,14 @@ struct RankSession {
   std::vector<std::shared_ptr<EpochSession>> dependencies;  // Ascending.
   std::atomic<bool> is_outcome_observed = false;
   uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
+  std::atomic<bool> adds_data = false;  // It has written an element, a value or an attribute.
 
   // The remaining fields belong to the loop.
   size_t pending_batch_count = 0;
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;
+  uint64_t added_bytes = 0;  // See wire::FinishEpochRequest::Rank.
   // See wire::WriteCost.
   uint64_t stored_bytes = 0;
   Duration server_wait_time{};

@@ -288,8 +288,13 @@ void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const Ra
 }
 
 void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
-  ++batch.allocation->rank->pending_batch_count;
-  batch.allocation->rank->stored_bytes += batch.bytes.size();
+  RankSession& rank = *batch.allocation->rank;
+  ++rank.pending_batch_count;
+  rank.stored_bytes += batch.bytes.size();
+  if (rank.adds_data.load(std::memory_order_relaxed)) {
+    rank.added_bytes += batch.bytes.size();
+    rank.epoch->added_bytes += batch.bytes.size();
+  }
   ++batch.epoch->pending_batch_count;
 }
 
@@ -322,6 +327,7 @@ void EpochTracker::queue_finish(RankSession& rank) {
   finish.set_session(rank.id);
   *finish.mutable_digest() = encode_digest(*rank.final_digest);
   *finish.mutable_cost() = encode_cost(rank);
+  finish.set_added_bytes(rank.added_bytes);
 
   const bool is_last = --session->unfinished_rank_count == 0;
   if (!is_last && session->unsent_finishes.size() > 1) return;
@@ -437,6 +443,7 @@ void EpochTracker::fill_heartbeat(wire::HeartbeatRequest& heartbeat) {
     wire::HeartbeatRequest::Epoch& entry = *heartbeat.add_epochs();
     entry.set_container(key.first.value);
     entry.set_epoch(key.second);
+    entry.set_added_bytes(session.added_bytes);
     entry.set_has_progress(session.has_progress.exchange(false) ||
                            session.pending_batch_count != 0 || session.server_wait_count != 0);
   }

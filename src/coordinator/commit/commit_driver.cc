@@ -4,8 +4,9 @@
 
 namespace epochstore::coordinator {
 
-CommitDriver::CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions)
-    : context_(context), monitor_(monitor), sessions_(sessions) {
+CommitDriver::CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions,
+                           const QuotaMonitor& quotas)
+    : context_(context), monitor_(monitor), sessions_(sessions), quotas_(quotas) {
   for (const auto& [id, container] : context.state.get_containers()) select_epoch(id);
 }
 
@@ -124,6 +125,10 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
     sessions_.publish_container(container, server);
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
+    if (command->has_commit_epoch() &&
+        quotas_.describe_excess({container, certifier.get_epoch()})) {
+      return;
+    }
     certification->is_decision_proposed = true;
     deferral_planner_.record_group_bytes(container,
                                          epochs_[{container, certifier.get_epoch()}].reports);
@@ -176,7 +181,8 @@ void CommitDriver::add_seal_orders(ServerId server, const Container& container,
 
 std::string CommitDriver::describe_wait(EpochId id) const {
   const Certifier* certifier = find_certifier(id);
-  return certifier ? certifier->describe_wait() : std::string();
+  return certifier ? quotas_.describe_excess(id).value_or(certifier->describe_wait())
+                   : std::string();
 }
 
 }  // namespace epochstore::coordinator

@@ -8,6 +8,7 @@
 #include "coordinator/commit/certifier.h"
 #include "coordinator/commit/deferral_planner.h"
 #include "coordinator/deferred_deleter.h"
+#include "coordinator/leader/quota_monitor.h"
 #include "coordinator/leader/server_sessions.h"
 
 namespace epochstore::coordinator {
@@ -15,7 +16,8 @@ namespace epochstore::coordinator {
 // Seals epochs, collects the seal reports, and proposes each container's next decision.
 class CommitDriver {
  public:
-  CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions);
+  CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions,
+               const QuotaMonitor& quotas);
 
   // Called when a finish arrives. Sealing needs no durable state, so the servers flush while the
   // last finish is being logged.
@@ -59,6 +61,7 @@ class CommitDriver {
   LeaderContext& context_;
   ServerMonitor& monitor_;
   ServerSessions& sessions_;
+  const QuotaMonitor& quotas_;
   ReplicationTracker replication_{context_, monitor_};
   DeferralPlanner deferral_planner_{context_, monitor_, replication_};
   std::map<EpochId, EpochProgress> epochs_;

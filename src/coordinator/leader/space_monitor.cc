@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "common/lookup.h"
 #include "coordinator/state/age_rules.h"
@@ -37,7 +38,9 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
         .checkpoint_bytes = container.checkpoint_bytes(),
         .max_checkpoint_bytes = container.max_checkpoint_bytes(),
         .stored_bytes = container.stored_bytes(),
-        .logical_bytes = container.logical_bytes()};
+        .logical_bytes = container.logical_bytes(),
+        .live_bytes = container.live_bytes(),
+        .replica_count = container.groups_size()};
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
@@ -58,7 +61,34 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
   return sums;
 }
 
+// The mean over the replicas that are up depends neither on lost servers nor on moving groups.
+uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
+  double live_bytes = 0;
+  double replica_count = 0;
+  for (const ServerId server : spaces_.get_ids()) {
+    const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
+    if (!space || !is_up_(server)) continue;
+    live_bytes += static_cast<double>(space->live_bytes);
+    replica_count += space->replica_count;
+  }
+  const double byte_count =
+      live_bytes * context_.get_membership().get_group_count() / std::max(replica_count, 1.0);
+  return static_cast<uint64_t>(std::min(byte_count, static_cast<double>(kMaxQuotaBytes)));
+}
+
+bool SpaceMonitor::is_analyzed(const Container& container) const {
+  const std::vector<EpochNumber> retained_epochs = container.get_retention().list_retained_epochs();
+  return std::ranges::all_of(spaces_.get_ids(), [&](ServerId server) {
+    const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
+    return !space || !is_up_(server) || space->live_bytes == 0 ||
+           (!space->retained_bytes.empty() &&
+            space->retained_bytes.back().first == container.get_committed_epoch() &&
+            std::ranges::includes(retained_epochs, std::views::keys(space->retained_bytes)));
+  });
+}
+
 void SpaceMonitor::describe_usage(wire::ContainerInfo& info) const {
+  info.set_used_bytes(estimate_used_bytes(info.id()));
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, info.id());
     if (!space || !is_up_(server)) continue;

@@ -31,7 +31,11 @@ class SpaceMonitor {
 
   // By retained epoch, summed over the servers that are up.
   std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
-  // Sets `stored_bytes` and `logical_bytes`.
+  // See wire::ContainerInfo::used_bytes.
+  uint64_t estimate_used_bytes(uint64_t container) const;
+  // Whether every server that is up has analyzed the container's current retained epochs.
+  bool is_analyzed(const Container& container) const;
+  // Sets `stored_bytes`, `logical_bytes` and `used_bytes`.
   void describe_usage(wire::ContainerInfo& info) const;
   // Indexed by server id.
   const IdVector<ServerId, Forecast>& get_forecasts() const;
@@ -51,6 +55,8 @@ class SpaceMonitor {
     uint64_t max_checkpoint_bytes = 0;
     uint64_t stored_bytes = 0;
     uint64_t logical_bytes = 0;
+    uint64_t live_bytes = 0;
+    int replica_count = 0;
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;

@@ -34,6 +34,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       open_unix_ms_(saved.open_unix_ms()),
       open_map_version_(saved.open_map_version()),
       digest_(decode_digest(saved.digest())),
+      added_bytes_(saved.added_bytes()),
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()) {
   if (saved.has_deferral()) deferral_ = saved.deferral();
   if (saved.has_writes()) writes_.emplace(saved.writes());
@@ -56,6 +57,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.set_open_unix_ms(open_unix_ms_);
   saved.set_open_map_version(open_map_version_);
   *saved.mutable_digest() = encode_digest(digest_);
+  saved.set_added_bytes(added_bytes_);
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());
   if (deferral_) *saved.mutable_deferral() = *deferral_;
   if (writes_) *saved.mutable_writes() = writes_->save_state();
@@ -141,6 +143,7 @@ void OpenEpoch::finish_ranks(const wire::FinishEpochRequest& request, uint64_t u
     Process& process = processes_.at(rank.client_id);
     --process.unfinished_count;
     digest_ += decode_digest(finish.digest());
+    added_bytes_ += std::min(finish.added_bytes(), UINT64_MAX - added_bytes_);
     if (!timeline_) continue;
     timeline_->record_finish(identify_rank(finish.rank(), process, rank.join_ms),
                              get_age_ms(unix_ms), finish.cost(), finished_count_, writer_count_);

@@ -63,6 +63,8 @@ class OpenEpoch {
   uint64_t get_open_map_version() const { return open_map_version_; }
   const std::optional<wire::Deferral>& get_deferral() const { return deferral_; }
   const Digest& get_digest() const { return digest_; }
+  // The sum over the finished ranks; see wire::FinishEpochRequest::Rank.
+  uint64_t get_added_bytes() const { return added_bytes_; }
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
   const std::string& get_run_id() const { return run_id_; }
   // Requires is_sealed().
@@ -91,6 +93,7 @@ class OpenEpoch {
   std::optional<wire::Deferral> deferral_;
   uint32_t finished_count_ = 0;
   Digest digest_;
+  uint64_t added_bytes_ = 0;
   std::set<EpochNumber> dependencies_;
   std::optional<EpochWrites> writes_;
   std::map<uint64_t, Process> processes_;

@@ -44,6 +44,7 @@ Status validate_age_rules(const wire::AgeRules& rules) {
 
 Status validate_settings(const wire::ContainerSettings& settings) {
   RETURN_IF_ERROR(check_limit("retain_count", settings.retain_count(), kMaxRetainCount));
+  RETURN_IF_ERROR(check_limit("quota_bytes", settings.quota_bytes(), kMaxQuotaBytes));
   RETURN_IF_ERROR(validate_age_rules(settings.retain_by_age()));
   RETURN_IF_ERROR(check_limit("writer_timeout_ms", settings.writer_timeout_ms(), kMaxDurationMs));
   RETURN_IF_ERROR(check_limit("stall_timeout_ms", settings.stall_timeout_ms(), kMaxDurationMs));

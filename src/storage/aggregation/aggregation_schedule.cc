@@ -49,6 +49,7 @@ bool is_analysis_urgent(const StoreContext& context, const ContainerState& state
 
 Time get_analysis_deadline(const StoreContext& context, const ContainerState& state,
                            std::span<const SegmentUsage> usages) {
+  if (state.is_analysis_requested) return state.analysis_time;
   const Duration delay = is_analysis_urgent(context, state, usages) ? kUrgentAnalysisDelayPerEntry
                                                                     : kAnalysisDelayPerEntry;
   return state.analysis_time + static_cast<int64_t>(count_entries(usages)) * delay;

@@ -37,6 +37,23 @@ TEST_F(AggregationTest, FreesCheckpointsAroundPinWithoutCopying) {
   EXPECT_LT(restart_store(), 64U << 10);
 }
 
+TEST_F(AggregationTest, AnalyzesASmallOverwriteOnRequest) {
+  constexpr size_t kChunkBytes = 100;
+  retain_count_ = 1;
+  commit_epoch(generate_checkpoint(50'000, kChunkBytes));
+  store_->request_analysis(kContainer);
+  simulation_.run_for(200ms);
+  const auto get_live_bytes = [&] { return store_->get_container_usage(kContainer).live_bytes; };
+  const uint64_t live_bytes = get_live_bytes();
+
+  commit_epoch(generate_checkpoint(200, kChunkBytes));
+  simulation_.run_for(200ms);
+  EXPECT_GE(get_live_bytes(), live_bytes + 200 * kChunkBytes);
+  store_->request_analysis(kContainer);
+  simulation_.run_for(200ms);
+  EXPECT_LT(get_live_bytes(), live_bytes + 50 * kChunkBytes);
+}
+
 TEST_F(AggregationTest, CompactsPartialOverwrites) {
   constexpr uint32_t kChunkBytes = 400'000;
   constexpr uint32_t kWindowBytes = 60'000;

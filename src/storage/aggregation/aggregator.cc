@@ -37,6 +37,13 @@ void Aggregator::schedule_container(ContainerId container) {
   schedule_step(container, position->second);
 }
 
+void Aggregator::request_analysis(ContainerId container) {
+  const auto position = containers_.find(container);
+  if (position == containers_.end() || !position->second.needs_analysis) return;
+  position->second.is_analysis_requested = true;
+  schedule_step(container, position->second);
+}
+
 void Aggregator::schedule_step(ContainerId container, ContainerState& state) {
   state.is_awaiting_idle = false;
   state.next_step_time = Time::min();
@@ -70,6 +77,19 @@ std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId conta
 uint64_t Aggregator::get_index_bytes(ContainerId container) const {
   const auto position = containers_.find(container);
   return position != containers_.end() ? position->second.index_bytes : 0;
+}
+
+uint64_t Aggregator::estimate_live_bytes(ContainerId container) const {
+  const auto position = containers_.find(container);
+  if (position == containers_.end()) return table_.get_segment_bytes(container).stored_bytes;
+  const ContainerState& state = position->second;
+  uint64_t byte_count = 0;
+  for (const auto& [id, installed] : table_.get_segments(container)) {
+    const auto live = state.live_spaces.find(id);
+    byte_count += live != state.live_spaces.end() ? live->second.rewritten_bytes
+                                                  : installed.segment->get_stored_bytes();
+  }
+  return byte_count;
 }
 
 std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
@@ -232,6 +252,7 @@ bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements)
 
 Task<> Aggregator::analyze_container(ContainerId container, ContainerState& state) {
   state.needs_analysis = state.has_dropped_replica = state.has_released_epoch = false;
+  state.is_analysis_requested = false;
   state.analyzed_epoch = state.highest_committed_epoch;
   LiveSpaceCounter counter;
   bool has_tombstones = false;

@@ -22,6 +22,9 @@ class Aggregator {
   void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
   uint64_t get_index_bytes(ContainerId container) const;
+  void request_analysis(ContainerId container);
+  // See ContainerUsage::live_bytes.
+  uint64_t estimate_live_bytes(ContainerId container) const;
   // An analysis that is neither urgent nor due within a few seconds does not count as work.
   bool is_idle() const;
 

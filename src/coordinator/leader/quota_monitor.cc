@@ -1,0 +1,100 @@
+#include "coordinator/leader/quota_monitor.h"
+
+#include <algorithm>
+
+#include "common/lookup.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::coordinator {
+
+void QuotaMonitor::record_heartbeat(const Principal& principal,
+                                    const wire::HeartbeatRequest& heartbeat) {
+  for (const wire::HeartbeatRequest::Epoch& entry : heartbeat.epochs()) {
+    const Container* container = find_or_null(context_.state.get_containers(), entry.container());
+    if (!container || container->get_settings().quota_bytes() == 0) continue;
+    const OpenEpoch* epoch = find_or_null(container->get_open_epochs(), entry.epoch());
+    const auto* process =
+        epoch ? find_or_null(epoch->get_processes(), heartbeat.client_id()) : nullptr;
+    if (!process || process->record.credential() != principal.credential_id) continue;
+    Watch& watch = watches_[{entry.container(), entry.epoch()}];
+    uint64_t& byte_count = watch.added_bytes_by_client[heartbeat.client_id()];
+    if (entry.added_bytes() <= byte_count) continue;
+    watch.added_bytes += static_cast<double>(entry.added_bytes() - byte_count);
+    byte_count = entry.added_bytes();
+  }
+}
+
+// Both sums are lower bounds, and the first is exact once all ranks have finished.
+double QuotaMonitor::get_added_bytes(EpochId id) const {
+  const Watch* watch = find_or_null(watches_, id);
+  return std::max(static_cast<double>(context_.state.find_open_epoch(id)->get_added_bytes()),
+                  watch ? watch->added_bytes : 0);
+}
+
+std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {
+  const Container& container = context_.state.get_containers().at(id.container);
+  const uint64_t quota_bytes = container.get_settings().quota_bytes();
+  const double added_bytes = get_added_bytes(id);
+  if (quota_bytes == 0 || added_bytes == 0) return std::nullopt;
+  const double available_bytes = static_cast<double>(quota_bytes) - added_bytes;
+  // The commit of a lower epoch can still free space.
+  const bool is_next = id.epoch == container.get_open_epochs().begin()->first;
+  if (!is_next && available_bytes >= 0) return std::nullopt;
+  const uint64_t used_bytes = space_.estimate_used_bytes(id.container);
+  if (static_cast<double>(used_bytes) <= available_bytes) return std::nullopt;
+  return fmt::format(
+      "quota_exceeded: container {} has quota_bytes {} and used_bytes {}, and epoch {} adds "
+      "{}{:.0f} "
+      "bytes; delete objects or snapshots, lower the retention, or raise the quota with "
+      "`epochstore "
+      "container set`",
+      quote_text(container.get_name()), quota_bytes, used_bytes, id.epoch,
+      container.get_open_epochs().at(id.epoch).is_sealed() ? "" : "at least ", added_bytes);
+}
+
+void QuotaMonitor::handle_tick() {
+  std::erase_if(watches_, [this](const auto& entry) {
+    return !context_.state.find_open_epoch(entry.first) ||
+           context_.state.get_containers().at(entry.first.container).get_settings().quota_bytes() ==
+               0;
+  });
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    if (container.get_settings().quota_bytes() == 0) continue;
+    for (const auto& [number, epoch] : container.get_open_epochs()) check_epoch(container, number);
+  }
+}
+
+bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {
+  if (container.get_open_epochs().empty()) return false;
+  const Watch* watch = find_or_null(
+      watches_, EpochId{container.get_id(), container.get_open_epochs().begin()->first});
+  return watch && watch->excess_start_time;
+}
+
+void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch) {
+  const EpochId id{container.get_id(), epoch};
+  Watch& watch = watches_[id];
+  const std::optional<std::string> excess = describe_excess(id);
+  if (!excess) return watch.excess_start_time.reset();
+  const Duration now = context_.get_time();
+  if (!watch.excess_start_time) {
+    watch.excess_start_time = now;
+    sessions_.publish_container(id.container);
+  }
+  const wire::ContainerSettings& settings = container.get_settings();
+  const bool may_still_fit =
+      get_added_bytes(id) <= static_cast<double>(settings.quota_bytes()) &&
+      now - *watch.excess_start_time < std::chrono::milliseconds(settings.stall_timeout_ms()) &&
+      (container.get_retention().get_replicated_epoch() || !space_.is_analyzed(container));
+  // An abort that blames no rank is refused only if the epoch is decided.
+  if (may_still_fit || std::exchange(watch.is_abort_proposed, true)) return;
+  context_.increment_metric("quota_aborts_total");
+  stored::Command command;
+  stored::AbortEpoch& abort = *command.mutable_abort_epoch();
+  abort.set_container(id.container);
+  abort.set_epoch(id.epoch);
+  abort.set_reason(*excess);
+  context_.proposer.propose_command(std::move(command));
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "coordinator/leader/server_sessions.h"
+#include "coordinator/leader/space_monitor.h"
+
+namespace epochstore::coordinator {
+
+// Applies ContainerSettings.quota_bytes. An epoch that adds data commits only if those bytes and
+// the container's used bytes fit the quota together; one that only deletes always may. Heartbeats
+// carry the bytes of unfinished ranks, so an epoch that never finishes is aborted too.
+//
+// Overwritten and deleted data counts as used until the servers have analyzed it, and until any
+// deferred copies of the epoch that hides it exist. So an epoch that would fit an empty container
+// first waits for both, for at most stall_timeout.
+class QuotaMonitor {
+ public:
+  QuotaMonitor(LeaderContext& context, const SpaceMonitor& space, ServerSessions& sessions)
+      : context_(context), space_(space), sessions_(sessions) {}
+
+  void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
+  // Returns why the undecided epoch does not fit the quota, or nothing if it does.
+  std::optional<std::string> describe_excess(EpochId id) const;
+  // See wire::ContainerDirective::requests_analysis.
+  bool is_awaiting_analysis(const Container& container) const;
+  void handle_tick();
+
+ private:
+  struct Watch {
+    std::map<uint64_t, uint64_t> added_bytes_by_client;
+    double added_bytes = 0;  // Their sum.
+    std::optional<Duration> excess_start_time;
+    bool is_abort_proposed = false;
+  };
+
+  double get_added_bytes(EpochId id) const;
+  void check_epoch(const Container& container, EpochNumber epoch);
+
+  LeaderContext& context_;
+  const SpaceMonitor& space_;
+  ServerSessions& sessions_;
+  std::map<EpochId, Watch> watches_;
+};
+
+}  // namespace epochstore::coordinator

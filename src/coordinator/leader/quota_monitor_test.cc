@@ -1,0 +1,111 @@
+#include "coordinator/test_cluster.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+// The container has 10 groups, and uses 600 bytes of its quota of 1,000.
+class QuotaMonitorTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster(5, 10);
+    set_used_bytes(600);
+    set_analyzing(true);
+    set_quota(1000);
+  }
+
+  void set_quota(uint64_t byte_count) {
+    expect_success(
+        parse_text("update_container <container: 1 settings <quota_bytes: {}>>", byte_count));
+  }
+
+  void set_used_bytes(uint64_t byte_count) {
+    for (const auto& server : servers_) server->live_bytes_per_group = byte_count / 10;
+    simulation_.run_for(1s);
+  }
+
+  // A server with a capacity reports the bytes of each retained epoch.
+  void set_analyzing(bool is_analyzing) {
+    for (const auto& server : servers_) server->capacity_bytes = is_analyzing ? 1 << 30 : 0;
+    simulation_.run_for(1s);
+  }
+
+  void finish_epoch(EpochNumber epoch, uint64_t added_bytes) {
+    wire::Message finish = make_finish(epoch, 0, write_epoch(epoch));
+    finish.mutable_finish_epoch()->mutable_ranks(0)->set_added_bytes(added_bytes);
+    expect_success(std::move(finish));
+  }
+
+  bool try_commit(EpochNumber epoch, uint64_t added_bytes) {
+    finish_epoch(epoch, added_bytes);
+    return get_epoch(epoch, true).state() == wire::EpochInfo::COMMITTED;
+  }
+
+  static wire::Message make_heartbeat(uint32_t rank, uint64_t added_bytes) {
+    return parse_text("heartbeat <client_id: {} epochs <container: 1 epoch: 1 added_bytes: {}>>",
+                      200 + rank, added_bytes);
+  }
+};
+
+TEST_F(QuotaMonitorTest, CommitsUpToTheQuota) {
+  EXPECT_TRUE(try_commit(1, 400));
+  const Time start_time = get_time();
+  EXPECT_FALSE(try_commit(2, 401));
+  EXPECT_LT(get_time() - start_time, 1s);
+  EXPECT_THAT(get_epoch(2).detail(),
+              HasSubstr("quota_exceeded: container \"ocean\" has quota_bytes 1000 and used_bytes "
+                        "600, and epoch 2 adds 401 bytes"));
+  EXPECT_FALSE(try_commit(3, UINT64_MAX));
+  EXPECT_EQ(sum_metric("quota_aborts_total"), 2);
+  set_quota(0);
+  EXPECT_TRUE(try_commit(4, UINT64_MAX));
+}
+
+TEST_F(QuotaMonitorTest, CommitsDeletionsAboveTheQuota) {
+  set_quota(1);
+  EXPECT_FALSE(try_commit(1, 1));
+  EXPECT_TRUE(try_commit(2, 0));
+}
+
+TEST_F(QuotaMonitorTest, WaitsForAnAnalysisUntilTheStallTimeout) {
+  set_analyzing(false);
+  finish_epoch(1, 500);
+  simulation_.run_for(100s);
+  EXPECT_TRUE(servers_[0]->container.requests_analysis());
+  EXPECT_THAT(get_epoch(1).detail(), HasSubstr("quota_exceeded"));
+  set_used_bytes(500);
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::COMMITTED);
+  EXPECT_FALSE(servers_[0]->container.requests_analysis());
+  EXPECT_FALSE(try_commit(2, 501));
+}
+
+TEST_F(QuotaMonitorTest, HoldsWithALostServerAndANewLeader) {
+  servers_[0]->stop_process();
+  finish_epoch(1, 401);
+  stop_coordinator(find_leader());
+  EXPECT_THAT(get_epoch(1, true).detail(), HasSubstr("used_bytes 600, and epoch 1 adds 401"));
+  EXPECT_TRUE(try_commit(2, 400));
+}
+
+TEST_F(QuotaMonitorTest, AbortsAnEpochWhileItsRanksStillWrite) {
+  for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
+  for (const uint64_t added_bytes : {100, 200, 200, 150}) {
+    for (const uint32_t rank : {0, 1}) expect_success(make_heartbeat(rank, added_bytes));
+  }
+  // Neither a client that has not joined nor the holder of another credential counts.
+  expect_success(make_heartbeat(2, 5000));
+  const auto other_client = connect_client({Access::kReadOnly, ContainerId(1), 1});
+  EXPECT_THAT(simulation_.run_task(start_call(*other_client, make_heartbeat(0, 5000))), is_ok());
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::OPEN);
+
+  expect_success(make_heartbeat(1, 801));
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_epoch(1).detail(), HasSubstr("epoch 1 adds at least 1001 bytes"));
+  EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::ABORTED);
+}
+
+}  // namespace
+}  // namespace epochstore::coordinator
