@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxFaultPhaseDuration = 30s;
 // Below epoch_timeout and the default rebuild_delay, so that neither hides a stall.
 constexpr Duration kPhaseTimeout = 200s;
+constexpr Duration kProgressInterval = 10s;
 constexpr uint64_t kMaxMetadataBytes = uint64_t{128} << 10;  // Of a server that holds no data.
 
 class SeedRun {
@@ -46,8 +47,7 @@ class SeedRun {
     run_phase("injecting faults", run_workload_under_faults());
     run_phase("finishing the epochs", finish_writing());
     run_phase("waiting for health", wait_for_health());
-    run_phase("checking retained epochs", check_all_retained_epochs(),
-              environment_.final_check_answer_count);
+    run_retained_epoch_phase();
     if (environment_.random.generate_bool(0.3)) {
       run_phase("writing with nodes down", write_with_nodes_down());
       run_phase("waiting for health", wait_for_health());
@@ -62,7 +62,8 @@ class SeedRun {
       run_phase("writing after a power cycle", write_after_power_cycle());
       run_phase("waiting for health", wait_for_health());
     }
-    run_phase("stopping readers", stop_readers(), environment_.reader_answer_count);
+    run_phase("stopping readers", stop_readers(),
+              [this] { return environment_.reader_answer_count; });
     if (environment_.random.generate_bool(0.08)) {
       run_phase("retaining epochs by age", run_retention_workload(environment_));
     }
@@ -98,27 +99,38 @@ class SeedRun {
     }
   }
 
-  // The duration of a phase that only reads grows with the data. Such a phase passes its
-  // `answer_count`, and kPhaseTimeout then limits the time between two answers.
-  void run_phase(std::string_view name, Task<Status> task, const uint64_t& answer_count = 0) {
+  // Reading or salvaging all data can take minutes with the smallest cache and the slowest disk.
+  // Such a phase passes `get_progress`, and kPhaseTimeout then runs from the result's last change.
+  // Endless progress exceeds the seed's CPU limit.
+  void run_phase(
+      std::string_view name, Task<Status> task,
+      const std::function<uint64_t()>& get_progress = [] { return 0; }) {
     History& history = environment_.history;
     if (history.get_violation()) return;
     environment_.controller.log(LogLevel::kInfo, "phase: {}", name);
     phase_status_.reset();
     phase_tasks_->spawn(std::move(task),
                         [this](Status status) { phase_status_ = std::move(status); });
-    const auto has_ended = [&] { return phase_status_ || history.get_violation(); };
-    while (!has_ended()) {
-      const auto has_progress = [&, previous_count = answer_count] {
-        return has_ended() || answer_count != previous_count;
-      };
-      if (environment_.simulation.run_until(has_progress, kPhaseTimeout)) continue;
+    Simulation& simulation = environment_.simulation;
+    Duration deadline = simulation.get_elapsed() + kPhaseTimeout;
+    uint64_t progress = get_progress();
+    while (!simulation.run_until([&] { return phase_status_ || history.get_violation(); },
+                                 kProgressInterval)) {
+      if (const uint64_t current = get_progress(); std::exchange(progress, current) != current) {
+        deadline = simulation.get_elapsed() - kProgressInterval + kPhaseTimeout;
+      }
+      if (simulation.get_elapsed() < deadline) continue;
       history.report_violation("no progress while {} {}", name,
                                environment_.administrator.get_health_problem());
     }
     if (phase_status_ && !phase_status_->is_ok()) {
       history.report_violation("error while {}: {}", name, phase_status_->to_string());
     }
+  }
+
+  void run_retained_epoch_phase() {
+    run_phase("checking retained epochs", check_all_retained_epochs(),
+              [this] { return environment_.final_check_answer_count; });
   }
 
   void run_disk_failure_phases() {
@@ -133,11 +145,13 @@ class SeedRun {
       run_phase("waiting for health", wait_for_health());
     }
     if (random.generate_bool(0.1)) {
+      const auto count_salvaged_bytes = [this] {
+        return static_cast<uint64_t>(environment_.simulation.sum_metrics()["salvaged_bytes_total"]);
+      };
       run_phase("writing after disjoint corruption",
-                write_after_disjoint_corruption(environment_, jobs_.front()));
-      run_phase("waiting for health", wait_for_health());
-      run_phase("checking retained epochs", check_all_retained_epochs(),
-                environment_.final_check_answer_count);
+                write_after_disjoint_corruption(environment_, jobs_.front()), count_salvaged_bytes);
+      run_phase("waiting for health", wait_for_health(), count_salvaged_bytes);
+      run_retained_epoch_phase();
     }
     if (environment_.simulation.sum_metrics()["detected_losses_total"] != 0) {
       environment_.history.report_violation(
