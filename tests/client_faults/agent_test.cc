@@ -104,6 +104,17 @@ TEST_F(AgentSessionTest, AHostSharesItsConnectionItsFinishesAndTheDecision) {
   EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
 }
 
+TEST_F(AgentSessionTest, AMergedHeartbeatRenewsTheLeaseOfEachProcess) {
+  start_processes(200);
+  join_epoch(1, 5s);
+  observe_requests();
+  simulation_.run_for(15s);
+  EXPECT_TRUE(std::ranges::any_of(
+      requests_, [](const auto& request) { return request.heartbeat().merged_size() > 1; }));
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+  EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
+}
+
 TEST_F(AgentSessionTest, ALiveAgentDoesNotHideAPausedRank) {
   start_processes(3);
   join_epoch(1, 3s);
