@@ -15,6 +15,7 @@ struct Options {
   LogOptions log;
   SeedRange seeds{1, 2000};
   unsigned worker_count = std::thread::hardware_concurrency();
+  unsigned max_cpu_seconds = 120;
   uint64_t max_failure_count = 20;
   uint64_t determinism_interval = 50;
   std::string required_counters_path;
@@ -52,7 +53,7 @@ bool run_seed_range(const Options& options) {
   uint64_t seed_count = 0;
   uint64_t failure_count = 0;
   run_seeds_in_processes(
-      options.seeds, options.worker_count,
+      options.seeds, options.worker_count, options.max_cpu_seconds,
       [&](uint64_t seed) { return run_seed_with_determinism_check(seed, options); },
       [&](uint64_t seed, const SeedResult& result) {
         ++seed_count;
@@ -98,6 +99,8 @@ void define_options(CLI::App& application, Options& options) {
   application.add_option("--first-seed", options.seeds.first_seed);
   application.add_option("--seed-count", options.seeds.seed_count);
   application.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
+  application.add_option("--max-cpu-seconds", options.max_cpu_seconds, "Of one seed")
+      ->check(CLI::PositiveNumber);
   application.add_option("--max-failures", options.max_failure_count);
   application
       .add_option("--determinism-interval", options.determinism_interval,

@@ -15,15 +15,14 @@
 namespace epochstore::simulation {
 namespace {
 
-constexpr rlim_t kMaxCpuSecondsPerSeed = 120;
-
 struct Worker {
   uint64_t seed = 0;
   int result_descriptor = -1;  // An in-memory file, which unlike a pipe never blocks the writer.
 };
 
-[[noreturn]] void run_worker(const Worker& worker, const std::function<SeedResult(uint64_t)>& run) {
-  const rlimit cpu_limit{kMaxCpuSecondsPerSeed, kMaxCpuSecondsPerSeed + 1};
+[[noreturn]] void run_worker(const Worker& worker, rlim_t max_cpu_seconds,
+                             const std::function<SeedResult(uint64_t)>& run) {
+  const rlimit cpu_limit{max_cpu_seconds, max_cpu_seconds + 1};
   EPOCHSTORE_CHECK(setrlimit(RLIMIT_CPU, &cpu_limit) == 0);
   {
     const SeedResult result = run(worker.seed);
@@ -54,7 +53,7 @@ SeedResult read_result(const Worker& worker, int wait_status) {
 
 }  // namespace
 
-void run_seeds_in_processes(SeedRange seeds, unsigned worker_count,
+void run_seeds_in_processes(SeedRange seeds, unsigned worker_count, unsigned max_cpu_seconds,
                             const std::function<SeedResult(uint64_t)>& run,
                             const std::function<bool(uint64_t, const SeedResult&)>& on_result) {
   std::map<pid_t, Worker> workers;
@@ -65,7 +64,7 @@ void run_seeds_in_processes(SeedRange seeds, unsigned worker_count,
       std::fflush(stdout);
       const pid_t pid = fork();
       EPOCHSTORE_CHECK(worker.result_descriptor >= 0 && pid >= 0);
-      if (pid == 0) run_worker(worker, run);
+      if (pid == 0) run_worker(worker, max_cpu_seconds, run);
       workers.emplace(pid, worker);
       continue;
     }

@@ -14,7 +14,7 @@ struct SeedRange {
 
 // Calls `run` for each seed in a child process of its own, so that a crash, a sanitizer report or
 // an endless loop becomes a violation of that seed. `on_result` returns false to start no more.
-void run_seeds_in_processes(SeedRange seeds, unsigned worker_count,
+void run_seeds_in_processes(SeedRange seeds, unsigned worker_count, unsigned max_cpu_seconds,
                             const std::function<SeedResult(uint64_t)>& run,
                             const std::function<bool(uint64_t, const SeedResult&)>& on_result);
 
