@@ -50,7 +50,6 @@ ProcessReads::~ProcessReads() {
 Status ProcessReads::start_read(wire::AgentMessage::Read& read) {
   Result<client::ReadCall::Request> request = decode_read(read, context_.monitor.get_group_count());
   RETURN_IF_ERROR(request);
-  request->process_id = process_id_;
   const uint64_t id = read.id();
   cancel_read(id);  // No handler may outlive this object, even if an id repeats.
   const auto call = std::make_shared<client::ReadCall>(

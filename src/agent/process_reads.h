@@ -12,8 +12,8 @@ namespace epochstore::agent {
 // client::AgentReads is the other end.
 class ProcessReads {
  public:
-  ProcessReads(client::ClusterContext& context, client::LocalChannel& channel, uint64_t process_id)
-      : context_(context), channel_(channel), process_id_(process_id) {}
+  ProcessReads(client::ClusterContext& context, client::LocalChannel& channel)
+      : context_(context), channel_(channel) {}
   ProcessReads(const ProcessReads&) = delete;
   ProcessReads& operator=(const ProcessReads&) = delete;
   ~ProcessReads();
@@ -36,7 +36,6 @@ class ProcessReads {
 
   client::ClusterContext& context_;
   client::LocalChannel& channel_;
-  const uint64_t process_id_;
   std::map<uint64_t, Read> reads_;  // By the process's id for them.
 };
 

@@ -28,7 +28,6 @@ class ReadCall {
     ReadTarget target;
     std::vector<ReadItem> items;  // At least one.
     Duration unreachable_timeout{};
-    uint64_t process_id = 0;  // Distinguishes the processes of an agent.
   };
   struct Handlers {
     absl::AnyInvocable<bool()> is_cancelled;

@@ -35,6 +35,7 @@ struct ReadScheduler::Item {
   std::optional<ServerId> queue_server;  // The server in whose `own_items` it waits.
   absl::InlinedVector<ServerId, 4> tried_servers;
   absl::InlinedVector<Request*, 2> requests;  // Those without a response, oldest first.
+  Time queue_time;
   std::optional<Time> first_send_time;
   Status last_error;
   bool is_awaiting_retry = false;
@@ -63,13 +64,11 @@ struct ReadScheduler::Request {
 
 void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
   const ReadTarget& target = call->request.target;
-  // Many processes that read one chunk once each should share one server's cache.
-  const uint64_t seed = target.object.low + target.epoch + (call->request.process_id << 32);
   for (uint32_t index = 0; index < call->request.items.size(); ++index) {
     if (!call->is_pending(index)) continue;
     const ReadItem& item = call->request.items[index];
-    const bool is_hot =
-        !item.region.empty() && selector_.count_access(compute_hash64(item.key, seed));
+    const bool is_hot = !item.region.empty() && selector_.count_access(compute_hash64(
+                                                    item.key, target.object.low + target.epoch));
     unassigned_items_.push_back(
         std::make_shared<Item>(call, index, is_hot ? ReplicaPolicy::kSpread : target.policy));
   }
@@ -109,11 +108,12 @@ void ReadScheduler::dispatch_items() {
 void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
   item->call->poll_cancellation();
   if (!item->is_pending() || item->queue_server) return;
-  item->queue_server =
-      choose_replica(*item, [this](ServerId server) { return is_bypassed(server); }, now);
+  item->queue_server = choose_replica(
+      *item, item->policy, [this](ServerId server) { return is_bypassed(server); }, now);
   if (!item->queue_server) return handle_exhausted_item(item);
   ServerState& state = servers_[item->queue_server->value];
   state.own_items.insert(item->is_urgent() ? state.own_items.begin() : state.own_items.end(), item);
+  item->queue_time = now;
   state.queued_bytes += item->get_cost();
   selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
   mark_changed(*item->queue_server);
@@ -139,10 +139,10 @@ void ReadScheduler::reassign_queue(ServerId server) {
   }
 }
 
-std::optional<ServerId> ReadScheduler::choose_replica(const Item& item,
+std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, ReplicaPolicy policy,
                                                       ReplicaSelector::Predicate is_avoided,
                                                       Time now) {
-  ReplicaSelector::Query query{item.get_request().group, item.policy, item.tried_servers, now};
+  ReplicaSelector::Query query{item.get_request().group, policy, item.tried_servers, now};
   if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
   const auto can_share_request = [&](ServerId server) {
     const size_t queued_bytes = servers_[server.value].queued_bytes;
@@ -170,6 +170,11 @@ ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_stea
     if (should_steal ? !item.queue_server || item.has_tried(server) : item.queue_server != server) {
       continue;
     }
+    // A stolen record is read from two disks if its neighbours use the preferred replica.
+    if (should_steal && can_send && now < item.queue_time + get_hedge_delay()) {
+      start_steal_timer(server, item.queue_time + get_hedge_delay() - now);
+      break;
+    }
     byte_count += item.get_cost();
     if (items.empty() ? !can_send && (should_steal || !item.is_urgent())
                       : byte_count > state.window.get_request_bytes() ||
@@ -184,6 +189,15 @@ ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_stea
                                      static_cast<double>(items.size()));
   }
   return items;
+}
+
+void ReadScheduler::start_steal_timer(ServerId server, Duration delay) {
+  if (servers_[server.value].steal_timer) return;
+  servers_[server.value].steal_timer = runtime_.start_timer(delay, [this, server] {
+    servers_[server.value].steal_timer.reset();
+    mark_changed(server);
+    schedule_dispatch();
+  });
 }
 
 void ReadScheduler::send_request(ServerId server, Items items, bool is_hedge) {
@@ -244,28 +258,35 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
 }
 
 // A hedge goes only to a server that is idle for this client, and the server declines it unless it
-// is idle for all others too. Hedges therefore add to no overload. Urgent items are too small
-// for that.
+// is idle for all others too. Hedges therefore add to no overload. Urgent items are too small for
+// that.
 void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
   const bool is_urgent = request.items.front()->is_urgent();
+  if (!is_urgent && next_probe_time_ > now) return;
   const auto is_busy = [&](ServerId server) {
-    const ServerState& state = servers_[server.value];
-    return is_bypassed(server) ||
-           (!is_urgent && (!state.window.is_empty() || now < state.next_hedge_time));
+    return is_bypassed(server) || (!is_urgent && !servers_[server.value].window.is_empty());
   };
   std::map<ServerId, Items> hedges;
   for (const ItemPointer& item : request.items) {
     // If a hedge is late itself, its own request hedges again.
-    const bool is_hedged = item->requests.back() != &request;
-    if (!item->is_pending() || item->queue_server || is_hedged) continue;
-    const std::optional<ServerId> server = choose_replica(*item, is_busy, now);
+    if (!item->is_pending() || item->queue_server || item->requests.back() != &request) continue;
+    // At random, so that one busy replica does not decline every attempt.
+    const auto server = choose_replica(*item, ReplicaPolicy::kSpread, is_busy, now);
     if (server && !is_busy(*server)) hedges[*server].push_back(item);
   }
   for (auto& [server, items] : hedges) {
     runtime_.get_metrics().increment("client_read_hedges_total");
     send_request(server, std::move(items), /*is_hedge=*/!is_urgent);
+    if (next_probe_time_ && !is_urgent) return delay_next_probe();
   }
+}
+
+// The random part lets the late requests take turns.
+void ReadScheduler::delay_next_probe() {
+  const Duration delay = timeouts_.max_hedge_delay / 2;
+  next_probe_time_ =
+      runtime_.get_time() + delay + delay * static_cast<int>(runtime_.generate_random() % 64) / 64;
 }
 
 // The request leaves the window and its items go elsewhere. Its response still counts.
@@ -303,14 +324,14 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
       unassigned_items_.push_back(item);
     }
   } else if (response->message.read_response().is_declined()) {
-    servers_[request.server.value].next_hedge_time =
-        runtime_.get_time() + timeouts_.max_hedge_delay;
+    if (request.read_id != 0) delay_next_probe();
     for (const ItemPointer& item : request.items) {
       erase_value(item->tried_servers, request.server);
       if (item->requests.empty()) unassigned_items_.push_back(item);
     }
   } else {
     record_latency(request);
+    if (request.is_hedge) next_probe_time_.reset();
     monitor_.observe_map_version(response->message.read_response().map_version());
     const size_t served_count = accept_results(request, *response);
     cancel_duplicates(request);

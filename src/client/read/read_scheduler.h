@@ -19,7 +19,7 @@ namespace epochstore::client {
 //
 // An item waits in the queue of its preferred replica until that server's ReadWindow has room, and
 // one request then takes the waiting items of all objects and processes. A server whose own queue
-// is empty steals the items that it holds a replica of, so each server gets work at its own pace.
+// is empty steals the items that have waited long elsewhere, so each gets work at its own pace.
 // The items of a late request are hedged: sent again to a replica that is idle. The request
 // that loses is cancelled.
 class ReadScheduler {
@@ -47,7 +47,7 @@ class ReadScheduler {
     size_t queued_bytes = 0;  // Of `own_items`.
     ReadWindow window;
     Time response_time;
-    Time next_hedge_time;  // The server has declined a hedge.
+    std::unique_ptr<Timer> steal_timer;
     bool is_changed = false;
   };
 
@@ -59,16 +59,18 @@ class ReadScheduler {
   void queue_item(const ItemPointer& item, Time now);
   void dequeue_item(Item& item);
   void reassign_queue(ServerId server);
-  std::optional<ServerId> choose_replica(const Item& item, ReplicaSelector::Predicate is_avoided,
-                                         Time now);
+  std::optional<ServerId> choose_replica(const Item& item, ReplicaPolicy policy,
+                                         ReplicaSelector::Predicate is_avoided, Time now);
   bool is_bypassed(ServerId server) { return links_.get_link(server).is_bypassed(); }
   // Returns the items of the next request, or none.
   Items take_items(ServerId server, bool should_steal);
+  void start_steal_timer(ServerId server, Duration delay);
 
   void send_request(ServerId server, Items items, bool is_hedge);
   Duration get_hedge_delay() const;
   void start_request_timer(Request& request, Duration delay);
   void hedge_items(const Request& request);
+  void delay_next_probe();
   void abandon_request(Request& request);
   void release_window(Request& request);
 
@@ -90,7 +92,7 @@ class ReadScheduler {
   ServerPool& links_;
   ReplicaSelector selector_;
 
-  std::vector<ServerState> servers_;
+  std::deque<ServerState> servers_;
   Items unassigned_items_;
   std::vector<ServerId> changed_servers_;
   std::unique_ptr<Timer> dispatch_timer_;
@@ -99,6 +101,8 @@ class ReadScheduler {
   std::optional<Duration> average_latency_;
   Duration latency_deviation_{};
   Duration min_latency_ = Duration::max();
+  // Set from a declined hedge until an accepted one. Meanwhile hedges go out one at a time.
+  std::optional<Time> next_probe_time_;
 
   std::deque<ItemPointer> retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.

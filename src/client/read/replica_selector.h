@@ -73,7 +73,8 @@ class ReplicaSelector {
   std::optional<uint64_t> map_version_;
   std::vector<absl::InlinedVector<Member, 4>> groups_;  // Members in order of preference.
   std::vector<ServerState> servers_;
-  std::array<AccessCounter, 1024> access_counters_{};
+  // So few that a pass over many chunks resets them before it returns to one.
+  std::array<AccessCounter, 64> access_counters_{};
 };
 
 }  // namespace epochstore::client
