@@ -119,8 +119,9 @@ entry, or a part of it.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [simulator](simulator.md) | the whole-system simulator, and the faults that it found | |
+| [ci-schedule](ci-schedule.md) | the time of the whole test run, and races between tests | |
 | [model-check](model-check.md) | the Spin model | |
-| [mutation-checks](mutation-checks.md) | whether the checks notice a removed safeguard; results from before 0.3.0 | |
+| [mutation-checks](mutation-checks.md) | whether the checks notice a removed safeguard | |
 | [promise-check](promise-check.md) | the fault harness, its findings, and its runs of 0.2.0 and 0.3.0 | |
 | [launch-checker](launch-checker.md) | checking relaunches and recovery commands | |
 | [dependency-review](dependency-review.md) | the code's assumptions against the kernel and libraft | |

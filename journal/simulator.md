@@ -47,6 +47,26 @@ Five of the first 335,000 seeds aborted an epoch after one server failure while 
 | a client waits 25 s for a restarted server | The network did not retransmit, so a connection with unacknowledged bytes was not reset when the host returned. |
 | `writer_timeout` aborts without a cause (3 in 20,000) | Reconnecting one isolated coordinator also unblocked its link to another. That left a leader with a quorum but without clients, in which case an abort is correct. |
 
+## Cost and slow seeds
+
+A seed has about 47,000 events, and costs 0.19 CPU seconds, so 200,000 seeds take 11 core-hours. The aim was severalfold less,
+and was missed. The profile is flat: after `malloc` and `free` (18%), page faults (5%) and `memmove` (4%), no function has more than
+about 1%. The most costly 1% of the seeds take 7% of the time, so a shorter workload for them would gain little.
+
+| Change | CPU seconds for seeds 1 to 60, on a loaded machine | Decision |
+|---|---|---|
+| before | 18.4 | |
+| copy-on-write blocks in the simulated disk | 17.0 | chosen; trace hashes are unchanged |
+| and tcmalloc | 14.6 | chosen |
+| and mimalloc instead | 16.1 | rejected |
+| a larger glibc thread cache and no trimming, measured alone | 14.7 against 14.1 | rejected |
+
+Two of 6,000 seeds failed with "no progress while checking retained epochs". Both had one group, servers with 64 KiB of memory, and
+many objects. In the one that was traced, a read probed about 100 segments without a cache, and took up to 0.6 s. Both passed with a
+longer timeout, so the check was wrong: it limited a phase's duration, which grows with the data. The same 200 s now limit the time
+between two answers. The first fix missed that the salvage of such a group also takes 440 s, and a cap of 2,000 s per phase was
+still too low. That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer.
+
 ## Runs
 
 | Revision | Profile | Seeds | Failures |
