@@ -124,6 +124,7 @@ entry, or a part of it.
 | [mutation-checks](mutation-checks.md) | whether the checks notice a removed safeguard | |
 | [promise-check](promise-check.md) | the fault harness, its findings, and its runs of 0.2.0 and 0.3.0 | |
 | [launch-checker](launch-checker.md) | checking relaunches and recovery commands | |
+| [rollback-and-retention-checks](rollback-and-retention-checks.md) | rollbacks and age rules in the simulator and the launch checker | |
 | [dependency-review](dependency-review.md) | the code's assumptions against the kernel and libraft | |
 
 ## Measurements
