@@ -96,3 +96,28 @@ Ocean state at commit 528a09d, with `EPOCHSTORE_HOST_BUFFER_BYTES`, while eight 
 | 75% | 1.5 (1.3-1.7) | 37% (32-37%) |
 
 Under that load the default buffer blocked as long as the budget of 75%, so that row overstates the budget's effect.
+
+At 52ba9e3, four ranks of 0.5 GB with a budget of 75% were [blocked for 2 to 8%](../docs/reference/compression.md#blocked-time), which meets the
+target. The rows for 50% and 25% match the guide's formula with 15/16 of the budget, which predicts 31% and 66%. With the default
+buffer, 600 ranks of 0.8 MB were blocked for 4% at e9b5c9c.
+
+## A budget below one record per process
+
+A process may always buffer one record, because the others can be paused. A smaller budget was exceeded up to 3.3 times.
+
+| Option | Verdict |
+|---|---|
+| Reserve each record in the table, and wait even with an empty buffer | Not built: one paused process would stop the host's other jobs. |
+| Split records to the process's share | Not built: a value cannot be split, and small records cost the servers more. |
+| Refuse a record above the budget divided by the processes | Chosen. The error names the budget that would do. |
+
+Two more causes of an excess were fixed with it. The margin covered the process's own previous record, and now covers the largest
+that any process has announced. A compressed record kept its uncompressed pages while its batch was allocated.
+
+## The rank's page faults and its extra copy
+
+A write into new pages of the shared pool costs 0.86 to 0.90 CPU s/GB, the agent's mapping of them 0.16, and returning them 0.36.
+`MADV_POPULATE_WRITE` gave 0.78 to 0.94, so the cost is the allocation and not the fault. Shared memory gets no huge pages by
+default. Keeping the pages between checkpoints would take the memory from the model. Nothing changed.
+
+The copy of compressed bytes into their batch also stays. Avoiding it needs a batch of the uncompressed size, and a pool that can free its end.

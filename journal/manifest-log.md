@@ -71,7 +71,7 @@ first round began 20 s after the containers were filled. Coordinators are at 1.2
 - The cache keeps up to 256 KiB for each of 16 sizes, in the `epochstore` executable's node threads only. Its first version
   linked the free blocks, and `operator new` then took 6 to 15% of the profile in cache misses. Arrays of pointers need no such load.
 - `tcache_count` can only be set in the environment, and has no bound in bytes. Another allocator would be a new dependency, and
-  [gained nothing](small-records.md#each-change-1) for writes. Packed columns in the reports would remove the allocations, but
+  [gained nothing](small-records.md#against-the-corrected-roofline) for writes. Packed columns in the reports would remove the allocations, but
   change every message of a commit.
 
 A snapshot is encoded in one step of the event loop, and a restart reads both files whole.
