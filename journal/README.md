@@ -32,6 +32,7 @@ entry, or a part of it.
 | [failure-detection](failure-detection.md) | false suspicion under load | the detection between servers and the leader, by [server-reports](server-reports.md) |
 | [server-reports](server-reports.md) | reports on change, probes and leader announcements | |
 | [membership](membership.md) | planning rebuilds, drains and rebalances | |
+| [drive-sizes](drive-sizes.md) | placing replicas by the size of the drives | |
 | [member-removal](member-removal.md) | removing a member while epochs are open | |
 
 ## Replication and the network

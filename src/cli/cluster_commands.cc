@@ -49,6 +49,10 @@ struct RestartOptions {
   uint64_t timeout_seconds = 600;
 };
 
+struct PlacementOptions {
+  std::string placement;
+};
+
 struct NoOptions {};
 
 Status apply_assignments(const FormatOptions& options, Settings& settings) {
@@ -233,6 +237,18 @@ Status run_restart(Session& session, const RestartOptions& options) {
   return {};
 }
 
+Status run_set_placement(Session& session, const PlacementOptions& options) {
+  wire::Message request;
+  request.mutable_set_placement()->set_placement(
+      options.placement == "equal" ? wire::EQUAL : wire::BY_DRIVE_SIZE);
+  RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  print_result(
+      {{"placement", options.placement}}, session.use_json(),
+      fmt::format("placement is {}; `epochstore cluster status` shows the groups that move",
+                  options.placement));
+  return {};
+}
+
 void add_format_options(CLI::App& parser, FormatOptions& options) {
   add_number(parser, "--group-count", options.group_count,
              "Replica groups (default: 10 per server, at least 256)", 1, kMaxGroupCount);
@@ -294,6 +310,14 @@ void add_cluster_commands(CommandTable& table) {
   status.parser.add_flag("--watch", status.options.watch, "Refresh every second");
   status.parser.add_flag("--all", status.options.include_all_nodes, "List every server");
   status.parser.add_flag("--check", status.options.require_healthy, "Exit with 4 unless healthy");
+
+  const auto placement = table.add_json_command(
+      group, "set-placement", "Give servers replicas by the size of their drives, or equally",
+      run_set_placement);
+  table.add_directory_option(placement.parser);
+  placement.parser.add_option("placement", placement.options.placement)
+      ->check(CLI::IsMember({"drive-size", "equal"}))
+      ->required();
 
   const auto restart = table.add_json_command(
       group, "restart", "Restart this host's nodes one at a time", run_restart);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "cluster/data_directories.h"
 
@@ -35,6 +36,7 @@ void add_server_fields(const wire::ClusterStatus::Server& server, Json& record) 
   record["is_slow"] = server.is_slow();
   record["group_count"] = server.group_count();
   record["incomplete_group_count"] = server.incomplete_group_count();
+  record["weight_bytes"] = server.weight_bytes();
   record["used_bytes"] = server.used_bytes();
   record["available_bytes"] = server.available_bytes();
 }
@@ -111,6 +113,13 @@ Json describe_rebuild(const wire::ClusterStatus& status) {
           {"summary", format_rebuild_progress(status)}};
 }
 
+bool has_different_drives(const Json& nodes) {
+  std::set<uint64_t> weights;
+  for (const Json& node : nodes) weights.insert(node.value("weight_bytes", uint64_t{0}));
+  weights.erase(0);
+  return weights.size() > 1;
+}
+
 std::string format_node_table(const Json& nodes, bool include_all_nodes) {
   Json rows = Json::array();
   for (Json node : nodes) {
@@ -154,6 +163,7 @@ Json describe_cluster(const Config& config, const ClusterHealth& health) {
   add_problem_fields(health.problems, report);
   if (const auto& status = health.cluster_status; status.is_ok()) {
     report["map_version"] = status->map_version();
+    report["placement"] = status->placement() == wire::BY_DRIVE_SIZE ? "drive-size" : "equal";
     report["group_count"] = status->group_count();
     report["degraded_group_count"] = status->degraded_group_count();
     report["replicating_group_count"] = status->replicating_group_count();
@@ -176,6 +186,10 @@ std::string format_cluster_report(const Json& report, bool include_all_nodes) {
   }
   if (const int count = report.value("replicating_group_count", 0); count != 0) {
     text += fmt::format("deferred {} groups are getting their third copy\n", count);
+  }
+  if (report.value("placement", "") == "equal" && has_different_drives(report["nodes"])) {
+    text +=
+        "drives   differ in size, but get equal shares; see `epochstore cluster set-placement`\n";
   }
   text += format_problems(report["problem_details"]);
   return text + '\n' + format_node_table(report["nodes"], include_all_nodes);

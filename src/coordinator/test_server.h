@@ -30,6 +30,7 @@ class TestServer {
   uint64_t max_reported_map_version = std::numeric_limits<uint64_t>::max();
   uint64_t capacity_bytes = 0;        // Each retained epoch takes 1,000 bytes per group.
   bool has_small_old_epochs = false;  // All but the newest take one byte instead.
+  uint64_t drive_bytes = 0;           // Reported at a start.
   uint64_t live_bytes_per_group = 0;
   std::string catalog_conflict;
   std::string repair_error;
@@ -66,7 +67,8 @@ class TestServer {
  private:
   void register_server() {
     is_registered_ = false;
-    leader_->call(parse_text("register_server <server: {} start_nonce: {}>", id_, nonce_),
+    leader_->call(parse_text("register_server <server: {} start_nonce: {} drive_bytes: {}>", id_,
+                             nonce_, drive_bytes),
                   [this](const Response& response) {
                     is_registered_ = response.is_ok();
                     if (is_registered_) apply_directive(*response);

@@ -31,6 +31,7 @@ wire::ClusterMapDelta MapChangeTracker::make_delta(uint64_t base_version) const 
   wire::ClusterMapDelta delta;
   delta.set_base_version(base_version);
   delta.set_version(map_.version());
+  delta.set_placement(map_.placement());
   for (uint32_t id = 0; id < server_versions_.size(); ++id) {
     if (server_versions_[id] <= base_version) continue;
     wire::ClusterMapDelta::Server& server = *delta.add_servers();
@@ -60,6 +61,7 @@ bool can_apply_map_delta(const wire::ClusterMapDelta& delta, const wire::Cluster
 
 void apply_map_delta(const wire::ClusterMapDelta& delta, wire::ClusterMap& map) {
   map.set_version(delta.version());
+  map.set_placement(delta.placement());
   for (const auto& server : delta.servers()) {
     const auto index = static_cast<int>(server.id());
     *(index == map.servers_size() ? map.add_servers() : map.mutable_servers(index)) =

@@ -47,6 +47,7 @@ LeaderSession::LeaderSession(ServerContext& context, const ServerOptions& option
       start_nonce_(context.runtime.generate_random() | 1),
       pid_(options.identity.pid()),
       location_(find_location(options)),
+      drive_bytes_(options.drive_bytes),
       leader_(context.runtime, options.cluster,
               {.on_move = [this] { handle_move(); },
                .on_message = [this](Envelope envelope) { handle_message(envelope); },
@@ -86,6 +87,7 @@ void LeaderSession::register_server() {
   request.set_pid(pid_);
   request.set_address(location_.address);
   request.set_failure_domain(location_.failure_domain);
+  request.set_drive_bytes(drive_bytes_);
   request.set_previous_incarnation(incarnation_);
   *request.mutable_revision() = context_.recorder.get_revision();
   request.set_has_state(context_.recorder.has_state());

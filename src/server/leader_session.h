@@ -46,6 +46,7 @@ class LeaderSession {
   const uint64_t start_nonce_;
   const uint32_t pid_;
   const ServerLocation location_;
+  const uint64_t drive_bytes_;
   Phase phase_ = Phase::kDisconnected;
   Status registration_status_;
   uint64_t incarnation_ = 0;

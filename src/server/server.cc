@@ -219,6 +219,11 @@ class StorageServer final : public Server {
     };
     disk_ = std::make_unique<DiskMonitor>(runtime, disk, settings);
     auto store = co_await storage::Store::open(runtime, *disk_, std::move(store_options));
+    if (const Result<DiskSpace> space = co_await disk_->get_space(); space.is_ok()) {
+      const uint64_t limit_bytes = settings.server_capacity_bytes;
+      options.drive_bytes =
+          std::min(space->capacity_bytes, limit_bytes != 0 ? limit_bytes : UINT64_MAX);
+    }
     // Resumes outside the monitor's task, so that an error may destroy the monitor.
     co_await runtime.sleep_for({});
     CO_RETURN_IF_ERROR(store);

@@ -13,6 +13,7 @@ struct ServerOptions {
   ServerId id;
   std::string listen_address;
   wire::NodeStatus identity;  // pid, host and data_directory, for status requests.
+  uint64_t drive_bytes = 0;   // Server::start() sets it; see wire::RegisterServerRequest.
 };
 
 }  // namespace epochstore::server

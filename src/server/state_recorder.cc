@@ -145,6 +145,7 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
 void StateRecorder::record_map() {
   const wire::ClusterMap& map = cluster_.get_map();
   record_.set_map_version(map.version());
+  record_.set_placement(map.placement());
   record_.set_server_count(static_cast<uint32_t>(map.servers_size()));
   record_.set_group_count(static_cast<uint32_t>(map.groups_size()));
   if (self_.value < record_.server_count()) {

@@ -278,6 +278,13 @@ MUTATIONS: dict[str, list[Edit]] = {
     "timeout_of_hung_source": [
         Edit("src/server/replication/commit_fetcher.cc", "kSkipIfLagging", "kFailFast"),
     ],
+    "drive_size_tolerance": [
+        Edit(
+            "src/coordinator/state/membership.cc",
+            "lower_bytes / kToleranceDivisor",
+            "0 * kToleranceDivisor",
+        )
+    ],
     "quota_before_commit": [
         Edit(
             "src/coordinator/commit/commit_driver.cc",

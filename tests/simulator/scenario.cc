@@ -153,6 +153,7 @@ Scenario generate_scenario(Random& random, Profile profile) {
                     .faults = generate_faults(random)};
   if (profile == Profile::kMembership) apply_membership_profile(random, scenario);
   if (random.generate_bool(0.4)) scenario.workload.container.replication = Replication::kDeferred;
+  scenario.has_mixed_drives = random.generate_bool(0.25);
   return scenario;
 }
 

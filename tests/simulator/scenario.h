@@ -85,6 +85,7 @@ struct Scenario {
   DiskOptions disk;
   WorkloadOptions workload;
   FaultOptions faults;
+  bool has_mixed_drives = false;  // Each start of a server has a random drive size.
 };
 
 enum class Profile : uint8_t {

@@ -26,6 +26,7 @@ ClusterNode::ClusterNode(Simulation& simulation, const Scenario& scenario, Histo
     : node_(simulation.add_node(
           fmt::format("{}-{}", role == NodeRole::kServer ? "server" : "coordinator", index))),
       cluster_(scenario.cluster),
+      has_mixed_drives_(scenario.has_mixed_drives),
       history_(history),
       role_(role),
       index_(index) {
@@ -83,9 +84,13 @@ void ClusterNode::restart_if_failed() {
 Task<> ClusterNode::start_service() {
   Status status;
   if (role_ == NodeRole::kServer) {
+    ClusterDefinition cluster = cluster_;
+    if (has_mixed_drives_) {
+      cluster.settings.server_capacity_bytes = uint64_t{1} << (36 + node_.generate_random() % 3);
+    }
     auto started = co_await server::Server::start(
         node_, node_.get_disk(),
-        {.cluster = cluster_, .id = ServerId(index_), .listen_address = get_address()});
+        {.cluster = cluster, .id = ServerId(index_), .listen_address = get_address()});
     status = started.status();
     if (started.is_ok()) server_ = *std::move(started);
   } else {

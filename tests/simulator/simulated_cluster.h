@@ -43,6 +43,7 @@ class ClusterNode {
 
   SimulatedNode& node_;
   const ClusterDefinition& cluster_;
+  const bool has_mixed_drives_;
   History& history_;
   NodeRole role_;
   uint32_t index_;

@@ -330,6 +330,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
   const Membership& membership = context_.get_membership();
   wire::ClusterStatus status;
   status.set_map_version(membership.get_map().version());
+  status.set_placement(membership.get_map().placement());
   status.set_group_count(membership.get_group_count());
   status.set_rebuild_bytes_per_second(transfer_bytes_per_second_);
   for (const ServerId id : servers_.get_ids()) {
@@ -338,6 +339,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     server.set_is_up(is_up(id));
     server.set_is_slow(slow_server_detector_.is_slow(id));
     server.set_pid(membership.get_process(id).pid());
+    server.set_weight_bytes(membership.get_process(id).weight_bytes());
     server.set_group_count(static_cast<uint32_t>(membership.get_groups_of(id).size()));
     if (const std::optional<Session>& session = servers_[id].session) {
       server.set_used_bytes(session->used_bytes);

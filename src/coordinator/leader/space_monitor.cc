@@ -165,13 +165,32 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   forecast_time_ = context_.get_time();
   const Membership& membership = context_.get_membership();
   forecasts_.assign(membership.get_server_count(), {});
+  const IdVector<ServerId, double> weights = membership.list_weights();
   for (const ServerId server : spaces_.get_ids()) {
     if (is_up_(server) && membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
+      forecasts_[server].weight = weights[server];
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
     }
   }
   for (const auto& [id, container] : context_.state.get_containers()) add_to_forecasts(container);
   return forecasts_;
+}
+
+// The part of its capacity that each server keeps for the replicas of the largest one.
+double SpaceMonitor::compute_rebuild_fraction() const {
+  const auto& forecasts = get_forecasts();
+  int server_count = 0;
+  double max_weight = 0;
+  double total_weight = 0;
+  for (const ServerId server : forecasts.get_ids()) {
+    if (forecasts[server].capacity_bytes == 0) continue;
+    ++server_count;
+    max_weight = std::max(max_weight, forecasts[server].weight);
+    total_weight += forecasts[server].weight;
+  }
+  // A server has at most one of a group's replicas.
+  return server_count > kReplicaCount ? std::min(max_weight / total_weight, 1.0 / kReplicaCount)
+                                      : 0;
 }
 
 // Returns `epoch_count` plus the container's further checkpoints that fit on the fullest server,
@@ -180,9 +199,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& cont
                                                            int64_t epoch_count,
                                                            bool is_retention_change) const {
   const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
-  const auto server_count = static_cast<double>(std::ranges::count_if(
-      forecasts, [](const Forecast& forecast) { return forecast.capacity_bytes > 0; }));
-  const double usable_fraction = server_count > kReplicaCount ? 1 - 1 / server_count : 1;
+  const double usable_fraction = 1 - compute_rebuild_fraction();
   const bool can_grow = is_retention_change || is_active(container);
   std::optional<stored::SpaceLimit> limit;
   bool has_skipped_server = false;

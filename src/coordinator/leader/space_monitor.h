@@ -15,6 +15,7 @@ class SpaceMonitor {
  public:
   struct Forecast {
     double capacity_bytes = 0;  // 0 if the server is down, leaving or has not reported.
+    double weight = 0;          // See Membership::list_weights().
     double retained_bytes = 0;  // Of the committed epochs alone.
     // The retained epochs, the successors of held ones that the policy would have freed, and the
     // next checkpoint.
@@ -65,6 +66,7 @@ class SpaceMonitor {
 
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
+  double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   void add_to_forecasts(const Container& container) const;
   std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,

@@ -233,6 +233,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   snapshot.set_format_version(kFormatVersion);
   wire::ClusterMap& map = *snapshot.mutable_map();
   map.set_version(newest.map_version() + kSkippedIdCount);
+  map.set_placement(newest.placement());
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
   const Result<GroupSources> sources = rebuild_groups(*sorted, map);
   RETURN_IF_ERROR(sources);

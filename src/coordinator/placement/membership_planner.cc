@@ -43,17 +43,17 @@ class Planner {
     may_rebalance &= !has_missing_server_ && unsettled_groups.empty();
     if (unsettled_groups.empty() && !may_rebalance) return std::move(plan_);
 
-    ServerLoads loads(membership_.get_map());
+    ServerLoads loads(membership_.get_map(), membership_.list_weights());
     const SpaceMonitor& space = monitor_.get_space();
     forecast_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
     retained_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::retained_bytes);
     for (const GroupId group : settled_groups) {
       for (const auto& member : membership_.get_group(group).members()) {
-        loads.add_load(ServerId(member.server()), 1);
+        loads.add_replicas(ServerId(member.server()), 1);
       }
     }
     for (const auto& [group, kept] : unsettled_groups) {
-      for (const wire::Member* member : kept) loads.add_load(ServerId(member->server()), 1);
+      for (const wire::Member* member : kept) loads.add_replicas(ServerId(member->server()), 1);
       urgent_learner_count_ += has_urgent_learner(group);
     }
     for (const ServerId server : servers_.get_ids()) {
@@ -64,7 +64,7 @@ class Planner {
       const bool has_cancelled_departure = update_departures(group, kept);
       if (!add_learner(group, kept, loads) && !has_cancelled_departure) remove_member(group, kept);
     }
-    if (may_rebalance) rebalance_groups(std::move(settled_groups), loads);
+    if (may_rebalance) rebalance_groups(settled_groups, loads);
     return std::move(plan_);
   }
 
@@ -241,7 +241,7 @@ class Planner {
       for (const wire::Member* member : kept) peers.push_back(ServerId(member->server()));
     }
     const auto choose_server = [&](const ServerLoads::Limits& limits) {
-      return loads.choose_server(entry, peers, std::numeric_limits<int>::max(), limits);
+      return loads.choose_server(entry, peers, limits);
     };
     // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
     // one live member stops all checkpoints, so it takes any space.
@@ -251,7 +251,7 @@ class Planner {
     if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
     urgent_learner_count_ += blocks_commit;
-    loads.add_load(*server, 1);
+    loads.add_replicas(*server, 1);
     auto& addition = *plan_.changes.add_additions();
     addition.set_group(group.value);
     addition.set_server(server->value);
@@ -303,11 +303,29 @@ class Planner {
     *plan_.changes.add_removals() = std::move(removal);
   }
 
-  void rebalance_groups(std::vector<GroupId> groups, ServerLoads& loads) {
-    if (loads.is_balanced()) return;
+  // A group's only lagging member may move, and goes first: after the change to a smaller drive,
+  // its server has no room to catch up. Other members wait until the group has none.
+  std::vector<ServerLoads::Replica> list_movable_replicas(
+      const std::vector<GroupId>& groups) const {
     const auto lagging_members = monitor_.find_lagging_members();
-    std::erase_if(groups, [&](GroupId group) { return lagging_members[group].any(); });
-    for (const ServerLoads::Move& move : loads.plan_moves(std::move(groups), forecast_limits_)) {
+    std::vector<ServerLoads::Replica> replicas;
+    for (const size_t lagging_count : {1, 0}) {
+      for (const GroupId group : groups) {
+        if (lagging_members[group].count() != lagging_count) continue;
+        const auto& members = membership_.get_group(group).members();
+        for (int index = 0; index < members.size(); ++index) {
+          if (lagging_count == 1 && !lagging_members[group][index]) continue;
+          replicas.push_back({group, ServerId(members[index].server())});
+        }
+      }
+    }
+    return replicas;
+  }
+
+  void rebalance_groups(const std::vector<GroupId>& groups, ServerLoads& loads) {
+    if (loads.is_balanced()) return;
+    for (const ServerLoads::Move& move :
+         loads.plan_moves(list_movable_replicas(groups), forecast_limits_)) {
       if (!can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();

@@ -20,6 +20,14 @@ class MembershipTest : public ClusterTest {
     expect_success(parse_text("set_server_state <server: {} state: {}>", server, state));
   }
 
+  void restart_with_drives(const std::vector<uint64_t>& drive_sizes) {
+    for (size_t index = 0; index < drive_sizes.size(); ++index) {
+      servers_[index]->stop_process();
+      servers_[index]->drive_bytes = drive_sizes[index];
+    }
+    for (size_t index = 0; index < drive_sizes.size(); ++index) servers_[index]->start_process();
+  }
+
   void allow_transfers(bool can_transfer) {
     for (const auto& server : servers_) server->can_transfer = can_transfer;
   }
@@ -52,6 +60,56 @@ TEST_F(MembershipTest, ReplacesALostServerAfterTheDelayAndUsesItWhenItReturns) {
   expect_three_domains_with_epoch(1);
   EXPECT_THAT(list_loads(), Each(20));
   EXPECT_LE(get_map().version(), 16);
+}
+
+TEST_F(MembershipTest, WeighsDrivesThroughALossAndALeaderChange) {
+  start_cluster(6, 60, 3);
+  EXPECT_EQ(commit_epoch(1), 3);
+  restart_with_drives({1000, 1000, 1000, 4000, 2000, 1000});
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), ElementsAre(12, 20, 30, 48, 40, 30));
+
+  stop_coordinator(find_leader());
+  servers_[0]->stop_process();
+  simulation_.run_for(cluster_.settings.rebuild_delay);
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), ElementsAre(0, 20, 30, 60, 40, 30));
+  servers_[0]->start_process();
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), ElementsAre(12, 20, 30, 48, 40, 30));
+
+  expect_success(parse_text("set_placement <placement: EQUAL>"));
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), Each(30));
+  for (const int value : {0, 3}) {
+    EXPECT_THAT(call_leader(parse_text("set_placement <placement: {}>", value)),
+                has_code(ErrorCode::kInvalidArgument));
+  }
+}
+
+TEST_F(MembershipTest, SmallDifferencesInDriveSizeMoveNothing) {
+  start_cluster(6, 600);
+  for (const auto& drive_sizes : {std::vector<uint64_t>{960, 1000, 1024, 998, 1000, 961},
+                                  std::vector<uint64_t>{1024, 960, 960, 1000, 1020, 1000}}) {
+    restart_with_drives(drive_sizes);
+    wait_until_settled();
+    EXPECT_EQ(get_map().version(), 1);
+  }
+}
+
+TEST_F(MembershipTest, MovesTheReplicasThatASmallerDriveCannotCatchUpOn) {
+  start_cluster(5, 40);
+  restart_with_drives({4000, 4000, 4000, 4000, 4000});
+  wait_until_settled();
+  EXPECT_EQ(commit_epoch(1), 3);
+  restart_with_drives({1000});
+  servers_[0]->installed.clear();
+  servers_[0]->batches.clear();
+  servers_[0]->can_transfer = false;
+  simulation_.run_for(20s);
+  EXPECT_EQ(list_loads()[0], 7);
+  servers_[0]->can_transfer = true;
+  expect_three_domains_with_epoch(1);
 }
 
 TEST_F(MembershipTest, FailureDomainsThatDifferInLetterCaseShareNoGroup) {

@@ -1,8 +1,9 @@
 #include "coordinator/placement/server_loads.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
+#include <queue>
+#include <ranges>
 
 #include "common/error.h"
 #include "common/hash.h"
@@ -21,94 +22,160 @@ IdVector<ServerId, uint32_t> number_domains(const wire::ClusterMap& map) {
   return domains;
 }
 
-ServerLoads::ServerLoads(const wire::ClusterMap& map)
-    : map_(map), domains_(number_domains(map)), loads_(map.servers_size()) {}
+ServerLoads::ServerLoads(const wire::ClusterMap& map, IdVector<ServerId, double> weights)
+    : map_(map),
+      domains_(number_domains(map)),
+      weights_(std::move(weights)),
+      replica_counts_(map.servers_size()),
+      candidates_(map.servers_size()) {}
 
-ServerLoads::Key ServerLoads::get_key(ServerId server) const {
-  const uint64_t seed = uint64_t{server.value} << 32 | static_cast<uint32_t>(loads_[server]);
-  return {loads_[server], compute_hash64("placement", seed), server};
+double ServerLoads::get_load(ServerId server, int added_count) const {
+  return (replica_counts_[server] + added_count) / weights_[server];
 }
 
-void ServerLoads::add_candidate(ServerId server) { candidates_.insert(get_key(server)); }
+ServerLoads::Key ServerLoads::get_key(ServerId server, int added_count) const {
+  const uint64_t seed =
+      uint64_t{server.value} << 32 | static_cast<uint32_t>(replica_counts_[server]);
+  return {get_load(server, added_count), compute_hash64("placement", seed), server};
+}
 
-void ServerLoads::add_load(ServerId server, int amount) {
-  const bool is_candidate = !candidates_.empty() && candidates_.erase(get_key(server)) != 0;
-  loads_[server] += amount;
+double ServerLoads::get_min_next_load() const {
+  return first_candidates_.empty() ? HUGE_VAL : std::get<double>(*first_candidates_.begin());
+}
+
+void ServerLoads::add_candidate(ServerId server) {
+  std::set<Key>& domain = candidates_[domains_[server]];
+  if (!domain.empty()) first_candidates_.erase(*domain.begin());
+  domain.insert(get_key(server, 1));
+  first_candidates_.insert(*domain.begin());
+}
+
+bool ServerLoads::remove_candidate(ServerId server) {
+  std::set<Key>& domain = candidates_[domains_[server]];
+  if (domain.empty()) return false;
+  const Key key = get_key(server, 1);
+  if (domain.erase(key) == 0) return false;
+  first_candidates_.erase(key);
+  if (!domain.empty()) first_candidates_.insert(*domain.begin());
+  return true;
+}
+
+void ServerLoads::add_replicas(ServerId server, int count) {
+  const bool is_candidate = remove_candidate(server);
+  replica_counts_[server] += count;
   if (is_candidate) add_candidate(server);
 }
 
 std::optional<ServerId> ServerLoads::choose_server(const wire::GroupEntry& group,
-                                                   std::span<const ServerId> peers, int max_load,
-                                                   const Limits& limits) const {
-  for (const auto& [load, hash, server] : candidates_) {
-    if (load > max_load) break;
-    if (!limits.empty() && load >= limits[server]) continue;
-    const auto get_domain = [this](ServerId peer) { return domains_[peer]; };
-    if (std::ranges::find(peers, domains_[server], get_domain) == peers.end() &&
-        !find_member(group, server)) {
-      return server;
+                                                   std::span<const ServerId> peers,
+                                                   const Limits& limits, double load_limit) const {
+  const auto get_domain = [this](ServerId server) { return domains_[server]; };
+  Key bound{load_limit, 0, ServerId(0)};  // Then the key of `chosen`.
+  std::optional<ServerId> chosen;
+  for (const Key& first : first_candidates_) {
+    if (first >= bound) break;
+    const uint32_t domain = get_domain(std::get<ServerId>(first));
+    if (std::ranges::find(peers, domain, get_domain) != peers.end()) continue;
+    for (const Key& key : candidates_[domain]) {
+      if (key >= bound) break;
+      const ServerId server = std::get<ServerId>(key);
+      if (!limits.empty() && replica_counts_[server] >= limits[server]) continue;
+      if (find_member(group, server)) continue;
+      bound = key;
+      chosen = server;
     }
   }
-  return std::nullopt;
+  return chosen;
 }
 
 bool ServerLoads::is_balanced() const {
-  return candidates_.empty() ||
-         std::get<0>(*candidates_.rbegin()) - std::get<0>(*candidates_.begin()) <= 1;
+  return std::ranges::all_of(std::views::join(candidates_), [this](const Key& key) {
+    return get_load(std::get<ServerId>(key)) <= get_min_next_load();
+  });
 }
 
-std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::vector<GroupId> groups,
+std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> replicas,
                                                        const Limits& limits) {
   std::vector<Move> moves;
   if (is_balanced()) return moves;
-  // Replicas move from the most loaded servers first, so that none moves twice.
-  for (int load = std::get<0>(*candidates_.rbegin()); load >= std::get<0>(*candidates_.begin()) + 2;
-       --load) {
-    std::erase_if(groups, [&](GroupId group) {
-      const std::optional<Move> move = plan_move(group, load, limits);
-      if (move) moves.push_back(*move);
-      return move.has_value();
-    });
+  IdVector<ServerId, std::vector<GroupId>> untried_groups(replica_counts_.size());
+  for (const Replica& replica : std::views::reverse(replicas)) {
+    untried_groups[replica.server].push_back(replica.group);
+  }
+  // The most loaded server gives first, so that no replica moves twice.
+  std::priority_queue<Key> sources;
+  for (const Key& key : std::views::join(candidates_))
+    sources.push(get_key(std::get<ServerId>(key), 0));
+  std::vector<bool> has_moved(map_.groups_size());
+  while (!sources.empty() && std::get<double>(sources.top()) > get_min_next_load()) {
+    const ServerId source = std::get<ServerId>(sources.top());
+    sources.pop();
+    for (std::vector<GroupId>& groups = untried_groups[source]; !groups.empty();
+         groups.pop_back()) {
+      const GroupId group = groups.back();
+      const auto target =
+          has_moved[group.value] ? std::nullopt : choose_target(group, source, limits);
+      if (!target) continue;
+      has_moved[group.value] = true;
+      moves.push_back({group, source, *target});
+      add_replicas(source, -1);
+      add_replicas(*target, 1);
+      sources.push(get_key(source, 0));
+      break;
+    }
   }
   return moves;
 }
 
-std::optional<ServerLoads::Move> ServerLoads::plan_move(GroupId id, int min_source_load,
-                                                        const Limits& limits) {
+std::optional<ServerId> ServerLoads::choose_target(GroupId id, ServerId source,
+                                                   const Limits& limits) const {
   const wire::GroupEntry& group = map_.groups(id.value);
-  for (const wire::Member& member : group.members()) {
-    const ServerId source(member.server());
-    // A server that kept a higher load has already found no target.
-    if (loads_[source] != min_source_load) continue;
-    std::vector<ServerId> peers;
-    for (const wire::Member& peer : group.members()) {
-      if (peer.server() != source.value) peers.push_back(ServerId(peer.server()));
+  std::vector<ServerId> peers;
+  for (const wire::Member& peer : group.members()) {
+    if (peer.server() != source.value) peers.push_back(ServerId(peer.server()));
+  }
+  return choose_server(group, peers, limits, get_load(source));
+}
+
+void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& map) {
+  while (true) {
+    ServerLoads loads(map, weights);
+    std::vector<ServerLoads::Replica> replicas;
+    for (const GroupId group : list_ids<GroupId>(map.groups_size())) {
+      for (const wire::Member& member : map.groups(group.value).members()) {
+        replicas.push_back({group, ServerId(member.server())});
+        loads.add_replicas(ServerId(member.server()), 1);
+      }
     }
-    if (const auto target = choose_server(group, peers, loads_[source] - 2, limits)) {
-      add_load(source, -1);
-      add_load(*target, 1);
-      return Move{id, source, *target};
+    for (const ServerId server : weights.get_ids()) loads.add_candidate(server);
+    const std::vector<ServerLoads::Move> moves = loads.plan_moves(replicas);
+    if (moves.empty()) return;
+    for (const ServerLoads::Move& move : moves) {
+      auto& members = *map.mutable_groups(move.group.value)->mutable_members();
+      std::ranges::find(members, move.source.value, &wire::Member::server)
+          ->set_server(move.target.value);
     }
   }
-  return std::nullopt;
 }
 
 Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
   if (cluster.group_count == 0) return Status(ErrorCode::kInvalidArgument, "group_count is 0");
   wire::ClusterMap map;
   map.set_version(1);
+  map.set_placement(wire::BY_DRIVE_SIZE);
   for (const ServerLocation& location : cluster.initial_servers) {
     wire::ServerEntry& server = *map.add_servers();
     server.set_address(location.address);
     server.set_failure_domain(location.failure_domain);
   }
-  ServerLoads loads(map);
+  const IdVector<ServerId, double> weights(map.servers_size(), 1);
+  ServerLoads loads(map, weights);
   for (const ServerId server : list_ids<ServerId>(map.servers_size())) loads.add_candidate(server);
   for (uint32_t id = 0; id < cluster.group_count; ++id) {
     wire::GroupEntry& group = *map.add_groups();
     std::vector<ServerId> peers;
     while (peers.size() < kReplicaCount) {
-      const auto server = loads.choose_server(group, peers, std::numeric_limits<int>::max());
+      const auto server = loads.choose_server(group, peers);
       if (!server) {
         return make_error(ErrorCode::kInvalidArgument,
                           "the servers span {} failure domains, and {} are required", peers.size(),
@@ -118,19 +185,10 @@ Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
       member.set_server(server->value);
       member.set_assignment(map.version());
       peers.push_back(*server);
-      loads.add_load(*server, 1);
+      loads.add_replicas(*server, 1);
     }
   }
-  // Makes the moves that the leader would otherwise start on the new cluster.
-  const auto group_ids = list_ids<GroupId>(cluster.group_count);
-  const std::vector<GroupId> groups(group_ids.begin(), group_ids.end());
-  for (auto moves = loads.plan_moves(groups); !moves.empty(); moves = loads.plan_moves(groups)) {
-    for (const ServerLoads::Move& move : moves) {
-      auto& members = *map.mutable_groups(move.group.value)->mutable_members();
-      std::ranges::find(members, move.source.value, &wire::Member::server)
-          ->set_server(move.target.value);
-    }
-  }
+  balance_map(weights, map);
   return map;
 }
 

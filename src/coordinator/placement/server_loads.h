@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <set>
 #include <span>
@@ -17,49 +18,69 @@ namespace epochstore::coordinator {
 // earlier releases accepted two spellings of one domain.
 IdVector<ServerId, uint32_t> number_domains(const wire::ClusterMap& map);
 
-// Chooses servers for replicas by their replica counts. Ties break by a hash that changes with the
-// count, which spreads each server's peers over the cluster.
+// Chooses servers for replicas by their loads, which are replica counts divided by weights. Ties
+// break by a hash that changes with the count, which spreads each server's peers over the cluster.
 class ServerLoads {
  public:
   // The highest replica count of each server. Empty: no server has a limit.
   using Limits = IdVector<ServerId, int>;
 
+  struct Replica {
+    GroupId group;
+    ServerId server;
+  };
   struct Move {
     GroupId group;
     ServerId source;
     ServerId target;
   };
 
-  // `map` must outlive this object. No server is a candidate at first.
-  explicit ServerLoads(const wire::ClusterMap& map);
+  // `map` must outlive this object, and `weights` are positive. No server is a candidate at first.
+  ServerLoads(const wire::ClusterMap& map, IdVector<ServerId, double> weights);
 
   void add_candidate(ServerId server);
-  void add_load(ServerId server, int amount);
-  // Returns the least loaded candidate that is not in `group` and shares no failure domain with
-  // `peers`, if its load is at most `max_load` and below its entry of `limits`, if there are any.
+  void add_replicas(ServerId server, int count);
+  // Returns the candidate with the lowest load after one more replica, among those that are not in
+  // `group`, share no failure domain with `peers`, are below their `limits`, and stay below
+  // `load_limit`.
   std::optional<ServerId> choose_server(const wire::GroupEntry& group,
-                                        std::span<const ServerId> peers, int max_load,
-                                        const Limits& limits = {}) const;
-  // Whether the candidates' loads differ by one at most.
+                                        std::span<const ServerId> peers, const Limits& limits = {},
+                                        double load_limit = HUGE_VAL) const;
+  // Whether no move could lower the highest load of a candidate. With equal weights, their replica
+  // counts then differ by one at most.
   bool is_balanced() const;
-  // Plans at most one move in each of `groups`, each to a server whose load is lower by two or
-  // more, and counts them.
-  std::vector<Move> plan_moves(std::vector<GroupId> groups, const Limits& limits = {});
+  // Plans moves of `replicas`, at most one per group and earlier ones first, and counts them. Each
+  // leaves its target with a lower load than its source had, so repeated plans end.
+  std::vector<Move> plan_moves(std::span<const Replica> replicas, const Limits& limits = {});
 
  private:
-  using Key = std::tuple<int /*load*/, uint64_t /*hash*/, ServerId>;
+  using Key = std::tuple<double /*load*/, uint64_t /*hash*/, ServerId>;
 
-  Key get_key(ServerId server) const;
-  std::optional<Move> plan_move(GroupId group, int min_source_load, const Limits& limits);
+  double get_load(ServerId server, int added_count = 0) const;
+  Key get_key(ServerId server, int added_count) const;
+  // Returns whether `server` was a candidate.
+  bool remove_candidate(ServerId server);
+  // The lowest load that a candidate would have after one more replica.
+  double get_min_next_load() const;
+  std::optional<ServerId> choose_target(GroupId group, ServerId source, const Limits& limits) const;
 
   const wire::ClusterMap& map_;
-  IdVector<ServerId, uint32_t> domains_;
-  IdVector<ServerId, int> loads_;
-  std::set<Key> candidates_;
+  const IdVector<ServerId, uint32_t> domains_;
+  const IdVector<ServerId, double> weights_;
+  IdVector<ServerId, int> replica_counts_;
+  // By domain, and then by their load after one more replica. A search skips a domain as a whole,
+  // since one with spare capacity and a replica of every group would otherwise be scanned each
+  // time.
+  std::vector<std::set<Key>> candidates_;
+  std::set<Key> first_candidates_;  // Of each domain.
 };
 
+// Makes all moves that plan_moves() would in successive plans, directly in `map`.
+void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& map);
+
 // The map of a new cluster: three failure domains in each group, and even loads as far as the
-// domains' sizes allow.
+// domains' sizes allow. The drives' sizes are not known yet, so the leader moves the empty replicas
+// once the servers have registered.
 Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster);
 
 }  // namespace epochstore::coordinator

@@ -36,6 +36,39 @@ RC_GTEST_PROP(InitialMapTest, UsesThreeDomainsAndLoadsEachDomainEvenly, ()) {
   }
 }
 
+RC_GTEST_PROP(WeightTest, KeepsThreeDomainsAndLoadsEachDomainByWeight, ()) {
+  const auto server_count = *rc::gen::inRange<uint32_t>(3, 40);
+  const auto domain_count = *rc::gen::inRange<uint32_t>(3, server_count + 1);
+  wire::ClusterMap map = *make_initial_map(
+      make_cluster(server_count, *rc::gen::inRange<uint32_t>(1, 400), domain_count));
+  IdVector<ServerId, double> weights;
+  while (weights.size() < server_count) weights.push_back(*rc::gen::element(1, 2, 3, 8, 1000));
+  balance_map(weights, map);
+  for (const auto& group : map.groups()) {
+    std::set<uint32_t> domains;
+    for (const auto& member : group.members()) domains.insert(member.server() % domain_count);
+    RC_ASSERT(domains.size() == 3U);
+  }
+  const std::vector<int> counts = count_loads(map);
+  for (uint32_t source = 0; source < server_count; ++source) {
+    for (uint32_t target = source % domain_count; target < server_count; target += domain_count) {
+      RC_ASSERT(counts[source] * weights[ServerId(target)] <=
+                (counts[target] + 1) * weights[ServerId(source)]);
+    }
+  }
+}
+
+TEST(WeightTest, FillsTwelveHundredDrivesOfTwoSizesEvenly) {
+  wire::ClusterMap map = *make_initial_map(make_cluster(1200, 12'000, 40));
+  IdVector<ServerId, double> weights;
+  // Half of the racks have drives that are four times as large.
+  for (int server = 0; server < 1200; ++server) weights.push_back(server % 2 == 0 ? 1 : 4);
+  balance_map(weights, map);
+  const std::vector<int> counts = count_loads(map);
+  for (int server = 0; server < 1200; ++server)
+    EXPECT_EQ(counts[server], server % 2 == 0 ? 12 : 48);
+}
+
 TEST(InitialMapTest, SpreadsPeersOfAThousandServers) {
   const wire::ClusterMap map = *make_initial_map(make_cluster(1000, 10'000));
   EXPECT_THAT(count_loads(map), ::testing::Each(30));

@@ -1,11 +1,22 @@
 #include "coordinator/state/membership.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/error.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+// Covers 960 GB against 1,024 GB, and the overheads of different file systems.
+bool is_nearly_equal(uint64_t left_bytes, uint64_t right_bytes) {
+  constexpr uint64_t kToleranceDivisor = 10;
+  const auto [lower_bytes, higher_bytes] = std::minmax(left_bytes, right_bytes);
+  return higher_bytes - lower_bytes <= lower_bytes / kToleranceDivisor;
+}
+
+}  // namespace
 
 const wire::Member* find_member(const wire::GroupEntry& group, ServerId server) {
   for (const wire::Member& member : group.members()) {
@@ -66,6 +77,65 @@ Status Membership::register_server(const stored::RegisterServer& command) {
   process.set_incarnation(process.incarnation() + 1);
   process.set_start_nonce(request.start_nonce());
   process.set_pid(request.pid());
+  if (request.drive_bytes() != 0) update_weight(ServerId(request.server()), request.drive_bytes());
+  return {};
+}
+
+// A nearly equal drive keeps its weight, or takes an existing one. Equal drives therefore have
+// equal replica counts, and no data moves when a reported size varies.
+void Membership::update_weight(ServerId server, uint64_t drive_bytes) {
+  if (!is_nearly_equal(processes_[server].weight_bytes(), drive_bytes)) {
+    std::map<uint64_t, int> server_counts;  // By weight.
+    for (const ServerId other : get_server_ids()) {
+      const uint64_t weight_bytes = processes_[other].weight_bytes();
+      if (!is_retired(other) && is_nearly_equal(weight_bytes, drive_bytes))
+        ++server_counts[weight_bytes];
+    }
+    const auto most_common =
+        std::ranges::max_element(server_counts, {}, [](const auto& entry) { return entry.second; });
+    processes_[server].set_weight_bytes(server_counts.empty() ? drive_bytes : most_common->first);
+  }
+  if (map_.placement() == wire::EQUAL_AFTER_UPGRADE && has_uniform_weights()) {
+    map_.set_placement(wire::BY_DRIVE_SIZE);
+    publish_map();
+  }
+}
+
+// Considers the servers that have replicas.
+bool Membership::has_uniform_weights() const {
+  std::set<uint64_t> weights;
+  for (const ServerId server : get_server_ids()) {
+    if (!groups_[server].empty()) weights.insert(processes_[server].weight_bytes());
+  }
+  return weights.size() == 1 && !weights.contains(0);
+}
+
+IdVector<ServerId, double> Membership::list_weights() const {
+  IdVector<ServerId, double> weights;
+  for (const stored::ServerProcess& process : processes_) {
+    const uint64_t weight_bytes =
+        map_.placement() == wire::BY_DRIVE_SIZE ? process.weight_bytes() : 0;
+    weights.push_back(static_cast<double>(weight_bytes));
+  }
+  // A server of unknown size counts as a median one.
+  std::vector<double> known_weights;
+  std::ranges::copy_if(weights, std::back_inserter(known_weights),
+                       [](double weight) { return weight != 0; });
+  std::ranges::sort(known_weights);
+  std::ranges::replace(weights, 0.0,
+                       known_weights.empty() ? 1 : known_weights[known_weights.size() / 2]);
+  return weights;
+}
+
+Status Membership::set_placement(wire::Placement placement) {
+  if (placement != wire::BY_DRIVE_SIZE && placement != wire::EQUAL) {
+    return make_error(ErrorCode::kInvalidArgument, "placement {} cannot be set",
+                      static_cast<int>(placement));
+  }
+  if (map_.version() == 0) return {ErrorCode::kUnavailable, "the cluster is not yet formatted"};
+  if (placement == map_.placement()) return {};
+  map_.set_placement(placement);
+  publish_map();
   return {};
 }
 

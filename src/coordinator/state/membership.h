@@ -38,6 +38,7 @@ class Membership {
   Status register_server(const stored::RegisterServer& command);
   Result<ServerId> add_server(const wire::AddServerRequest& request);
   Status set_server_state(const wire::SetServerStateRequest& request);
+  Status set_placement(wire::Placement placement);
   // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
   // servers that joined or left a group to `changed_servers`.
   Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,
@@ -57,6 +58,8 @@ class Membership {
   const stored::ServerProcess& get_process(ServerId server) const { return processes_[server]; }
   // Ascending.
   const std::vector<GroupId>& get_groups_of(ServerId server) const { return groups_[server]; }
+  // Positive numbers, in proportion to which the servers should have replicas.
+  IdVector<ServerId, double> list_weights() const;
   // Removed, and a member of no group.
   bool is_retired(ServerId server) const;
 
@@ -67,6 +70,8 @@ class Membership {
   // Refuses an entry with which fewer than three failure domains would be active.
   Status set_server_entry(ServerId server, wire::ServerEntry entry);
   Status update_location(const wire::RegisterServerRequest& request);
+  void update_weight(ServerId server, uint64_t drive_bytes);
+  bool has_uniform_weights() const;
   bool add_learner(const stored::ChangeMembers::Addition& addition);
   wire::Member* find_mutable_member(GroupId group, ServerId server);
   bool set_departure(const stored::ChangeMembers::Departure& departure);

@@ -79,6 +79,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
       return describe_write(kCluster, {}, request.create_container().token());
     case Message::kAddServer:
     case Message::kSetServerState:
+    case Message::kSetPlacement:
     case Message::kRenewCredential:
     case Message::kRevokeCredential:
       return describe_write(kCluster);

@@ -278,6 +278,8 @@ Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& 
     }
     case Message::kSetServerState:
       return make_reply(membership_.set_server_state(request.set_server_state()));
+    case Message::kSetPlacement:
+      return make_reply(membership_.set_placement(request.set_placement().placement()));
     case Message::kRenewCredential:
       return make_reply(renew_credential(request.renew_credential()),
                         &Message::mutable_credential_info);

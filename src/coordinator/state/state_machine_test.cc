@@ -390,8 +390,8 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
         "update_container <container: 1>", "delete_container <container: 1>",
         "issue_credential <container: 1>", "renew_credential <credential: 1>",
         "revoke_credential <credential: 1>", "add_server <>", "set_server_state <>",
-        "list_credentials <>", "get_cluster_status <>", "get_node_status <>", "register_server <>",
-        "server_report <>", "consensus: 'x'"}) {
+        "set_placement <>", "list_credentials <>", "get_cluster_status <>", "get_node_status <>",
+        "register_server <>", "server_report <>", "consensus: 'x'"}) {
     expect_refusal(parse_text("{}", text), kPermissionDenied, writer);
   }
   expect_refusal(make_release(12, 8), kPermissionDenied, analyst);
