@@ -134,6 +134,24 @@ TEST_F(RestartTest, ProcessesUseACatalogListingThatArrivesLate) {
             kProcessCount * kFieldCount / 4);
 }
 
+TEST_F(RestartTest, AListingDoesNotWaitForAServerThatIsFarSlowerThanTheOthers) {
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  // Each server has its turn, since a listing uses only some of them.
+  for (uint32_t index = 0; SimulatedNode * node : server_nodes_) {
+    node->crash(simulation::CrashKind::kProcess);  // Empties its cache.
+    servers_[index].reset();
+    node->restart();
+    start_server(index++);
+    node->get_disk().get_options().failure = simulation::DiskFailure::kHung;
+    simulation_.run_for(2s);
+    const Duration duration = measure_duration(
+        [&] { EXPECT_EQ(run(snapshot->list_objects({}))->entries.size(), kFieldCount); });
+    EXPECT_LT(duration, 1s);
+    node->get_disk().get_options().failure = simulation::DiskFailure::kNone;
+  }
+  EXPECT_GT(get_counter("client_list_failovers_total"), 0);
+}
+
 TEST_F(RestartTest, ANewAgentReadsWhatAKilledOneHasNotDelivered) {
   const auto timer = client_node_.start_timer(3s, [&] {
     for (simulation::AgentHost& host : hosts_) host.kill_agent(*host.list_agents().front());

@@ -226,16 +226,17 @@ class KeyLister {
     const Settings& settings = context_.cluster.settings;
     Callback<Duration> start_timer = [&](Duration delay) {
       timer = context_.runtime.start_timer(delay, [&] {
+        const Duration elapsed = context_.runtime.get_time() - round_.start_time;
         const bool is_straggler = is_first_attempt && round_.median_latency &&
-                                  context_.runtime.get_time() - round_.start_time >=
-                                      kStragglerLatencyFactor * *round_.median_latency;
-        if (!is_straggler && !context_.transport.is_bypassed(server))
-          return start_timer(settings.heartbeat_interval);
+                                  elapsed >= kStragglerLatencyFactor * *round_.median_latency;
+        const bool is_unreachable =
+            elapsed >= settings.suspect_timeout && context_.transport.is_bypassed(server);
+        if (!is_straggler && !is_unreachable) return start_timer(settings.heartbeat_interval);
         completion.make_callback()(
             make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
       });
     };
-    start_timer(settings.suspect_timeout);
+    start_timer(2 * settings.heartbeat_interval);
     co_return co_await completion;
   }
 

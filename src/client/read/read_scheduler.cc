@@ -15,8 +15,6 @@ namespace {
 
 // Up to this size, saving a request is worth more than an even load.
 constexpr size_t kSharedRequestBytes = size_t{64} << 10;
-// A request is hedged once it is this many mean deviations later than the average.
-constexpr int kHedgeDeviationFactor = 3;
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
 
@@ -171,8 +169,8 @@ ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_stea
       continue;
     }
     // A stolen record is read from two disks if its neighbours use the preferred replica.
-    if (should_steal && can_send && now < item.queue_time + get_hedge_delay()) {
-      start_steal_timer(server, item.queue_time + get_hedge_delay() - now);
+    if (should_steal && can_send && now < item.queue_time + latency_.get_hedge_delay()) {
+      start_steal_timer(server, item.queue_time + latency_.get_hedge_delay() - now);
       break;
     }
     byte_count += item.get_cost();
@@ -226,20 +224,12 @@ void ReadScheduler::send_request(ServerId server, Items items, bool is_hedge) {
   }
   request->ticket = servers_[server.value].window.add_request(byte_count);
   selector_.add_outstanding_bytes(server, byte_count);
-  start_request_timer(*request, get_hedge_delay());
+  start_request_timer(*request, latency_.get_hedge_delay());
   runtime_.get_metrics().increment("client_read_requests_total");
   links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
                                [this, request = std::move(request)](const Response& response) {
                                  handle_response(*request, response);
                                });
-}
-
-Duration ReadScheduler::get_hedge_delay() const {
-  if (!average_latency_) return timeouts_.max_hedge_delay;
-  const Duration margin =
-      std::max(*average_latency_ / 2, kHedgeDeviationFactor * latency_deviation_);
-  return std::max(timeouts_.min_hedge_delay,
-                  std::min<Duration>(*average_latency_ + margin, settings_.suspect_timeout));
 }
 
 void ReadScheduler::start_request_timer(Request& request, Duration delay) {
@@ -252,20 +242,19 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
     if (is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout) {
       return abandon_request(request);
     }
-    if (now - request.send_time >= get_hedge_delay()) hedge_items(request);
+    if (now - request.send_time >= latency_.get_hedge_delay()) hedge_items(request);
     start_request_timer(request, 2 * delay);
   });
 }
 
-// A hedge goes only to a server that is idle for this client, and the server declines it unless it
-// is idle for all others too. Hedges therefore add to no overload. Urgent items are too small for
-// that.
+// A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
+// add to no overload. Urgent items are too small to add to one, and are exempt.
 void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
   const bool is_urgent = request.items.front()->is_urgent();
   if (!is_urgent && next_probe_time_ > now) return;
   const auto is_busy = [&](ServerId server) {
-    return is_bypassed(server) || (!is_urgent && !servers_[server.value].window.is_empty());
+    return is_bypassed(server) || (!is_urgent && !servers_[server.value].window.is_open());
   };
   std::map<ServerId, Items> hedges;
   for (const ItemPointer& item : request.items) {
@@ -330,7 +319,9 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
       if (item->requests.empty()) unassigned_items_.push_back(item);
     }
   } else {
-    record_latency(request);
+    servers_[request.server.value].response_time = runtime_.get_time();
+    // A deferral is quick, but must not widen the window.
+    if (!response->message.read_response().items().empty()) record_latency(request);
     if (request.is_hedge) next_probe_time_.reset();
     monitor_.observe_map_version(response->message.read_response().map_version());
     const size_t served_count = accept_results(request, *response);
@@ -343,19 +334,12 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
 
 void ReadScheduler::record_latency(const Request& request) {
   ServerState& state = servers_[request.server.value];
-  state.response_time = runtime_.get_time();
   const Duration latency = state.response_time - request.send_time;
-  const Duration hedge_delay = get_hedge_delay();
-  if (latency < hedge_delay) selector_.record_timely_response(request.server, request.send_time);
-  // One slow server must not raise the delay after which its requests are hedged.
-  const Duration sample = std::min(latency, 2 * hedge_delay);
-  const Duration error = sample - average_latency_.value_or(sample / 2);
-  latency_deviation_ += (std::chrono::abs(error) - latency_deviation_) / 16;
-  average_latency_ = average_latency_.value_or(sample) * 15 / 16 + sample / 16;
-  min_latency_ = std::min(min_latency_, latency);
+  if (latency < latency_.get_hedge_delay())
+    selector_.record_timely_response(request.server, request.send_time);
+  latency_.add_sample(latency);
   if (request.ticket) {
-    state.window.record_latency(*request.ticket, latency,
-                                timeouts_.read_queue_delay + 2 * min_latency_);
+    state.window.record_latency(*request.ticket, latency, latency_.get_target_latency());
   }
 }
 

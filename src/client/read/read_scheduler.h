@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/read/read_call.h"
+#include "client/read/read_latency.h"
 #include "client/read/read_window.h"
 #include "client/read/replica_selector.h"
 #include "client/session/cluster_monitor.h"
@@ -67,7 +68,6 @@ class ReadScheduler {
   void start_steal_timer(ServerId server, Duration delay);
 
   void send_request(ServerId server, Items items, bool is_hedge);
-  Duration get_hedge_delay() const;
   void start_request_timer(Request& request, Duration delay);
   void hedge_items(const Request& request);
   void delay_next_probe();
@@ -98,9 +98,7 @@ class ReadScheduler {
   std::unique_ptr<Timer> dispatch_timer_;
   uint64_t next_read_id_ = 1;
 
-  std::optional<Duration> average_latency_;
-  Duration latency_deviation_{};
-  Duration min_latency_ = Duration::max();
+  ReadLatency latency_{timeouts_};
   // Set from a declined hedge until an accepted one. Meanwhile hedges go out one at a time.
   std::optional<Time> next_probe_time_;
 
