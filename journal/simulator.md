@@ -61,11 +61,18 @@ about 1%. The most costly 1% of the seeds take 7% of the time, so a shorter work
 | and mimalloc instead | 16.1 | rejected |
 | a larger glibc thread cache and no trimming, measured alone | 14.7 against 14.1 | rejected |
 
-Two of 6,000 seeds failed with "no progress while checking retained epochs". Both had one group, servers with 64 KiB of memory, and
-many objects. In the one that was traced, a read probed about 100 segments without a cache, and took up to 0.6 s. Both passed with a
-longer timeout, so the check was wrong: it limited a phase's duration, which grows with the data. The same 200 s now limit the time
-between two answers. The first fix missed that the salvage of such a group also takes 440 s, and a cap of 2,000 s per phase was
-still too low. That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer.
+Two of 6,000 seeds failed with "no progress while checking retained epochs". Both had one group, many objects, disk latencies up to
+10 ms, and servers with 64 KiB of memory, a sixteenth of what a config allows, so a read probed about 100 segments without a cache.
+They were disk-bound. In the first, the phase made 222,000 reads of 5 ms on three servers, and took 364 s; with disks of 0.1 ms it
+took 1.1 s. The check was wrong, because that time grows with the data.
+
+| Replacement | Result |
+|---|---|
+| 200 s between two answers, in all seeds | rejected in review: a reader that crawls, or a salvage that loops, would pass |
+| also at most 2,000 s per phase | the first seed needs 2,900 s for a later check |
+| 200 s; only seeds with 64 KiB get more, from files x objects x latency, and must advance in every 30 s | chosen |
+
+That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer.
 
 ## Runs
 

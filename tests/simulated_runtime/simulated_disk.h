@@ -62,6 +62,7 @@ class SimulatedDisk final : public Disk {
   // May be changed at any time.
   DiskOptions& get_options() { return options_; }
   uint64_t get_used_bytes() const;
+  size_t get_file_count() const { return directory_.size(); }
   uint64_t get_written_bytes() const { return written_bytes_; }
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_read_count() const { return read_count_; }

@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxFaultPhaseDuration = 30s;
 // Below epoch_timeout and the default rebuild_delay, so that neither hides a stall.
 constexpr Duration kPhaseTimeout = 200s;
-constexpr Duration kProgressInterval = 10s;
+constexpr Duration kMaxAnswerInterval = 30s;
 constexpr uint64_t kMaxMetadataBytes = uint64_t{128} << 10;  // Of a server that holds no data.
 
 class SeedRun {
@@ -99,12 +99,30 @@ class SeedRun {
     }
   }
 
-  // Reading or salvaging all data can take minutes with the smallest cache and the slowest disk.
-  // Such a phase passes `get_progress`, and kPhaseTimeout then runs from the result's last change.
-  // Endless progress exceeds the seed's CPU limit.
-  void run_phase(
-      std::string_view name, Task<Status> task,
-      const std::function<uint64_t()>& get_progress = [] { return 0; }) {
+  // Returns the time that the disks need to serve all objects without a cache, or zero if the
+  // servers have at least the memory that a config must give them.
+  Duration estimate_uncached_read_time() const {
+    constexpr int kReadsPerFileAndObject = 64;  // Four requests in each of 16 retained epochs.
+    const Scenario& scenario = environment_.scenario;
+    if (scenario.cluster.settings.server_memory_bytes >= uint64_t{1} << 20) return {};
+    size_t file_count = 0;
+    for (const ClusterNode* server : environment_.cluster.list_servers()) {
+      file_count += server->get_node().get_disk().get_file_count();
+    }
+    const size_t object_count = scenario.workload.object_names.size();
+    return kReadsPerFileAndObject * static_cast<int64_t>(file_count * object_count) *
+           scenario.disk.max_latency;
+  }
+
+  uint64_t count_repaired_bytes() const {
+    Metrics::Values sums = environment_.simulation.sum_metrics();
+    return static_cast<uint64_t>(sums["salvaged_bytes_total"] + sums["transferred_bytes_total"]);
+  }
+
+  // A phase that reads all data passes `count_answers`. It may exceed kPhaseTimeout by
+  // estimate_uncached_read_time(), but only while its reads or the servers' repairs advance.
+  void run_phase(std::string_view name, Task<Status> task,
+                 const std::function<uint64_t()>& count_answers = {}) {
     History& history = environment_.history;
     if (history.get_violation()) return;
     environment_.controller.log(LogLevel::kInfo, "phase: {}", name);
@@ -112,18 +130,21 @@ class SeedRun {
     phase_tasks_->spawn(std::move(task),
                         [this](Status status) { phase_status_ = std::move(status); });
     Simulation& simulation = environment_.simulation;
-    Duration deadline = simulation.get_elapsed() + kPhaseTimeout;
-    uint64_t progress = get_progress();
-    while (!simulation.run_until([&] { return phase_status_ || history.get_violation(); },
-                                 kProgressInterval)) {
-      if (const uint64_t current = get_progress(); std::exchange(progress, current) != current) {
-        deadline = simulation.get_elapsed() - kProgressInterval + kPhaseTimeout;
-      }
-      if (simulation.get_elapsed() < deadline) continue;
+    const auto has_ended = [&] { return phase_status_ || history.get_violation(); };
+    const Duration deadline = simulation.get_elapsed() + kPhaseTimeout +
+                              (count_answers ? estimate_uncached_read_time() : Duration::zero());
+    std::ignore = simulation.run_until(has_ended, kPhaseTimeout - kMaxAnswerInterval);
+    std::optional<uint64_t> progress;
+    while (!has_ended() && simulation.get_elapsed() < deadline) {
+      const uint64_t current = count_answers ? count_answers() + count_repaired_bytes() : 0;
+      if (std::exchange(progress, current) == current) break;
+      std::ignore = simulation.run_until(
+          has_ended, std::min(kMaxAnswerInterval, deadline - simulation.get_elapsed()));
+    }
+    if (!has_ended()) {
       history.report_violation("no progress while {} {}", name,
                                environment_.administrator.get_health_problem());
-    }
-    if (phase_status_ && !phase_status_->is_ok()) {
+    } else if (phase_status_ && !phase_status_->is_ok()) {
       history.report_violation("error while {}: {}", name, phase_status_->to_string());
     }
   }
@@ -145,12 +166,10 @@ class SeedRun {
       run_phase("waiting for health", wait_for_health());
     }
     if (random.generate_bool(0.1)) {
-      const auto count_salvaged_bytes = [this] {
-        return static_cast<uint64_t>(environment_.simulation.sum_metrics()["salvaged_bytes_total"]);
-      };
+      const auto count_no_answers = [] { return 0; };  // Only the salvage reads.
       run_phase("writing after disjoint corruption",
-                write_after_disjoint_corruption(environment_, jobs_.front()), count_salvaged_bytes);
-      run_phase("waiting for health", wait_for_health(), count_salvaged_bytes);
+                write_after_disjoint_corruption(environment_, jobs_.front()), count_no_answers);
+      run_phase("waiting for health", wait_for_health(), count_no_answers);
       run_retained_epoch_phase();
     }
     if (environment_.simulation.sum_metrics()["detected_losses_total"] != 0) {
