@@ -87,6 +87,20 @@ TEST_F(StaleLaunchTest, NeitherJoinsNorTakesOverAfterARebuild) {
               HasSubstr("log was rebuilt"));
 }
 
+// A requeued job repeats its run id, and a late rank of the old launch connects anew.
+TEST_F(StaleLaunchTest, ItsOwnerGenerationIsNotReusedAfterARebuild) {
+  const uint64_t stale_generation =
+      simulation.run_task(container_->take_over({.run_id = "run", .force = true}))
+          ->owner_generation;
+  lose_and_rebuild_log();
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  const auto takeover = *simulation.run_task(container.take_over({"run"}));
+  const EpochOptions options{.run_id = "run", .owner_generation = stale_generation};
+  const auto writer = simulation.run_task(container.open_epoch(takeover.next_epoch, options));
+  EXPECT_THAT(writer.status().to_string(), StartsWith("fenced"));
+}
+
 TEST_F(StaleLaunchTest, BackupThatLacksOnlyItsJoin) {
   const Images backup = copy_logs();
   const auto reused = *open_epoch(2);
