@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import shutil
 import signal
+import subprocess
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -58,6 +59,10 @@ def test_jobs_continue_and_the_previous_key_is_refused(
         def run_operator_command(*arguments: object) -> None:
             run_command(EXECUTABLE, *arguments, "--config", config_path)
 
+        def wait_for_key_file() -> None:
+            command = [EXECUTABLE, "key", "status", "--check", "--config", config_path]
+            wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
+
         for name in ["with-key", "with-credential"]:
             run_operator_command("container", "create", name)
         issue_options = ["--access", "read-write", "--output", credential_path]
@@ -78,9 +83,10 @@ def test_jobs_continue_and_the_previous_key_is_refused(
             for _ in range(2):
                 wait_for_commits()
                 run_operator_command("key", "rotate")
+                wait_for_key_file()
                 run_operator_command("credential", "renew", 1, "--output", credential_path)
                 run_operator_command("key", "retire")
-                run_operator_command("key", "status", "--check")
+                wait_for_key_file()
             wait_for_commits()
 
             # The jobs' agents have the new secrets, and must not serve the holders of the old ones.

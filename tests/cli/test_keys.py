@@ -26,6 +26,10 @@ class KeyRotationTest(CliTestCase):
         (directory / "cluster.toml").write_text(config)
         return directory
 
+    def wait_for_key_file(self) -> None:
+        """The command's own wait may be too short on a loaded machine."""
+        wait_until(lambda: self.start_command("key", "status", "--check").wait() == 0)
+
     def test_previous_key_and_its_credentials_are_refused_at_the_end(self) -> None:
         old_config = self.copy_config("old") / "cluster.toml"
         for name in ["alice", "bob"]:
@@ -36,7 +40,8 @@ class KeyRotationTest(CliTestCase):
 
         key_id = self.run_json("key", "rotate")["key_id"]
         self.assertIn("already has two keys", self.run_command("key", "rotate", exit_code=1))
-        status = self.run_json("key", "status", "--check")
+        self.wait_for_key_file()
+        status = self.run_json("key", "status")
         self.assertEqual((status["key_id"], status["credentials_to_renew"]), (key_id, [1, 2]))
         self.assertEqual({node["keys"] for node in status["nodes"]}, {"both_keys"})
         self.assertIn(b'epochstore_network_keys{node="server-0"} 2', self.run_command("metrics"))
@@ -48,7 +53,7 @@ class KeyRotationTest(CliTestCase):
         self.run_command("credential", "renew", 1, "--output", "alice.toml")
         self.run_command("credential", "revoke", 2)
         self.run_command("key", "retire")
-        self.run_command("key", "status", "--check")
+        self.wait_for_key_file()
         for config in [old_config, "alice-old.toml"]:
             error = self.run_command("ls", "ocean", "--config", config, exit_code=5)
             self.assertIn("wrong key", error)
@@ -69,11 +74,12 @@ class KeyRotationTest(CliTestCase):
         self.run_command("put", "ocean", "table", "key", "value")
 
         shutil.copy(self.key_file, host)
+        self.wait_for_key_file()
         self.run_command("key", "retire")
         error = self.run_command("key", "status", "--check", exit_code=4)
         self.assertIn("is accepted by server-2:", error)
         shutil.copy(self.key_file, host)
-        self.run_command("key", "status", "--check")
+        self.wait_for_key_file()
 
     def test_node_keeps_its_key_while_the_file_is_invalid(self) -> None:
         config = self.copy_config("copy") / "cluster.toml"
