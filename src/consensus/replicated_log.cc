@@ -111,7 +111,7 @@ class RaftLog final : public ReplicatedLog {
   uint64_t get_term() const override { return state_.term; }
 
   std::optional<std::string> describe_recovery() const override {
-    if (!recovery_) return std::nullopt;
+    if (!recovery_ || is_awaiting_creation()) return std::nullopt;
     if (const auto& required = recovery_->get_required_position(); required && has_new_term_) {
       return fmt::format("recovering: waits for log index {} from a leader; has index {}",
                          required->index, state_.get_last_index());
@@ -240,8 +240,13 @@ class RaftLog final : public ReplicatedLog {
     send_probes();
   }
 
+  // libraft elects an only voter as soon as its core starts, which would create the log.
+  bool is_awaiting_creation() const {
+    return options_.voter_count == 1 && is_empty() && !listener_.may_create_log();
+  }
+
   void advance_recovery() {
-    if (!recovery_ || !recovery_->get_required_position()) return;
+    if (!recovery_ || is_awaiting_creation() || !recovery_->get_required_position()) return;
     if (!has_new_term_) {
       if (is_term_confirmed()) enter_new_term();
       return;

@@ -18,6 +18,18 @@ class LogLossTest(CliTestCase):
         for value in values:
             self.run_command("put", "ocean", "table", "year", value)
 
+    def test_log_of_an_only_coordinator_is_rebuilt(self):
+        self.start_cluster(coordinator_count=1)
+        self.run_command("container", "create", "ocean")
+        self.put_values(["1950"])
+        self.run_command("cluster", "down")
+        shutil.rmtree(self.directory / "cluster/data/coordinator-0")
+        self.assertIn("has no log", self.run_command("cluster", "up", exit_code=4))
+        wait_until(lambda: all(node["state"] != "down" for node in self.get_nodes().values()))
+        self.run_command("cluster", "rebuild-log")
+        self.run_command("cluster", "up")
+        self.assertEqual(self.run_command("get", "ocean", "table", "year"), b"1950")
+
     def test_restored_backup_is_refused_and_the_log_is_rebuilt(self):
         self.start_cluster(4, 3)
         self.run_command("container", "create", "ocean", "--retain-count", 1)
