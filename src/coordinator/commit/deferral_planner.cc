@@ -10,7 +10,7 @@ namespace epochstore::coordinator {
 namespace {
 
 // Per epoch. A checkpoint still dominates after a dozen small epochs.
-constexpr double kFadingFactor = 0.75;
+constexpr double kDecayFactor = 0.75;
 // Limits a weight relative to the median, in case the next epoch writes other groups.
 constexpr double kMaxWeightRatio = 2;
 
@@ -46,7 +46,7 @@ void DeferralPlanner::record_group_bytes(uint64_t container,
   IdVector<GroupId, double>& sums = group_bytes_[container];
   sums.resize(epoch_bytes.size());
   for (const GroupId group : sums.get_ids()) {
-    sums[group] = kFadingFactor * sums[group] + epoch_bytes[group];
+    sums[group] = kDecayFactor * sums[group] + epoch_bytes[group];
   }
 }
 

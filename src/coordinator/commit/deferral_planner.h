@@ -34,7 +34,7 @@ class DeferralPlanner {
   const ReplicationTracker& replication_;
   // Thousands of joins arrive before the first one is applied, so plans last until the next tick.
   std::map<EpochId, wire::Deferral> plans_;
-  // By container: sums over its epochs, in which old ones fade. A new leader has none.
+  // By container: sums over its epochs, with exponential decay. A new leader has none.
   std::map<uint64_t, IdVector<GroupId, double>> group_bytes_;
 };
 

@@ -102,7 +102,7 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> 
   for (const Replica& replica : std::views::reverse(replicas)) {
     untried_groups[replica.server].push_back(replica.group);
   }
-  // The most loaded server gives first, so that no replica moves twice.
+  // Replicas move from the most loaded server first, so that none moves twice.
   std::priority_queue<Key> sources;
   for (const Key& key : std::views::join(candidates_))
     sources.push(get_key(std::get<ServerId>(key), 0));
