@@ -33,7 +33,8 @@ The log records the key id of each credential's newest file, only so that `key r
 
 On one busy 32-core machine, 12 servers and 3 coordinators ran 150 back-to-back checkpoints of 64 MiB from 8 processes, with two
 readers, while the key was rotated 30 times in a row. No epoch aborted and no read was wrong. A rotation took 0.9 to 2.0 s, mostly
-two polls. The median checkpoint took 0.22 s and the slowest 0.62 s; at least one committed with two copies.
+two polls. The median checkpoint took 0.22 s and the slowest 0.62 s; at least one committed with two copies. On 150 idle servers a
+rotation took 1.3 to 1.4 s.
 
 Retiring a key closes all older connections at about the same time. The simulator has no handshake, so its connection reset now
 hits all nodes at once in a third of the cases.

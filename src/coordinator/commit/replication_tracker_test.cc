@@ -165,5 +165,20 @@ TEST_F(ReplicationTrackerTest, ForecastReservesOneMoreCheckpoint) {
   EXPECT_FALSE(has_space_problem());
 }
 
+TEST_F(ReplicationTrackerTest, ForecastReservesThatCheckpointBesidesAPinnedOne) {
+  const auto has_space_problem = [&] {
+    simulation_.run_for(1s);
+    return std::ranges::count(get_cluster_status().problems(), "no_space", &wire::Problem::kind) !=
+           0;
+  };
+  expect_success(make_acquire(1));
+  commit_without_server(2, get_deferred_member(2).value);
+  // Enough for the last epoch with three copies, the newest one and the next one.
+  for (const auto& server : servers_) server->capacity_bytes = 3500;
+  EXPECT_TRUE(has_space_problem());
+  expect_success(make_release(1));
+  EXPECT_FALSE(has_space_problem());
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -131,9 +131,10 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
       count_max_retained_epochs(container.get_settings()) - policy_epochs.size());
   const bool has_next_checkpoint = is_active(container);
   // While a server is down, the newest epoch with three copies falls behind the newest epochs.
+  // A held one stays when a later epoch takes its place, so it does not count as that extra epoch.
   const EpochNumber replicated_epoch = retention.get_replicated_epoch().value_or(0);
-  const bool has_extra_epoch =
-      replicated_epoch != 0 && std::ranges::count(policy_epochs, replicated_epoch) == 0;
+  const bool has_extra_epoch = replicated_epoch != 0 && !retention.is_held(replicated_epoch) &&
+                               std::ranges::count(policy_epochs, replicated_epoch) == 0;
   const double reserved_count =
       container.get_settings().is_replication_deferred() && !has_extra_epoch ? 1 : 0;
   for (const ServerId server : spaces_.get_ids()) {
