@@ -99,9 +99,13 @@ std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
 // links.
 bool Certifier::should_repair(const SealTally::Group& group) const {
   if (!is_deferred_) return true;
-  if (context_.get_time() - start_time_ >= third_copy_timeout_) {
-    // A missing batch can be on the deferred member of any group.
-    return group.count_copies() < kMinCopyCount || tally_->get_sum() != expected_;
+  if (const Duration elapsed = context_.get_time() - start_time_; elapsed >= third_copy_timeout_) {
+    // A missing batch can be on the deferred member of any group, but searching there moves the
+    // whole third copy. It is usually in a group that lacks two copies, so those go first.
+    const bool should_search = tally_->get_under_replicated_group_count() == 0 ||
+                               elapsed >= context_.timeouts.max_third_copy_wait;
+    return group.count_copies() < kMinCopyCount ||
+           (should_search && tally_->get_sum() != expected_);
   }
   return std::ranges::count_if(group.replicas, [&](const SealTally::Replica& replica) {
            return replica.has_report ? replica.digest == group.candidate

@@ -10,8 +10,8 @@ using testing::ElementsAre;
 // One group, whose container retains one epoch. No server catches up until a test lets it.
 class ReplicationTrackerTest : public ClusterTest {
  protected:
-  ReplicationTrackerTest() {
-    start_cluster(3, 1);
+  explicit ReplicationTrackerTest(uint32_t group_count = 1) {
+    start_cluster(3, group_count);
     set_deferred(true);
     for (const auto& server : servers_) server->can_transfer = false;
     commit_epoch(1);
@@ -141,6 +141,26 @@ TEST_F(ReplicationTrackerTest, FindsABatchThatOnlyTheDeferredMemberHas) {
   servers_[0]->batches[{2, 0}] = servers_[1]->batches[{2, 0}] = {1, 2};
   servers_[2]->batches[{2, 0}] = {3};
   EXPECT_EQ(finish_and_wait(2, {1, 2, 3}).state(), wire::EpochInfo::COMMITTED);
+}
+
+class TwoGroupReplicationTest : public ReplicationTrackerTest {
+ protected:
+  TwoGroupReplicationTest() : ReplicationTrackerTest(2) {}
+};
+
+// No member of group 0 has all its batches, so the sums differ until its slow repair ends.
+TEST_F(TwoGroupReplicationTest, SlowRepairDoesNotStartTheThirdCopyOfOtherGroups) {
+  join_epoch(2);
+  servers_[0]->batches[{2, 0}] = {1, 2};
+  servers_[1]->batches[{2, 0}] = {1, 3};
+  servers_[2]->batches[{2, 0}] = {2, 3};
+  servers_[0]->batches[{2, 1}] = servers_[1]->batches[{2, 1}] = {4};
+  for (const auto& server : servers_) server->can_repair = false;
+  expect_success(make_finish(2, 0, {1, 2, 3, 4}));
+  simulation_.run_for(3 * cluster_.settings.third_copy_timeout);
+  for (const auto& server : servers_) server->can_repair = true;
+  EXPECT_EQ(get_epoch(2, /*wait_for_decision=*/true).state(), wire::EpochInfo::COMMITTED);
+  EXPECT_THAT((servers_[2]->batches[{2, 1}]), testing::IsEmpty());
 }
 
 TEST_F(ReplicationTrackerTest, WallClockJumpDoesNotPostponeARepair) {
