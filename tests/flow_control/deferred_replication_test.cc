@@ -81,6 +81,20 @@ TEST_F(DeferredReplicationTest, BackToBackEpochsTakeTheTimeOfThreeCopies) {
   EXPECT_GE(sum_metric("repaired_bytes_total"), 3.0 * static_cast<double>(get_array_bytes()));
 }
 
+// The whole epoch is pending when most groups lose a member for a second.
+TEST_F(DeferredReplicationTest, BriefSilenceDoesNotEndTheDeferral) {
+  container_options_.replication = Replication::kDeferred;
+  start_cluster({.server_mbit = 24, .epoch_bytes = 90'000'000});
+  const std::span silent_nodes = std::span(server_nodes_).first(3);
+  const auto pause_timer = client_nodes_[0]->start_timer(
+      1s, [&] { std::ranges::for_each(silent_nodes, &simulation::SimulatedNode::pause); });
+  const auto resume_timer = client_nodes_[0]->start_timer(
+      2s, [&] { std::ranges::for_each(silent_nodes, &simulation::SimulatedNode::resume); });
+  run_checkpoint();
+  EXPECT_GT(sum_metric("client_deferral_fallbacks_total"), 0);
+  EXPECT_LT(sum_metric("client_write_bytes_total") / static_cast<double>(get_array_bytes()), 2.3);
+}
+
 TEST_F(DeferredReplicationTest, PausedServerCostsAFractionOfTheCheckpoint) {
   start_deferred_cluster();
   const double healthy_seconds = run_checkpoint().seconds;

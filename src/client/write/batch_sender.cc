@@ -123,13 +123,28 @@ void BatchSender::defer_target(PendingBatch& pending) {
       find_deferred_member(*deferral, group, monitor_.get_members(group));
   BatchTarget* const target = server ? pending.find_target(*server, Delivery::kQueued) : nullptr;
   if (target == nullptr) return;
-  target->delivery = Delivery::kDeferred;
-  if (!can_reach_quorum_without_deferred(pending)) target->delivery = Delivery::kQueued;
+  target->is_deferrable = true;
+  if (can_reach_quorum_without_deferred(pending)) target->delivery = Delivery::kDeferred;
+}
+
+// A member's brief silence queues all its pending batches for the deferred members. Unless those
+// that are still unsent are deferred again afterwards, the rest of the epoch travels three times.
+void BatchSender::update_deferral(PendingBatch& pending) {
+  const auto target = std::ranges::find(pending.targets, true, &BatchTarget::is_deferrable);
+  if (target == pending.targets.end() || pending.relay == target->server) return;
+  if (target->delivery == Delivery::kQueued && can_reach_quorum_without_deferred(pending)) {
+    target->delivery = Delivery::kDeferred;
+  } else if (target->delivery == Delivery::kDeferred &&
+             !can_reach_quorum_without_deferred(pending)) {
+    runtime_.get_metrics().increment("client_deferral_fallbacks_total");
+    target->delivery = Delivery::kQueued;
+    queues_[target->server.value].retries.push_back(*pending.position);
+  }
 }
 
 bool BatchSender::can_reach_quorum_without_deferred(const PendingBatch& pending) {
   return std::ranges::count_if(pending.targets, [this](const BatchTarget& target) {
-           return !target.is_departing && target.delivery != Delivery::kDeferred &&
+           return !target.is_departing && !target.is_deferrable &&
                   (target.delivery == Delivery::kAcknowledged || !is_impaired(target));
          }) >= static_cast<ptrdiff_t>(kMinCopyCount);
 }
@@ -358,12 +373,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
     complete_batch(pending, {ErrorCode::kEpochAborted, {}});
     return;
   }
-  BatchTarget* const deferred = pending.find_deferred_target();
-  if (deferred != nullptr && !can_reach_quorum_without_deferred(pending)) {
-    runtime_.get_metrics().increment("client_deferral_fallbacks_total");
-    deferred->delivery = Delivery::kQueued;
-    queues_[deferred->server.value].retries.push_back(*pending.position);
-  }
+  update_deferral(pending);
   const auto count_targets = [&](Delivery delivery) {
     return static_cast<size_t>(
         std::ranges::count(pending.targets, delivery, &BatchTarget::delivery));

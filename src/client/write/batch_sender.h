@@ -40,6 +40,7 @@ class BatchSender {
 
   void assign_targets(const PendingPointer& pending);
   void defer_target(PendingBatch& pending);
+  void update_deferral(PendingBatch& pending);
   bool can_reach_quorum_without_deferred(const PendingBatch& pending);
   void send_all_queued();
   void send_queued(ServerId server);

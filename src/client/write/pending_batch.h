@@ -22,6 +22,7 @@ struct BatchTarget {
   Delivery delivery = Delivery::kQueued;
   bool was_unavailable = false;  // It answered that it cannot take the batch yet.
   bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
+  bool is_deferrable = false;    // It is the epoch's deferred member of this group.
 };
 
 struct PendingBatch;
