@@ -42,6 +42,21 @@ times the missed bytes. The next commit had three copies, and its epoch took 17.
 - **A compacted record can hold data of earlier epochs,** so a source must not omit epochs that it has rewritten. The
   store's model test fails within a second without that rule.
 
+## Many small transfers
+
+With three failure domains, the fault harness waited up to 94 s for one server. Such a server has all 256 groups, of about 0.5 MB each,
+and after an empty or damaged disk only transfers can bring them. The sources' event loops were busy with readers and aggregation, so each
+round trip or disk read took 15 to 30 ms. A transfer needs about ten of those in a row, and only four ran at a time.
+
+| Change | Time until healthy, one run each on a loaded machine |
+|---|---|
+| none | 22 s |
+| larger parts | 16 to 18 s |
+| also up to 32 small transfers at a time | 8 to 12 s; the sources' cores are now the limit |
+
+Seed 19205 of the harness took 211 instead of 368 s, and its longest wait was 24 instead of 36 s. In simulation, 128 tiny groups
+still took 64 round trips, because each request reserved 16 KiB of the smallest window. A transfer now reserves its estimated size.
+
 ## Limits
 
 - A fetch has the urgent share of the link. A server that is permanently too slow fetches overwritten epochs until its

@@ -233,7 +233,11 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "repair_of_deferred_batches": [
-        Edit("src/coordinator/commit/certifier.cc", "should_search && tally_->get_sum() != expected_", "false")
+        Edit(
+            "src/coordinator/commit/certifier.cc",
+            "should_search && tally_->get_sum() != expected_",
+            "false",
+        )
     ],
     "dependency_check": [
         Edit("src/coordinator/state/container.cc", "} epoch.add_dependency(dependency);", "}")
