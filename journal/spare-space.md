@@ -109,3 +109,8 @@ The design drops most of the first one's parts:
 
 A value can itself contain an encoded batch of a later epoch of its container. A scan accepts that only if the new bytes end
 exactly where it starts, and it is then a pending batch that no commit's digest covers, so it never becomes visible.
+
+A review found that the rule on epochs protects only the scan. A discarded segment stays in the manifest as pending until its next
+write, and a restart trusts a listed segment's batch table. A power loss that undid both renames, but kept the new blocks, thus
+brought back overwritten batches as durable. Such a file is now deleted. A directory sync per spare file would also work, but
+would delay every reuse for a case that only discarded epochs reach.

@@ -257,6 +257,9 @@ void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {
+  // A restart trusts the batch table of a segment that the manifest lists as pending, and a power
+  // loss can restore the name of a file that is already being overwritten.
+  if (pending_segments_.contains(file.segment_id)) file.position.reset();
   released_files_.push_back(std::move(file));
   start_persisting();
 }

@@ -151,5 +151,37 @@ TEST(SparePoolCrashTest, PowerLossKeepsDurableEpochsAndAddsNoBatch) {
   }
 }
 
+// The manifest lists a full segment until its next write, and a restart trusts that segment's batch
+// table. So its file must not be overwritten while a power loss could restore the name.
+TEST(SparePoolCrashTest, PowerLossRestoresNoOverwrittenSegment) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    SparePoolFixture fixture(seed);
+    TestStore& store = fixture.store_;
+    // Lets a rename that has started finish, and delays the directory sync that follows it.
+    const auto delay_directory_sync = [&] {
+      simulation::DiskOptions& options = store.get_disk().get_options();
+      fixture.simulation_.run_for(1us);
+      options.min_latency = options.max_latency = 1h;
+      fixture.simulation_.run_for(10ms);
+      options = {};
+    };
+    fixture.append_batches(make_batches(kReplica, 1, 8));
+    fixture.simulation_.run_for(100ms);
+    store->discard_epoch(kReplica, 1);
+    delay_directory_sync();
+    fixture.append_batches(make_batches(kReplica, 2, 4));
+    delay_directory_sync();
+    fixture.simulation_.run_for(200ms);
+    store.crash_node();
+    store.restart_node();
+
+    const Digest digest = store->get_durable_digest(kReplica, 1);
+    const auto batches = store.export_batches(kReplica, 1);
+    ASSERT_EQ(batches.status().to_string(), "ok");
+    EXPECT_EQ(batches->size(), digest.batch_count);
+  }
+}
+
 }  // namespace
 }  // namespace epochstore::storage::testing
