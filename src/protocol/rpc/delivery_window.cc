@@ -115,20 +115,24 @@ void DeliveryWindow::record_retransmissions(Time now, size_t byte_count) {
 }
 
 void DeliveryWindow::finish_round(Time now) {
+  const Duration duration = std::max(now - *std::exchange(round_start_time_, now), Duration(1));
+  const bool has_ended_early = duration < kRoundLatencyCount * get_target_latency();
   const double rate =
-      static_cast<double>(std::exchange(round_bytes_, 0)) /
-      convert_to_seconds(std::max(now - *std::exchange(round_start_time_, now), Duration(1)));
+      static_cast<double>(std::exchange(round_bytes_, 0)) / convert_to_seconds(duration);
   const Duration latency = std::max(std::exchange(round_latency_, Duration::max()), Duration(1));
   // The smallest window causes no queue, so the latency then belongs to the path or the peers. A
   // higher base is accepted only then, or the window's own queue would raise it without bound.
   if (byte_count_ == kMinBytes) base_latency_ = latency;
   update_queue_delay(latency);
   bytes_per_second_ += (rate - bytes_per_second_) * kSampleWeight;
+  // A short burst can exceed the link's rate, and a peak that is never reached again hides losses.
+  if (!has_ended_early) {
+    peak_bytes_per_second_ = std::max(peak_bytes_per_second_, std::min(rate, bytes_per_second_));
+  }
   // The link has become slower only if even the longest queue does not restore its rate.
-  if (bytes_per_second_ > peak_bytes_per_second_) {
-    peak_bytes_per_second_ = bytes_per_second_;
-  } else if (latency > get_overdue_latency()) {
-    peak_bytes_per_second_ += (bytes_per_second_ - peak_bytes_per_second_) * kSampleWeight;
+  if (latency > get_overdue_latency()) {
+    peak_bytes_per_second_ -=
+        std::max(peak_bytes_per_second_ - bytes_per_second_, 0.0) * kSampleWeight;
   }
   if (excess_retransmitted_bytes_ == 0) {
     const double growth = is_link_full() ? kFullLinkRecoveryFactor : kIdleLinkRecoveryFactor;

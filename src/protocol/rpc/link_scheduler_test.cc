@@ -137,5 +137,19 @@ TEST_F(LinkSchedulerTest, OnlyHeavyLossShrinksTheWindowAndOnlyWhileTheLinkIsFull
   EXPECT_GT(scheduler_.get_window_bytes(), kRate / 100);
 }
 
+TEST(DeliveryWindowTest, BurstAtTheStartDoesNotHideLaterLoss) {
+  DeliveryWindow window({.queue_delay = LinkScheduler::kNodeQueueDelay, .max_bytes = 16 << 20});
+  Time now;
+  const auto deliver = [&](Duration latency) {
+    now += latency;
+    window.record_delivery(now, {now - latency, latency, DeliveryWindow::kMinBytes});
+  };
+  for (int index = 0; index < 3; ++index) deliver(100us);
+  for (int index = 0; index < 500; ++index) deliver(2ms);
+  const size_t initial_bytes = window.get_bytes();
+  window.record_retransmissions(now, initial_bytes);
+  EXPECT_LT(window.get_bytes(), initial_bytes);
+}
+
 }  // namespace
 }  // namespace epochstore
