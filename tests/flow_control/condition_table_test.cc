@@ -94,6 +94,10 @@ std::vector<Condition> list_conditions() {
     shape.loss_probability = shape.first_host_loss_probability = 0.003;
     condition.max_read_seconds = 0.3;
   });
+  add("RoundTrip10ms_16MiB", [](Condition&, LinkShape& shape) {
+    shape.chunk_bytes = 16 * kMiB;
+    shape.round_trip_time = 10ms;
+  });
   add("Jitter_64KiB", [](Condition&, LinkShape& shape) { shape.max_frame_delay = 20ms; });
   add("OneSlowHostOnly_64KiB", [](Condition&, LinkShape& shape) {
     shape.writer_count = shape.writer_host_count = 1;

@@ -37,6 +37,9 @@ constexpr double kMaxRandomLossFraction = 0.02;
 // A random loss can repeat a whole transfer or an offloaded packet of 64 KiB, but rarely three.
 constexpr size_t kMaxRandomLossBytes = size_t{128} << 10;
 constexpr double kLossDecreaseFactor = 2.0 / 3;
+// Up to this multiple of the bytes on the path, a window causes no queue, because the link is busy
+// with one of its four transfers.
+constexpr double kPathWindowFactor = 4.0 / 3;
 // The growth of the loss limit per round: twofold in about 4 s on a full link, and else in 0.5 s.
 constexpr double kFullLinkRecoveryFactor = 1 + 1.0 / 128;
 constexpr double kIdleLinkRecoveryFactor = 1 + 1.0 / 16;
@@ -108,10 +111,15 @@ void DeliveryWindow::record_retransmissions(Time now, size_t byte_count) {
   loss_end_time_ = now + get_overdue_latency();
   const double used_bytes = std::min(static_cast<double>(byte_count_),
                                      bytes_per_second_ * convert_to_seconds(get_target_latency()));
-  // Up to this size, the window causes no queue.
-  const double path_bytes = peak_bytes_per_second_ * convert_to_seconds(*min_latency_);
-  loss_limit_bytes_ = std::max({used_bytes * kLossDecreaseFactor, path_bytes, double{kMinBytes}});
+  set_loss_limit(used_bytes * kLossDecreaseFactor);
   resize(loss_limit_bytes_);
+}
+
+void DeliveryWindow::set_loss_limit(double byte_count) {
+  const double path_bytes =
+      kPathWindowFactor * peak_bytes_per_second_ * convert_to_seconds(*min_latency_);
+  loss_limit_bytes_ = std::min(std::max({byte_count, path_bytes, double{kMinBytes}}),
+                               static_cast<double>(options_.max_bytes));
 }
 
 void DeliveryWindow::finish_round(Time now) {
@@ -136,8 +144,7 @@ void DeliveryWindow::finish_round(Time now) {
   }
   if (excess_retransmitted_bytes_ == 0) {
     const double growth = is_link_full() ? kFullLinkRecoveryFactor : kIdleLinkRecoveryFactor;
-    loss_limit_bytes_ =
-        std::min(loss_limit_bytes_ * growth, static_cast<double>(options_.max_bytes));
+    set_loss_limit(loss_limit_bytes_ * growth);
   }
 
   // The round cannot have used more, even if slow peers held every transfer until it was overdue.

@@ -52,6 +52,7 @@ class DeliveryWindow {
   void update_queue_delay(Duration latency);
   // `rate` and `latency` are those of the round that has ended.
   double compute_growth_factor(double rate, Duration latency) const;
+  void set_loss_limit(double byte_count);
   void resize(double byte_count);
 
   const Options options_;
