@@ -115,6 +115,19 @@ TEST_F(StaleLaunchTest, BackupThatLacksOnlyItsJoin) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
+// A client takes the answer to its abort as the decision, if that arrives first.
+TEST_F(StaleLaunchTest, AbortIsNotAnsweredWithTheCommitOfAReusedNumber) {
+  lose_and_rebuild_log();
+  ASSERT_EQ(commit_epoch(2).to_string(), "ok");
+  wire::Message request;
+  wire::AbortEpochRequest& abort = *request.mutable_abort_epoch();
+  abort.set_container(container_->get_id().value);
+  abort.set_epoch(2);
+  abort.set_rank(0);
+  abort.mutable_origin()->set_rebuild_id(0);  // It joined before any rebuild.
+  EXPECT_EQ(call_leader(request)->message.epoch_info().state(), wire::EpochInfo::ABORTED);
+}
+
 TEST_F(StaleLaunchTest, ReusedNumberSatisfiesNoDependency) {
   const Images backup = copy_logs();
   const auto writer = *open_epoch(2);
