@@ -20,9 +20,10 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, En
     CO_RETURN_IF_ERROR(batches);
     if (!request.relays().empty()) co_await relay_.relay_batches(request, *batches, response);
   }
-  if (connection.is_closed()) co_return make_closed_error();
   // A delayed acknowledgement is the only backpressure on writes without credit.
-  if (!*had_credit) co_await credit_.wait_for_disk(connection.id);
+  if (!*had_credit && !connection.is_closed()) co_await credit_.wait_for_disk(connection.id);
+  // `credit_` would register a closed connection as a sender again, and never remove it.
+  if (connection.is_closed()) co_return make_closed_error();
   response.set_map_version(context_.cluster.get_map().version());
   response.set_max_uncredited_bytes(static_cast<uint32_t>(credit_.get_max_uncredited_bytes()));
   reply.message.set_ping_delay_ms(

@@ -292,5 +292,25 @@ TEST_F(WriteServiceTest, SlowDiskDelaysCreditAndUncreditedAcknowledgements) {
   EXPECT_TRUE(simulation.run_task(std::move(credit)).is_ok());
 }
 
+// The senders divide the window into their allowances of uncredited bytes.
+TEST_F(WriteServiceTest, ConnectionThatClosesWhileItAwaitsTheDiskIsNoSender) {
+  auto& disk_options = get_node(0).get_disk().get_options();
+  disk_options.min_latency = disk_options.max_latency = 2s;
+  const auto channel = connect_client(0);
+  const Batch batch = make_put(1, "key", std::string(2 * get_budget_bytes(), 'x'));
+  auto first_write = start_call(*channel, make_write(), {batch.bytes});
+  simulation.run_for(200ms);
+  for (int index = 0; index < 200; ++index) {
+    const auto closing_channel = connect_client(0);
+    auto write = start_call(*closing_channel, make_write(), {make_put(1, "other", "value").bytes});
+    simulation.run_for(5ms);
+    ASSERT_FALSE(write.await_ready());
+  }
+  ASSERT_TRUE(simulation.run_task(std::move(first_write)).is_ok());
+  simulation.run_for(10s);
+  const Response response = call_server(0, make_write(), {make_put(1, "last", "value").bytes});
+  EXPECT_EQ(response->message.write_response().max_uncredited_bytes(), kUncreditedWriteBytes);
+}
+
 }  // namespace
 }  // namespace epochstore::server
