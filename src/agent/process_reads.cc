@@ -35,8 +35,8 @@ Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
       return make_error(ErrorCode::kInvalidArgument, "group {} is not below group_count {}",
                         item.group(), group_count);
     }
-    request.items.push_back({GroupId(item.group()), std::move(*item.mutable_key()),
-                             std::move(*item.mutable_region()), read.byte_counts(index++)});
+    request.items.push_back({GroupId(item.group()), std::move(*item.mutable_key()), item.region(),
+                             read.byte_counts(index++)});
   }
   return request;
 }
@@ -69,12 +69,11 @@ void ProcessReads::cancel_read(uint64_t id) {
 
 void ProcessReads::add_result(uint64_t id, uint32_t index, std::optional<RegionData> data) {
   Read& read = reads_.at(id);
-  wire::AgentMessage::ReadResults::Item& item = *read.results.add_items();
-  item.set_index(index);
+  read.results.add_indexes(index);
+  read.results.add_byte_counts(data ? static_cast<int64_t>(data->bytes.size()) : -1);
   if (data) {
-    item.set_byte_count(data->bytes.size());
     for (wire::CompressedRecord& record : data->compressed_records) {
-      *item.add_compressed_records() = std::move(record);
+      *(*read.results.mutable_compressed_records())[index].add_records() = std::move(record);
     }
     read.byte_count += data->bytes.size();
     if (!data->bytes.empty()) read.buffers.push_back(std::move(data->bytes));

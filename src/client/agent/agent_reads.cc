@@ -44,23 +44,35 @@ void AgentReads::accept_results(const wire::AgentMessage::ReadResults& results,
 Status AgentReads::complete_items(const SentCall& sent,
                                   const wire::AgentMessage::ReadResults& results,
                                   const BufferList& buffers) {
-  auto next_buffer = buffers.begin();
-  Buffer rest;
-  for (const wire::AgentMessage::ReadResults::Item& item : results.items()) {
-    if (rest.empty() && item.byte_count() != 0 && next_buffer != buffers.end()) {
-      rest = *next_buffer++;
-    }
-    if (item.index() >= sent.item_indexes.size() || item.byte_count() > rest.size()) {
-      return make_error(ErrorCode::kCorruption, "the agent's result for item {} is malformed",
-                        item.index());
-    }
+  const auto make_malformed_error = [&] {
+    return make_error(ErrorCode::kCorruption, "the agent's results for {} items are malformed",
+                      results.indexes_size());
+  };
+  if (results.indexes_size() != results.byte_counts_size()) return make_malformed_error();
+  auto buffer = buffers.begin();
+  size_t offset = 0;
+  for (int position = 0; const uint32_t index : results.indexes()) {
+    if (index >= sent.item_indexes.size()) return make_malformed_error();
+    const int64_t byte_count = results.byte_counts(position++);
     std::optional<RegionData> data;
-    if (item.has_byte_count()) {
-      data = {rest.slice(0, item.byte_count()),
-              {item.compressed_records().begin(), item.compressed_records().end()}};
-      rest = rest.slice(item.byte_count(), rest.size() - item.byte_count());
+    if (byte_count >= 0) data.emplace();
+    if (byte_count > 0) {
+      if (buffer == buffers.end() || std::cmp_greater(byte_count, buffer->size() - offset)) {
+        return make_malformed_error();
+      }
+      data->bytes = buffer->slice(offset, static_cast<size_t>(byte_count));
+      offset += data->bytes.size();
+      if (offset == buffer->size()) {
+        ++buffer;
+        offset = 0;
+      }
     }
-    sent.call->complete_item(sent.item_indexes[item.index()], std::move(data));
+    const auto records = results.compressed_records().find(index);
+    if (data && records != results.compressed_records().end()) {
+      data->compressed_records.assign(records->second.records().begin(),
+                                      records->second.records().end());
+    }
+    sent.call->complete_item(sent.item_indexes[index], std::move(data));
   }
   return results.has_error() ? decode_error(results.error()) : Status();
 }

@@ -94,6 +94,7 @@ Task<Status> ItemReader::exchange_items(std::shared_ptr<Operation> operation,
     }
     queue_batch(operation, std::move(batch));
   }
+  operation->done_items.reserve(operation->done_items.size() + operation->unfinished_count);
   admit_batches();
   while (!operation->is_ready()) co_await operation->on_ready.wait();
   done_items = std::exchange(operation->done_items, {});

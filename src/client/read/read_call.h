@@ -88,7 +88,7 @@ inline void append_read_item(wire::ReadRequest& request, uint32_t object_index,
   entry.set_object_index(object_index);
   entry.set_group(item.group.value);
   entry.set_key(item.key);
-  entry.set_region(item.region);
+  if (!item.region.empty()) entry.set_region(item.region);  // Even an empty one would allocate.
 }
 
 }  // namespace epochstore::client

@@ -62,13 +62,16 @@ struct ReadScheduler::Request {
 
 void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
   const ReadTarget& target = call->request.target;
+  // One allocation for all, since a read of small values has thousands.
+  const auto items = std::make_shared<std::vector<Item>>();
+  items->reserve(call->request.items.size());
   for (uint32_t index = 0; index < call->request.items.size(); ++index) {
     if (!call->is_pending(index)) continue;
     const ReadItem& item = call->request.items[index];
     const bool is_hot = !item.region.empty() && selector_.count_access(compute_hash64(
                                                     item.key, target.object.low + target.epoch));
-    unassigned_items_.push_back(
-        std::make_shared<Item>(call, index, is_hot ? ReplicaPolicy::kSpread : target.policy));
+    const ReplicaPolicy policy = is_hot ? ReplicaPolicy::kSpread : target.policy;
+    unassigned_items_.emplace_back(items, &items->emplace_back(call, index, policy));
   }
   schedule_dispatch();
 }
