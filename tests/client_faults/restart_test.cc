@@ -147,6 +147,12 @@ TEST_F(RestartTest, AListingDoesNotWaitForAServerThatIsFarSlowerThanTheOthers) {
     const Duration duration = measure_duration(
         [&] { EXPECT_EQ(run(snapshot->list_objects({}))->entries.size(), kFieldCount); });
     EXPECT_LT(duration, 1s);
+    // Each of these is a listing of one group.
+    for (uint32_t field = 0; field < kFieldCount; ++field) {
+      const std::string name = std::to_string(field);
+      EXPECT_LT(measure_duration([&] { EXPECT_TRUE(run(snapshot->get_attributes(name)).is_ok()); }),
+                2s);
+    }
     node->get_disk().get_options().failure = simulation::DiskFailure::kNone;
   }
   EXPECT_GT(get_counter("client_list_failovers_total"), 0);

@@ -227,17 +227,25 @@ class KeyLister {
     Callback<Duration> start_timer = [&](Duration delay) {
       timer = context_.runtime.start_timer(delay, [&] {
         const Duration elapsed = context_.runtime.get_time() - round_.start_time;
-        const bool is_straggler = is_first_attempt && round_.median_latency &&
-                                  elapsed >= kStragglerLatencyFactor * *round_.median_latency;
+        const bool is_straggler = is_first_attempt && elapsed >= get_straggler_latency();
         const bool is_unreachable =
             elapsed >= settings.suspect_timeout && context_.transport.is_bypassed(server);
         if (!is_straggler && !is_unreachable) return start_timer(settings.heartbeat_interval);
+        // The server may be the only one left, and then deserves a whole unreachable_timeout.
+        if (!is_unreachable) progress_time_ = context_.runtime.get_time();
         completion.make_callback()(
             make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
       });
     };
     start_timer(2 * settings.heartbeat_interval);
     co_return co_await completion;
+  }
+
+  // With one or two requests, no majority shows the usual latency. Those listings are small.
+  Duration get_straggler_latency() const {
+    if (round_.median_latency) return kStragglerLatencyFactor * *round_.median_latency;
+    return round_.request_count <= 2 ? Duration(2 * context_.cluster.settings.suspect_timeout)
+                                     : Duration::max();
   }
 
   static Status accept_entries(Source& source, const Envelope& response) {
