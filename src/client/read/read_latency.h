@@ -33,7 +33,7 @@ class ReadLatency {
 
  private:
   static constexpr int kWeight = 16;  // The samples that an average roughly spans.
-  static constexpr int kDeviationFactor = 5;
+  static constexpr int kDeviationFactor = 8;
 
   const Timeouts& timeouts_;
   std::optional<Duration> average_;
