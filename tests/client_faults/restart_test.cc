@@ -158,6 +158,30 @@ TEST_F(RestartTest, AListingDoesNotWaitForAServerThatIsFarSlowerThanTheOthers) {
   EXPECT_GT(get_counter("client_list_failovers_total"), 0);
 }
 
+TEST_F(RestartTest, ASmallReadDoesNotWaitForTheReadsOfOtherProcesses) {
+  Duration duration = Duration::max();
+  std::optional<ClientCore> core;
+  TaskScope task;
+  const auto read_byte = [&]() -> Task<> {
+    const auto container = *co_await core->open_container("test");
+    const auto snapshot = *co_await container.acquire_snapshot({});
+    const ReadableObject array = *co_await snapshot->open_array("0");
+    const Time start_time = client_node_.get_time();
+    char byte = 0;
+    const Selection selection = Hyperslab{{0}, {1}};
+    EXPECT_TRUE((co_await snapshot->read(array, selection, {&byte, 1})).is_ok());
+    duration = client_node_.get_time() - start_time;
+    EXPECT_TRUE((co_await snapshot->release()).is_ok());
+  };
+  const auto timer = client_node_.start_timer(1s, [&] {
+    core.emplace(client_node_, cluster_,
+                 CoreOptions{.agent_connector = hosts_[0].make_connector(client_node_)});
+    task.spawn(read_byte());
+  });
+  run_restart(kServerCount);
+  EXPECT_LT(duration / 1ms, 1000);  // The restart takes 6 s.
+}
+
 TEST_F(RestartTest, ANewAgentReadsWhatAKilledOneHasNotDelivered) {
   const auto timer = client_node_.start_timer(3s, [&] {
     for (simulation::AgentHost& host : hosts_) host.kill_agent(*host.list_agents().front());

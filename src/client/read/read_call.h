@@ -28,6 +28,7 @@ class ReadCall {
     ReadTarget target;
     std::vector<ReadItem> items;  // At least one.
     Duration unreachable_timeout{};
+    bool is_urgent = false;  // Its items do not wait for room in a ReadWindow.
   };
   struct Handlers {
     absl::AnyInvocable<bool()> is_cancelled;

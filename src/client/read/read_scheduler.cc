@@ -42,10 +42,12 @@ struct ReadScheduler::Item {
   const ReadItem& get_request() const { return call->request.items[index]; }
   size_t get_cost() const { return get_request().get_cost(); }
   bool is_pending() const { return call->is_pending(index); }
+  bool is_lookup() const { return get_target().object == kCatalogObject; }
   // A process that opens its objects does not wait behind the reads of those that already have.
-  bool is_urgent() const { return get_target().object == kCatalogObject; }
+  bool is_urgent() const { return is_lookup() || call->request.is_urgent; }
   bool can_share_request(const Item& other) const {
-    return get_target().has_same_view(other.get_target()) && is_urgent() == other.is_urgent();
+    return get_target().has_same_view(other.get_target()) && is_urgent() == other.is_urgent() &&
+           is_lookup() == other.is_lookup();
   }
   bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
 };
@@ -251,13 +253,13 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
 }
 
 // A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
-// add to no overload. Urgent items are too small to add to one, and are exempt.
+// add to no overload. Catalog lookups are too small to add to one, and are exempt.
 void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
-  const bool is_urgent = request.items.front()->is_urgent();
-  if (!is_urgent && next_probe_time_ > now) return;
+  const bool is_lookup = request.items.front()->is_lookup();
+  if (!is_lookup && next_probe_time_ > now) return;
   const auto is_busy = [&](ServerId server) {
-    return is_bypassed(server) || (!is_urgent && !servers_[server.value].window.is_open());
+    return is_bypassed(server) || (!is_lookup && !servers_[server.value].window.is_open());
   };
   std::map<ServerId, Items> hedges;
   for (const ItemPointer& item : request.items) {
@@ -269,8 +271,8 @@ void ReadScheduler::hedge_items(const Request& request) {
   }
   for (auto& [server, items] : hedges) {
     runtime_.get_metrics().increment("client_read_hedges_total");
-    send_request(server, std::move(items), /*is_hedge=*/!is_urgent);
-    if (next_probe_time_ && !is_urgent) return delay_next_probe();
+    send_request(server, std::move(items), /*is_hedge=*/!is_lookup);
+    if (next_probe_time_ && !is_lookup) return delay_next_probe();
   }
 }
 
