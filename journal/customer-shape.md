@@ -31,7 +31,8 @@ The second run then had a tail of 14 s, and its ocean restart one of 10 s. The f
 The coordinators saw small bursts about 5 s apart, which is `lag_timeout`. That suggests reads that waited at a few servers until they
 counted as stuck. A client whose only responses come from a server with a backlog sends no hedge, so it would not notice that the other
 replicas are idle. **This is a guess; no trace confirms it.** The first run had no such tail. It also had other machines, an earlier
-link scheduler, and readers that made the leader probe silent servers.
+link scheduler, and readers that made the leader probe silent servers. The simulator later showed that the guess was
+[half of the cause](restart-reads.md#the-tail-on-400-servers).
 
 ## Deferred replication
 
