@@ -64,6 +64,19 @@ class RestartTest : public ClientFaultsTest {
         {.per_copied_byte = std::chrono::duration_cast<Duration>(byte_time)});
   }
 
+  Task<> measure_byte_read(ClientCore& core, Duration& duration) {
+    const auto container = *co_await core.open_container("test");
+    const auto snapshot = *co_await container.acquire_snapshot({});
+    const ReadableObject array = *co_await snapshot->open_array("0");
+    const Time start_time = client_node_.get_time();
+    std::string bytes(1, '\0');
+    const Selection selection = Hyperslab{{0}, {1}};
+    EXPECT_TRUE((co_await read_part(*snapshot, array, selection, bytes)).is_ok());
+    duration = client_node_.get_time() - start_time;
+    EXPECT_EQ(bytes, data_.substr(0, 1));
+    EXPECT_TRUE((co_await snapshot->release()).is_ok());
+  }
+
   std::deque<simulation::AgentHost> hosts_;
   Callback<uint32_t> on_open_ = [](uint32_t /*field*/) {};
 
@@ -162,21 +175,10 @@ TEST_F(RestartTest, ASmallReadDoesNotWaitForTheReadsOfOtherProcesses) {
   Duration duration = Duration::max();
   std::optional<ClientCore> core;
   TaskScope task;
-  const auto read_byte = [&]() -> Task<> {
-    const auto container = *co_await core->open_container("test");
-    const auto snapshot = *co_await container.acquire_snapshot({});
-    const ReadableObject array = *co_await snapshot->open_array("0");
-    const Time start_time = client_node_.get_time();
-    char byte = 0;
-    const Selection selection = Hyperslab{{0}, {1}};
-    EXPECT_TRUE((co_await snapshot->read(array, selection, {&byte, 1})).is_ok());
-    duration = client_node_.get_time() - start_time;
-    EXPECT_TRUE((co_await snapshot->release()).is_ok());
-  };
   const auto timer = client_node_.start_timer(1s, [&] {
     core.emplace(client_node_, cluster_,
                  CoreOptions{.agent_connector = hosts_[0].make_connector(client_node_)});
-    task.spawn(read_byte());
+    task.spawn(measure_byte_read(*core, duration));
   });
   run_restart(kServerCount);
   EXPECT_LT(duration / 1ms, 1000);  // The restart takes 6 s.
