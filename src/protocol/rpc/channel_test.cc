@@ -74,6 +74,20 @@ TEST_F(ChannelTest, MeasuresSilenceOnlyWhileThePeerDoesNotRun) {
   EXPECT_EQ(client_->get_silence(), 0s);
 }
 
+TEST_F(ChannelTest, AnnouncedDelayPostponesSilenceOnlyUpToALimit) {
+  call_server();
+  call_server();
+  wire::Message response;
+  response.set_ping_delay_ms(3'600'000);
+  server_->respond(request_ids_[0], response, {});
+  simulation_.run_for(10ms);
+  server_node_.pause();
+  simulation_.run_for(PingPacer::kMaxDelay / 2);
+  EXPECT_EQ(client_->get_silence(), 0s);
+  simulation_.run_for(PingPacer::kMaxDelay / 2 + settings_.suspect_timeout);
+  EXPECT_GE(client_->get_silence(), settings_.suspect_timeout);
+}
+
 TEST_F(ChannelTest, MeasuresTheSilenceOfAWaitingCaller) {
   call_server();
   const auto is_silent = [&] { return server_->get_caller_silence() >= settings_.suspect_timeout; };
