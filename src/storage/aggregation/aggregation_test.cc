@@ -54,6 +54,29 @@ TEST_F(AggregationTest, AnalyzesASmallOverwriteOnRequest) {
   EXPECT_LT(get_live_bytes(), live_bytes + 50 * kChunkBytes);
 }
 
+TEST_F(AggregationTest, AnalysisThatOverlapsCommitsCreditsLiveBytesToItsNewestEpoch) {
+  constexpr size_t kChunkCount = 20'000;
+  for (const uint32_t group : {0, 1, 2}) {
+    const ReplicaId replica{kContainer, GroupId(group)};
+    for (const EpochNumber epoch : {1, 3}) {
+      // Epoch 3 only overwrites one chunk.
+      std::vector<OwnedRecord> records = generate_checkpoint(epoch == 1 ? kChunkCount : 1, 10);
+      const Batch batch = make_batch({kContainer, epoch, replica.group, {0, 1, 0}}, records);
+      ASSERT_TRUE(store_.commit_batches(replica, epoch, {batch}).is_ok());
+    }
+  }
+  store_->set_retained_epochs(kContainer, 1, {1});
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return store_.get_metric("storage_aggregated_record_count_total") != 0; }, 1min));
+  store_->set_retained_epochs(kContainer, 3, {2, 3});
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return !store_->get_retained_bytes(kContainer).empty(); }, 1min));
+  // The leader drops the bytes of every other epoch once that is released.
+  const auto [epoch, byte_count] = *store_->get_retained_bytes(kContainer).rbegin();
+  EXPECT_EQ(epoch, 2);
+  EXPECT_GE(byte_count, 3 * kChunkCount * 10);
+}
+
 TEST_F(AggregationTest, CompactsPartialOverwrites) {
   constexpr uint32_t kChunkBytes = 400'000;
   constexpr uint32_t kWindowBytes = 60'000;

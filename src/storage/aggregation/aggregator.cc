@@ -257,6 +257,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   LiveSpaceCounter counter;
   bool has_tombstones = false;
   std::map<EpochNumber, uint64_t> retained_bytes;
+  uint64_t last_view_bytes = 0;
   std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
@@ -274,10 +275,15 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     }
     if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
     has_tombstones |= scan.has_live_tombstones();
-    for (size_t index = 0; index < views.size(); ++index) {
-      const bool is_last = index + 1 == views.size();
-      retained_bytes[is_last ? state.analyzed_epoch : views[index]] += scan.get_held_bytes()[index];
+    for (size_t index = 0; index + 1 < views.size(); ++index) {
+      retained_bytes[views[index]] += scan.get_held_bytes()[index];
     }
+    last_view_bytes += scan.get_held_bytes().back();
+  }
+  // Commits during the analysis give later replicas views above `analyzed_epoch`.
+  if (!scanned_ids.empty()) {
+    retained_bytes.try_emplace(state.analyzed_epoch);
+    retained_bytes.rbegin()->second += last_view_bytes;
   }
 
   const size_t segment_count = list_usages(container, state).size();
