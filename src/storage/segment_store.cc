@@ -178,7 +178,8 @@ class SegmentStore final : public Store {
             aggregator_.get_index_bytes(container),
             bytes.stored_bytes,
             bytes.logical_bytes,
-            aggregator_.estimate_live_bytes(container)};
+            aggregator_.estimate_live_bytes(container),
+            aggregator_.counts_dropped_replica(container)};
   }
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),

@@ -54,6 +54,7 @@ struct ContainerUsage {
   uint64_t logical_bytes = 0;  // The same without compression.
   // The part of stored_bytes that the last analysis has not found to be dead.
   uint64_t live_bytes = 0;
+  bool counts_dropped_replica = false;  // live_bytes does so until the next analysis.
 };
 
 struct ListQuery {

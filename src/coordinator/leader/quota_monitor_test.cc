@@ -89,6 +89,24 @@ TEST_F(QuotaMonitorTest, HoldsWithALostServerAndANewLeader) {
   EXPECT_TRUE(try_commit(2, 400));
 }
 
+TEST_F(QuotaMonitorTest, LostServerWithoutDataDoesNotRaiseTheUsage) {
+  servers_[0]->live_bytes_per_group = 0;
+  simulation_.run_for(1s);
+  servers_[0]->stop_process();
+  simulation_.run_for(3s);
+  EXPECT_TRUE(try_commit(1, 520));
+  EXPECT_FALSE(try_commit(2, 521));
+}
+
+TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {
+  EXPECT_TRUE(try_commit(1, 400));
+  for (const auto& server : servers_) server->can_transfer = false;
+  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+  simulation_.run_for(2s);
+  ASSERT_GT(get_cluster_status().moving_group_count(), 0);
+  EXPECT_TRUE(try_commit(2, 400));
+}
+
 TEST_F(QuotaMonitorTest, AbortsAnEpochWhileItsRanksStillWrite) {
   for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
   for (const uint64_t added_bytes : {100, 200, 200, 150}) {

@@ -29,6 +29,7 @@ int clamp_count(double count) { return static_cast<int>(std::clamp(count, 0.0, k
 void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& report) {
   if (!spaces_.contains(server)) spaces_.resize(server.value + 1);
   ServerSpace& space = spaces_[server];
+  space.map_version = report.map_version();
   if (std::exchange(space.capacity_bytes, report.capacity_bytes()) == 0) {
     forecast_log_index_.reset();
   }
@@ -40,7 +41,7 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
         .stored_bytes = container.stored_bytes(),
         .logical_bytes = container.logical_bytes(),
         .live_bytes = container.live_bytes(),
-        .replica_count = container.groups_size()};
+        .counts_dropped_replica = container.counts_dropped_replica()};
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
@@ -61,29 +62,64 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
   return sums;
 }
 
-// The mean over the replicas that are up depends neither on lost servers nor on moving groups.
+int SpaceMonitor::count_up_members(const wire::GroupEntry& group) const {
+  return static_cast<int>(std::ranges::count_if(
+      group.members(),
+      [this](const wire::Member& member) { return is_up_(ServerId(member.server())); }));
+}
+
+// The copies that only servers which are down have. Each counts as `replica_bytes`, unless its
+// server's last report was lower.
+double SpaceMonitor::estimate_missing_bytes(uint64_t container, double replica_bytes) const {
+  const Membership& membership = context_.get_membership();
+  double missing_bytes = 0;
+  for (const ServerId server : membership.get_server_ids()) {
+    if (is_up_(server)) continue;
+    const auto replica_count =
+        std::ranges::count_if(membership.get_groups_of(server), [&](GroupId group) {
+          return count_up_members(membership.get_group(group)) < kReplicaCount;
+        });
+    const ContainerSpace* space =
+        spaces_.contains(server) ? find_or_null(spaces_[server].containers, container) : nullptr;
+    missing_bytes += std::min(static_cast<double>(replica_count) * replica_bytes,
+                              space ? static_cast<double>(space->live_bytes) : HUGE_VAL);
+  }
+  return missing_bytes;
+}
+
+// Servers report no sizes by group, and all data may be in the group with the most copies. Dividing
+// by that count errs low while groups move, so that a move aborts no epoch that fits.
 uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
+  const Membership& membership = context_.get_membership();
   double live_bytes = 0;
   double replica_count = 0;
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
     if (!space || !is_up_(server)) continue;
     live_bytes += static_cast<double>(space->live_bytes);
-    replica_count += space->replica_count;
+    replica_count += static_cast<double>(membership.get_groups_of(server).size());
   }
-  const double byte_count =
-      live_bytes * context_.get_membership().get_group_count() / std::max(replica_count, 1.0);
-  return static_cast<uint64_t>(std::min(byte_count, static_cast<double>(kMaxQuotaBytes)));
+  live_bytes += estimate_missing_bytes(container, live_bytes / std::max(replica_count, 1.0));
+  int max_copy_count = kReplicaCount;
+  for (const wire::GroupEntry& group : membership.get_map().groups()) {
+    if (group.members_size() <= max_copy_count) continue;
+    max_copy_count = std::max(max_copy_count, count_up_members(group));
+  }
+  return static_cast<uint64_t>(
+      std::min(live_bytes / max_copy_count, static_cast<double>(kMaxQuotaBytes)));
 }
 
 bool SpaceMonitor::is_analyzed(const Container& container) const {
   const std::vector<EpochNumber> retained_epochs = container.get_retention().list_retained_epochs();
   return std::ranges::all_of(spaces_.get_ids(), [&](ServerId server) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
-    return !space || !is_up_(server) || space->live_bytes == 0 ||
-           (!space->retained_bytes.empty() &&
-            space->retained_bytes.back().first == container.get_committed_epoch() &&
-            std::ranges::includes(retained_epochs, std::views::keys(space->retained_bytes)));
+    if (!space || !is_up_(server) || space->live_bytes == 0) return true;
+    const auto analyzed_epochs = std::views::keys(space->retained_bytes);
+    return !space->counts_dropped_replica &&
+           spaces_[server].map_version >=
+               context_.get_membership().get_process(server).removal_version() &&
+           !analyzed_epochs.empty() && analyzed_epochs.back() == container.get_committed_epoch() &&
+           std::ranges::includes(retained_epochs, analyzed_epochs);
   });
 }
 

@@ -34,7 +34,8 @@ class SpaceMonitor {
   std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
   // See wire::ContainerInfo::used_bytes.
   uint64_t estimate_used_bytes(uint64_t container) const;
-  // Whether every server that is up has analyzed the container's current retained epochs.
+  // Whether every server that is up has analyzed the container's current retained epochs and
+  // replicas.
   bool is_analyzed(const Container& container) const;
   // Sets `stored_bytes`, `logical_bytes` and `used_bytes`.
   void describe_usage(wire::ContainerInfo& info) const;
@@ -57,15 +58,18 @@ class SpaceMonitor {
     uint64_t stored_bytes = 0;
     uint64_t logical_bytes = 0;
     uint64_t live_bytes = 0;
-    int replica_count = 0;
+    bool counts_dropped_replica = false;
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;
+    uint64_t map_version = 0;
     std::map<uint64_t, ContainerSpace> containers;
   };
 
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
+  int count_up_members(const wire::GroupEntry& group) const;
+  double estimate_missing_bytes(uint64_t container, double replica_bytes) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   void add_to_forecasts(const Container& container) const;

@@ -184,6 +184,7 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   report.set_stored_bytes(usage.stored_bytes);
   report.set_logical_bytes(usage.logical_bytes);
   report.set_live_bytes(usage.live_bytes);
+  report.set_counts_dropped_replica(usage.counts_dropped_replica);
   auto retained_bytes = context_.store.get_retained_bytes(id);
   if (!retained_bytes.empty()) retained_bytes.rbegin()->second += usage.index_bytes;
   for (const auto& [epoch, byte_count] : retained_bytes) {

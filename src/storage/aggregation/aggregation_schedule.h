@@ -12,9 +12,10 @@ struct ContainerState {
   EpochNumber highest_committed_epoch = 0;
   std::vector<EpochNumber> retained_epochs;
   bool needs_analysis = false;
-  bool has_dropped_replica = false;    // Since the last analysis.
-  bool has_released_epoch = false;     // The same.
-  bool is_analysis_requested = false;  // The same.
+  bool has_dropped_replica = false;     // Since the last analysis.
+  bool has_released_epoch = false;      // The same.
+  bool is_analysis_requested = false;   // The same.
+  bool counts_dropped_replica = false;  // Like has_dropped_replica, but until that analysis ends.
   bool has_tombstones = false;
   bool was_released = false;
   std::optional<Time> next_step_time;

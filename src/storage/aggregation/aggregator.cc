@@ -56,7 +56,7 @@ void Aggregator::release_container(ContainerId container) {
   const auto position = containers_.find(container);
   if (position == containers_.end()) return;
   position->second.was_released = list_replicas(container).empty();
-  position->second.has_dropped_replica = true;
+  position->second.has_dropped_replica = position->second.counts_dropped_replica = true;
   schedule_container(container);
 }
 
@@ -77,6 +77,11 @@ std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId conta
 uint64_t Aggregator::get_index_bytes(ContainerId container) const {
   const auto position = containers_.find(container);
   return position != containers_.end() ? position->second.index_bytes : 0;
+}
+
+bool Aggregator::counts_dropped_replica(ContainerId container) const {
+  const auto position = containers_.find(container);
+  return position != containers_.end() && position->second.counts_dropped_replica;
 }
 
 uint64_t Aggregator::estimate_live_bytes(ContainerId container) const {
@@ -322,7 +327,10 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;
   state.analysis_time = context_.runtime.get_time();
-  if (std::exchange(state.retained_bytes, retained_bytes) != retained_bytes) {
+  const bool had_dropped_replica =
+      std::exchange(state.counts_dropped_replica, state.has_dropped_replica);
+  if (std::exchange(state.retained_bytes, retained_bytes) != retained_bytes ||
+      had_dropped_replica) {
     table_.report_change(container);
   }
 }

@@ -25,6 +25,7 @@ class Aggregator {
   void request_analysis(ContainerId container);
   // See ContainerUsage::live_bytes.
   uint64_t estimate_live_bytes(ContainerId container) const;
+  bool counts_dropped_replica(ContainerId container) const;
   // An analysis that is neither urgent nor due within a few seconds does not count as work.
   bool is_idle() const;
 
