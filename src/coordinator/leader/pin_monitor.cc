@@ -50,15 +50,17 @@ void PinMonitor::add_pins_to_check(const Principal& principal,
   CheckQueue* queue =
       find_or_null(queues_, make_host_key(container.get_id(), credential, request.process()));
   const Duration now = context_.get_time();
+  // A check after a refused pin is often the live holder's own, so it does not delay the next one.
+  const bool is_opening = request.container() == 0;
   for (size_t count = queue ? queue->size() : 0;
        count > 0 && info.pins_to_check_size() < kMaxCheckCount; --count) {
-    if (request.container() == 0 && queue->begin()->first > now) return;
+    if (is_opening && queue->begin()->first > now) return;
     const uint64_t id = queue->extract(queue->begin()).mapped();
     const stored::Pin* pin = find_or_null(container.get_retention().get_pins(), id);
     if (!pin) continue;
     wire::PinInfo& listed = *info.add_pins_to_check() = pin->info();
     listed.mutable_holder()->clear_client_id();
-    queue->emplace(now + kCheckInterval, id);
+    queue->emplace(is_opening ? now + kCheckInterval : now, id);
   }
 }
 

@@ -97,6 +97,10 @@ TEST_F(PinMonitorTest, CredentialChecksAndPrunesOnlyItsOwnPins) {
   EXPECT_THAT(list_pins_to_check(*alice, "a"), ElementsAre(11));
   restart_leader();
   EXPECT_THAT(list_pins_to_check(*alice, "a"), ElementsAre(11));
+  simulation_.run_for(1100ms);
+  // The check after a refused pin does not hide the pin from the next client.
+  EXPECT_THAT(call_as(*alice, "get_container <container: 1 process <host: 'a'>>"), is_ok());
+  EXPECT_THAT(list_pins_to_check(*alice, "a"), ElementsAre(11));
 
   for (const char* text :
        {"prune_pins <container: 1 pins: 11>", "renew_pin <container: 1 pin: 11>"}) {
