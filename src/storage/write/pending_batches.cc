@@ -232,10 +232,12 @@ void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
 Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
   // Any other segment usually ends at a seal, so it is pending only briefly.
   const bool should_list = writer->is_full();
-  // Reads go first, unless a flush waits or the indexes of several segments are in memory.
+  // Reads go first unless a flush waits. Buffered writes do even then, or the disk would idle while
+  // the index is encoded. Nothing does while the indexes of several segments are in memory.
   const Status status = co_await writer->finish([this, should_list] {
-    return should_list && closing_segments_.size() == 1 &&
-           closing_segments_.begin()->second.empty();
+    return closing_segments_.size() == 1 &&
+           ((should_list && closing_segments_.begin()->second.empty()) ||
+            context_.space.get_buffered_bytes() != 0);
   });
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
