@@ -46,17 +46,28 @@ class ConnectionWriter {
 
   Task<Result<uint64_t>> write_records(uint64_t byte_count) {
     while (get_record_bytes() < byte_count) {
-      std::deque<Completion<Response>> writes(kConcurrentFrameCount);
-      for (size_t index = 0; index < writes.size(); ++index) {
-        window_.send_write({}, encode_frame(index), writes[index].make_callback());
+      std::vector<Task<Status>> writes;
+      writes.reserve(kConcurrentFrameCount);
+      for (size_t index = 0; index < kConcurrentFrameCount; ++index) {
+        writes.push_back(send_frame(encode_frame(index)));
       }
-      for (Completion<Response>& write : writes) CO_RETURN_IF_ERROR(check_write(co_await write));
+      CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(writes)));
     }
     co_return get_record_bytes();
   }
 
  private:
   uint64_t get_record_bytes() const { return uint64_t{batch_count_} * record_bytes_; }
+
+  // A server without memory for a write's pieces answers kTimeout, and a client then repeats it.
+  Task<Status> send_frame(BufferList batches) {
+    while (true) {
+      Completion<Response> write;
+      window_.send_write({}, batches, write.make_callback());
+      const Status status = check_write(co_await write);
+      if (status.code() != ErrorCode::kTimeout) co_return status;
+    }
+  }
 
   static Status check_write(const Response& response) {
     RETURN_IF_ERROR(response);
