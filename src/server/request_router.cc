@@ -37,7 +37,7 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
     // The only one-way message reports a writer's retransmissions.
     if (request.message.request_id() == 0) {
       if (check_permission(connections_.at(id)->principal, wire::Message::kWrite).is_ok()) {
-        context_.inbound_link.record_retransmissions(request.message.retransmitted_bytes());
+        writes_.record_retransmissions(id, request.message.retransmitted_bytes());
       }
       return;
     }

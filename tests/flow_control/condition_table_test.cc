@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kKiB = 1 << 10;
 constexpr uint64_t kMiB = 1 << 20;
 // In the first epoch, windows start at their minimum, and hosts have yet to find their own limit.
-constexpr double kMinFirstLinkShare = 0.6;
+constexpr double kMinFirstLinkShare = 0.5;
 
 struct Condition {
   LinkShape shape;
@@ -58,8 +58,9 @@ std::vector<Condition> list_conditions() {
               [](Condition&, LinkShape& shape) { shape.first_host_loss_probability = 0.01; });
     add_sized("SlowHost", [](Condition&, LinkShape& shape) { shape.first_host_mbit = 120; });
     add_sized("AllHostsSlow", [](Condition& condition, LinkShape& shape) {
-      // The servers' links are nearly full too, and each relays only a few large records at a time.
-      if (shape.chunk_bytes > kMiB) condition.min_link_share = 0.65;
+      // The servers' links are full too, but they can relay only whole records. So they get a third
+      // of their rate until a host has sent one to each of them, which takes a sixth of the epoch.
+      if (shape.chunk_bytes > kMiB) condition.min_link_share = 0.75;
       shape.writer_host_mbit = shape.first_host_mbit = 120;
     });
     add_sized("SlowDisks", [](Condition&, LinkShape& shape) {

@@ -122,6 +122,19 @@ TEST_F(FlowControlTest, WritersRarelyPingAServerAtWhichTheyAwaitTheirTurn) {
   EXPECT_LT(first_server_ping_count_, 0.75 * frame_count);
 }
 
+TEST_F(FlowControlTest, OverflowOfAHostsOwnQueueDoesNotSlowTheOtherHosts) {
+  start_cluster({.server_count = 12,
+                 .writer_count = 3,
+                 .server_mbit = 200,
+                 .writer_host_mbit = 10'000,
+                 .first_host_mbit = 300,
+                 .writer_copy_count = 1,
+                 .writer_queue_bytes = 2'000'000,
+                 .epoch_bytes = 400'000'000,
+                 .chunk_bytes = 64'000});
+  EXPECT_GT(run_checkpoint().link_share, 0.8);
+}
+
 TEST_F(FlowControlTest, JitterMakesNoHostRelay) {
   start_cluster({.writer_count = 100,
                  .writer_host_count = 100,

@@ -27,6 +27,7 @@ struct LinkShape {
   uint64_t first_host_mbit = writer_host_mbit;
   uint32_t writer_copy_count = 3;  // What CheckpointResult::link_share expects a writer to send.
   uint64_t queue_bytes = kDeepQueueBytes;
+  uint64_t writer_queue_bytes = kDeepQueueBytes;
   double loss_probability = 0;  // Of every machine's packets.
   double first_host_loss_probability = loss_probability;
   double reorder_probability = 0;  // Of the writers' packets.
@@ -161,7 +162,7 @@ class LinkFixture : public testing::Test {
 
   std::shared_ptr<simulation::SimulatedLink> make_writer_link(uint64_t mbit,
                                                               double loss_probability) const {
-    simulation::LinkOptions options = make_link_options(mbit, kDeepQueueBytes);
+    simulation::LinkOptions options = make_link_options(mbit, shape_.writer_queue_bytes);
     options.loss_probability = loss_probability;
     options.reorder_probability = shape_.reorder_probability;
     return std::make_shared<simulation::SimulatedLink>(options);

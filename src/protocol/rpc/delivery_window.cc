@@ -131,6 +131,7 @@ void DeliveryWindow::finish_round(Time now) {
   // The smallest window causes no queue, so the latency then belongs to the path or the peers. A
   // higher base is accepted only then, or the window's own queue would raise it without bound.
   if (byte_count_ == kMinBytes) base_latency_ = latency;
+  last_round_latency_ = latency;
   update_queue_delay(latency);
   bytes_per_second_ += (rate - bytes_per_second_) * kSampleWeight;
   // A short burst can exceed the link's rate, and a peak that is never reached again hides losses.

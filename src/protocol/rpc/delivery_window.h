@@ -44,6 +44,8 @@ class DeliveryWindow {
   // By how much every transfer of the last few rounds was later than the fastest one ever, up to
   // Options::queue_delay.
   Duration get_queue_delay() const { return queue_delay_; }
+  // Of the last round's transfers. Duration::max() before the first round has ended.
+  Duration get_lowest_latency() const { return last_round_latency_; }
 
  private:
   Duration get_target_latency() const;
@@ -70,6 +72,7 @@ class DeliveryWindow {
   int sample_transfer_count_ = 0;
   bool is_starting_ = true;  // Every round has had the largest growth, so rounds end early.
 
+  Duration last_round_latency_ = Duration::max();
   std::optional<Time> round_start_time_;
   size_t round_bytes_ = 0;
   Duration round_latency_ = Duration::max();  // Of the transfers that started in the round.

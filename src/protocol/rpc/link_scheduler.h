@@ -94,6 +94,7 @@ class LinkScheduler {
   }
   // What all of the last transfers waited, on this link or at all peers alike.
   Duration get_queue_delay() const { return window_.get_queue_delay(); }
+  Duration get_lowest_latency() const { return window_.get_lowest_latency(); }
   // The total time during which the flows have offered more than the link carried.
   Duration get_backlog_time() const;
 

@@ -12,6 +12,10 @@ constexpr size_t kMinUnflushedBytes = size_t{2} << 20;
 constexpr size_t kMaxOverdueFactor = 3;
 // A waiting sender's next ping is due a little after its next turn.
 constexpr double kPingDelayTurnCount = 1.25;
+// A sender has a queue of its own if this many successive frames are later than the others' by this
+// delay. A retransmission timeout delays fewer frames.
+constexpr size_t kMinDelayedFrameCount = 2 * LinkScheduler::kTransfersPerWindow;
+constexpr Duration kMinSenderQueueDelay = LinkScheduler::kNodeQueueDelay / 2;
 
 }  // namespace
 
@@ -79,6 +83,9 @@ Result<bool> WriteCredit::record_frame(uint64_t connection_id, const Envelope& f
 
   Grant& grant = grants.front();
   const Duration latency = grant.permit.record_delivery(frame.payload.size());
+  const bool is_delayed =
+      latency - kMinSenderQueueDelay > context_.inbound_link.get_lowest_latency();
+  sender.delayed_frame_count = is_delayed ? sender.delayed_frame_count + 1 : 0;
   if (grant.reservation) sender.reservation = std::move(grant.reservation);
   grants.pop_front();
   const Time now = context_.runtime.get_time();
@@ -93,6 +100,14 @@ Result<bool> WriteCredit::record_frame(uint64_t connection_id, const Envelope& f
                       grant_id, buffered_bytes);
   }
   return true;
+}
+
+void WriteCredit::record_retransmissions(uint64_t connection_id, size_t byte_count) {
+  const auto sender = senders_.find(connection_id);
+  if (sender != senders_.end() && sender->second->delayed_frame_count >= kMinDelayedFrameCount) {
+    return;
+  }
+  context_.inbound_link.record_retransmissions(byte_count);
 }
 
 Result<std::optional<Buffer>> WriteCredit::add_piece(uint64_t connection_id,

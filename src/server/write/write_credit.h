@@ -22,6 +22,8 @@ class WriteCredit {
   // Ends the grant of a frame. Returns whether it had one, or kTimeout if the sender must repeat
   // it.
   Result<bool> record_frame(uint64_t connection_id, const Envelope& frame);
+  // Passes a sender's report to the link, unless the sender's own queue is the likely cause.
+  void record_retransmissions(uint64_t connection_id, size_t byte_count);
   // Returns the whole payload once `piece` completes it.
   Result<std::optional<Buffer>> add_piece(uint64_t connection_id, const wire::WriteRequest& request,
                                           Buffer piece);
@@ -55,6 +57,8 @@ class WriteCredit {
     Semaphore admission;  // Keeps the requests in order while one waits for memory.
     size_t link_waiter_count = 0;
     Duration turn_duration{};  // The estimated time between its grants.
+    // Its last frames that took much longer than the fastest ones of all senders.
+    size_t delayed_frame_count = 0;
     std::deque<Grant> grants;
     PieceMemory::ReservationPointer reservation;  // Of the write whose pieces are arriving.
     bool is_closed = false;

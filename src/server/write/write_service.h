@@ -22,6 +22,9 @@ class WriteService {
   void handle_drain() { credit_.update_client_limit(); }
   // Called every heartbeat_interval.
   void handle_tick() { credit_.handle_tick(); }
+  void record_retransmissions(uint64_t connection_id, size_t byte_count) {
+    credit_.record_retransmissions(connection_id, byte_count);
+  }
   void remove_connection(uint64_t connection_id) { credit_.remove_connection(connection_id); }
   // `peer_bytes` is what catch-up has received over the same link.
   wire::InboundLoad describe_load(uint64_t peer_bytes) const;
