@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kKiB = 1 << 10;
 constexpr uint64_t kMiB = 1 << 20;
 // In the first epoch, windows start at their minimum, and hosts have yet to find their own limit.
-constexpr double kMinFirstLinkShare = 0.5;
+constexpr double kMinFirstLinkShare = 0.6;
 
 struct Condition {
   LinkShape shape;

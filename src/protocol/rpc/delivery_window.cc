@@ -40,7 +40,9 @@ constexpr double kLossDecreaseFactor = 2.0 / 3;
 // Up to this multiple of the bytes on the path, a window causes no queue, because the link is busy
 // with one of its four transfers.
 constexpr double kPathWindowFactor = 4.0 / 3;
-// The growth of the loss limit per round: twofold in about 4 s on a full link, and else in 0.5 s.
+// The growth of the loss limit per round: twofold in about 12 s, 3 s and 0.4 s. Every overflow can
+// cost a sender several timeouts, so the limit grows slowly while the link has little to gain.
+constexpr double kPeakRateRecoveryFactor = 1 + 1.0 / 512;
 constexpr double kFullLinkRecoveryFactor = 1 + 1.0 / 128;
 constexpr double kIdleLinkRecoveryFactor = 1 + 1.0 / 16;
 
@@ -80,6 +82,19 @@ bool DeliveryWindow::is_link_full() const {
   return bytes_per_second_ > kFullRateFraction * peak_bytes_per_second_;
 }
 
+double DeliveryWindow::get_recovery_factor() const {
+  if (!is_link_full()) return kIdleLinkRecoveryFactor;
+  // Near the path's capacity, the window itself may be what limits the peak rate.
+  const bool has_reached_link_rate =
+      bytes_per_second_ > kMinRateFraction * peak_bytes_per_second_ &&
+      loss_limit_bytes_ > kMaxGain * get_path_bytes();
+  return has_reached_link_rate ? kPeakRateRecoveryFactor : kFullLinkRecoveryFactor;
+}
+
+double DeliveryWindow::get_path_bytes() const {
+  return kPathWindowFactor * peak_bytes_per_second_ * convert_to_seconds(*min_latency_);
+}
+
 void DeliveryWindow::record_delivery(Time now, const Delivery& delivery) {
   if (!round_start_time_) round_start_time_ = delivery.start_time;
   round_bytes_ += delivery.byte_count;
@@ -116,9 +131,7 @@ void DeliveryWindow::record_retransmissions(Time now, size_t byte_count) {
 }
 
 void DeliveryWindow::set_loss_limit(double byte_count) {
-  const double path_bytes =
-      kPathWindowFactor * peak_bytes_per_second_ * convert_to_seconds(*min_latency_);
-  loss_limit_bytes_ = std::min(std::max({byte_count, path_bytes, double{kMinBytes}}),
+  loss_limit_bytes_ = std::min(std::max({byte_count, get_path_bytes(), double{kMinBytes}}),
                                static_cast<double>(options_.max_bytes));
 }
 
@@ -143,10 +156,7 @@ void DeliveryWindow::finish_round(Time now) {
     peak_bytes_per_second_ -=
         std::max(peak_bytes_per_second_ - bytes_per_second_, 0.0) * kSampleWeight;
   }
-  if (excess_retransmitted_bytes_ == 0) {
-    const double growth = is_link_full() ? kFullLinkRecoveryFactor : kIdleLinkRecoveryFactor;
-    set_loss_limit(loss_limit_bytes_ * growth);
-  }
+  if (excess_retransmitted_bytes_ == 0) set_loss_limit(loss_limit_bytes_ * get_recovery_factor());
 
   // The round cannot have used more, even if slow peers held every transfer until it was overdue.
   const double usable_bytes = rate * convert_to_seconds(get_overdue_latency()) + kMinBytes;

@@ -50,6 +50,8 @@ class DeliveryWindow {
  private:
   Duration get_target_latency() const;
   bool is_link_full() const;
+  double get_recovery_factor() const;
+  double get_path_bytes() const;  // Requires a delivery.
   void finish_round(Time now);
   void update_queue_delay(Duration latency);
   // `rate` and `latency` are those of the round that has ended.
