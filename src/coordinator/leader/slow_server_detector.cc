@@ -42,7 +42,10 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   }
   server.was_saturated |= is_saturated;
   if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
-  update_verdict(id, is_saturated && rate < kSlowRateFraction * median_bytes_per_second_);
+  // The sources can limit a server that only fetches, so that is no reason for a new verdict.
+  const bool is_only_fetching = byte_count != 0 && load.batch_count() == start.batch_count();
+  update_verdict(id, is_saturated && rate < kSlowRateFraction * median_bytes_per_second_ &&
+                         (!is_only_fetching || is_slow(id)));
 }
 
 void SlowServerDetector::end_session(ServerId server) {

@@ -17,6 +17,7 @@ class SlowServerDetectorTest : public testing::Test {
   struct Rate {
     uint64_t batches_per_second = 0;
     uint64_t backlog_percent = 0;
+    uint64_t fetched_batches_per_second = 0;
   };
 
   // `first` applies to server 0.
@@ -27,7 +28,9 @@ class SlowServerDetectorTest : public testing::Test {
         load.set_time_us(load.time_us() + 100'000);
         load.set_backlog_time_us(load.backlog_time_us() + 1000 * rate.backlog_percent);
         load.set_batch_count(load.batch_count() + rate.batches_per_second / 10);
-        load.set_byte_count(load.batch_count() * 50'000);
+        load.set_byte_count(load.byte_count() +
+                            (rate.batches_per_second + rate.fetched_batches_per_second) / 10 *
+                                50'000);
         detector_.record_load(ServerId(server++), load);
       }
     }
@@ -62,6 +65,14 @@ TEST_F(SlowServerDetectorTest, SlowWriterThatFinishesAloneMakesNoServerSlow) {
   report_loads(10s, {20, 100}, {20, 80});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
   EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(0), 500) / 1.0s, 0.5, 0.01);
+}
+
+TEST_F(SlowServerDetectorTest, SlowFetchKeepsAVerdictButCausesNone) {
+  report_loads(10s, {0, 100, 250}, {0, 100, 1000});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+  report_loads(5s, {250, 100}, {1000, 100});
+  report_loads(10s, {0, 100, 250}, {1000, 100});
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
