@@ -121,3 +121,9 @@ A write into new pages of the shared pool costs 0.86 to 0.90 CPU s/GB, the agent
 default. Keeping the pages between checkpoints would take the memory from the model. Nothing changed.
 
 The copy of compressed bytes into their batch also stays. Avoiding it needs a batch of the uncompressed size, and a pool that can free its end.
+
+## The cost with random bits
+
+At 39d0cf0, with the tmpfs command above and seven epochs, the probes took 78 of the ranks' 4,436 profile samples: 1.8%, or 0.011 s/GB.
+Five alternating pairs on a busy machine wrote 1.05, 0.91, 1.15, 0.88 and 1.00 times the rate of `--no-compression`. They cannot
+resolve the target of 3%, so the profile is the evidence that it is met.

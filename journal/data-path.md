@@ -117,3 +117,10 @@ thinly provisioned virtual disk (ext4). Each is the median (range) of three runs
 
 In the first row, the kernel's copy takes 34% of the CPU, the rest of the kernel 28%, and the hashes 23%. A real disk and many
 connections each add about 0.11 s/GB, which extrapolates to 2.3 GB/s per core.
+
+## The ceiling in 0.4.0
+
+Commit 3d19f89 took 4.70, 3.67 and 3.94 GB/s with 16 connections, at 0.21, 0.27 and 0.25 CPU s/GB. The VM's host was short of CPU
+in the last two runs, and the median misses the target of 4.2. With 1,200 connections the benchmark failed, because its sender did not
+repeat a write whose pieces the server had no memory for. After that fix, one run on a machine with a load average of 50 took
+1.5 GB/s at 0.61 s/GB, which misses the target too. It was not profiled.

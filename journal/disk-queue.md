@@ -118,3 +118,45 @@ in `PartStreamTest`, on simulated links of 100 and 200 Mbit/s:
 | repair | 99% | 35% |
 | transfer that blocks a commit | | 29% |
 | other transfer | 99% | 22% |
+
+## After the return of spare files
+
+b2f0ae5 and 3d19f89, built with the switches below turned off, alternated on one VM,
+with the command of [performance](../docs/reference/performance.md#rates). Its disk was
+less than half as fast as the earlier ones under the large patterns, for both commits. During the second and third round of
+3d19f89, which also ran up to 1,000 servers, the VM waited 1,099 and 229 s for the host's CPUs, against 1 to 21 s in the other four.
+
+| All three runs | b2f0ae5, MB/s | 3d19f89, MB/s | Read p99 before, ms | After | Worst checkpoint against the median, after | Writer CPU before, s/GB | After |
+|---|---|---|---|---|---|---|---|
+| `tiles` | 318, 342, 275 | 371, 396, 314 | 256, 245, 265 | 43, 41, 41 | 2.0, 1.8, 1.6 | 3.0, 2.4, 2.7 | 2.8, 2.6, 2.8 |
+| `blocks` | 342, 440, 329 | 538, 494, 454 | 174, 155, 156 | 53, 33, 42 | 1.9, 1.3, 1.4 | 2.4, 2.3, 2.4 | 2.4, 2.4, 2.8 |
+| `keys` | 448, 366, 355 | 381, 322, 272 | 184, 236, 206 | 202, 233, 447 | 1.2, 1.2, 1.4 | 9.6, 9.6, 9.3 | 12.1, 12.2, 14.8 |
+| `scatter` | 344, 307, 384 | 359, 234, 218 | 407, 350, 580 | 96, 146, 152 | 3.3, 4.0, 2.3 | 7.8, 7.6, 7.6 | 9.0, 9.7, 11.3 |
+
+`tiles` and `blocks` meet the targets for the rate and the read p99. **`keys` and `scatter` miss both, and all but `keys` miss the
+worst checkpoint's 1.3.** Idle space amplification was at most 1.14, as before.
+
+### What remains for small records
+
+In profiles of `keys`, the agent takes 18% of all CPU time, a sixth of it in the kernel's copy. Each batch of 2 KB is now tracked
+in its process and again in the agent, and crosses cores. No single function accounts for the writers' extra CPU. The compression
+probe takes 0.2% of all samples in `scatter`.
+
+Switches in one build, **one run each**, with five epochs of `keys` and four of `scatter`:
+
+| Variant | `keys`, MB/s | Commit, ms | Read p99, ms | `scatter`, MB/s | Commit, ms | Read p99, ms |
+|---|---|---|---|---|---|---|
+| 3d19f89 | 403 | 165 | 186 | 484 | 141 | 50 |
+| a seal's index encoding yields while writes are buffered | 413 | 143 | 174 | 522 | 137 | 45 |
+| 4 MiB of writes and all reads in flight | 383 | 131 | 246 | 484 | 138 | 122 |
+| no bound on unflushed bytes by the disk's rate | 389 | 207 | 192 | 510 | 125 | 53 |
+| link windows fixed at their maximum | 345 | 215 | 230 | 465 | 134 | 51 |
+| those four together | 433 | 109 | 193 | 566 | 114 | 93 |
+| 16 agent threads instead of 8 | 373 | 166 | 193 | 499 | 162 | 50 |
+
+- Only the yield was kept, after these runs, and only while one segment is closing. Its gain is within the noise, but it also shortened
+  the commit in two of three pairs on a busy machine (215, 165 and 160 to 162, 166 and 143 ms). The other switches give up the
+  read tail, or the behaviour on slow disks and links.
+- The agent now allocates its batches' state in blocks of 64 and keeps its heaps. `malloc` and `free` were a sixth of its profile. On the
+  busy machine, writer CPU went from 11.4, 14.0 and 11.6 to 10.9, 12.0 and 11.0 s/GB.
+- Windows of 4 MiB instead of 12 were to leave less for the seal. They raised the servers' CPU by 10 to 25%, and were slower in two of three pairs.

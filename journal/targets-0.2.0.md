@@ -205,3 +205,39 @@ scripts/python.sh scripts/benchmark/count_data_path.py --writers 2000 --writer-p
 At commit eb9b83a, `tiles` meets the target of 250 ms on 400 servers in two runs of
 three, and 600 ms on 1,000 in all; `scatter` **misses** it.
 On 400 servers, single faults met the target of 1 s added, except `pause-server` with `scatter` (1.30 s).
+
+## Up to 1,000 servers on one machine
+
+All nodes, writers and readers share 32 virtual AMD EPYC cores and one virtual disk. A run has four
+epochs. Figures are the median of three runs of commit eb9b83a, **a development build of 0.2.0**, with their range in parentheses; the worst commit
+and the memory are maxima.
+
+```
+epochstore-bench checkpoint --coordinators 5 --readers 300 --epochs 4 --epoch-bytes 300000000 --skip-restart \
+  --writer-processes 100 --pattern PATTERN --servers N --writers W --fault FAULT --json
+```
+
+| Pattern | Servers | Ranks | Commit time, ms | Worst commit, ms | Checkpoint time, s | CPU of all coordinators, s per epoch | Their messages per epoch | Coordinator RSS, MB | Server RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| `tiles` | 12 | 20,000 | 144 (134 to 177) | 211 | 0.88 | 0.54 | 6,400 | 22 | 199 |
+| `tiles` | 100 | 20,000 | 365 (283 to 445) | 519 | 0.95 | 0.57 | 9,000 | 25 | 58 |
+| `tiles` | 400 | 20,000 | 246 (244 to 343) | 408 | 1.38 | 1.09 | 24,400 | 31 | 30 |
+| `tiles` | 1,000 | 20,000 | 358 (306 to 404) | 501 | 2.38 | 2.42 | 76,000 | 50 | 26 |
+| `tiles` | 400 | 200 | 277 (139 to 282) | 657 | 0.82 | 0.51 | 15,200 | 24 | 25 |
+| `tiles` | 400 | 2,000 | 205 (200 to 235) | 447 | 0.89 | 0.56 | 16,600 | 23 | 23 |
+| `scatter` | 400 | 20,000 | 491 (477 to 503) | 625 | 2.64 | 2.02 | 46,200 | 29 | 51 |
+
+![Cost per epoch against the number of servers](scaling-servers.png)
+
+Without a fault every commit had three copies. Most of a commit is the flush of all servers' last writes to the
+one disk, which alone takes 180 ms for `tiles` and 500 ms for `scatter` ([breakdown](commit-time.md)).
+
+Checkpoint time added on 400 servers by one fault in the third epoch, in seconds, one run each:
+
+| Fault | `tiles` | `scatter` | Aborted epochs |
+|---|---|---|---|
+| `kill-server` | 0.16 | 0.33 | 0 |
+| `pause-server` | 0.25 | 1.30 | 0 |
+| `kill-server-at-commit` | 0.43 | 0.56 | 0 |
+| `kill-leader` | 0.76 | 0.37 | 0 |
+| `pause-writer`, `writer_timeout` 3 s | 3.21 | 3.54 | 1, after 2.4 and 2.9 s |
