@@ -101,6 +101,9 @@ MUTATIONS: dict[str, list[Edit]] = {
             "",
         )
     ],
+    "spare_file_epoch_order": [
+        Edit("src/storage/segment/spare_pool.cc", "|| spare->epoch >= position.epoch", "")
+    ],
     "manifest_sync": [
         Edit(
             "src/storage/manifest/manifest_file.cc",
