@@ -85,7 +85,12 @@ overload, to the whole period for which the leader allows for an interrupted rel
 one more connection per client until the timeout has recovered. It reduces seed 1 to 10,400 connection attempts, and the launch
 at a factor of 20 from 6.4 to 5.8 s.
 
-Waste remains: most of those attempts are made in the first 10 s, and every heartbeat that waits for 100 ms adds a ping. At a
+A livelock remained. A gateway answered a probe in 30 ms, and then queued the repeated call for longer than the timeout. The
+client moved every 0.7 s, and never heard the late answer that raises the timeout. The launch took 33 or 37 s in one of 26 seeds,
+both before and after a change of the delivery window, which was the first, wrong guess. A silence right after an answered probe
+now counts as a false alarm, and 28 seeds take 13 to 24 s.
+
+Waste remains: most connection attempts are made in the first 10 s, and every heartbeat that waits for 100 ms adds a ping. At a
 factor of 60, only about 1,370 of 2,000 processes launch in 120 s, without an election: unchanged, with the standby, and with
 the higher limit. The cause was not investigated.
 

@@ -65,6 +65,7 @@ void GatewaySearch::send_call(wire::Message request, Callback<Response> on_respo
           return;
         }
         has_answer_ = true;
+        has_only_probe_answer_ = false;
         forget_failures();
         on_response(std::move(response));
       });
@@ -114,7 +115,7 @@ void GatewaySearch::handle_close(size_t index, const Status& reason) {
 }
 
 void GatewaySearch::move_to(size_t index, bool is_probed) {
-  has_answer_ = is_probed;
+  has_answer_ = has_only_probe_answer_ = is_probed;
   connect_time_ = runtime_.get_time();
   // Clients spread evenly, so the next gateway is as busy as this one.
   get_connection(index).inherit_silence_timeout(*connections_[target_]);
@@ -151,6 +152,13 @@ void GatewaySearch::handle_probe_response(size_t index, const Response& response
   if (!response.is_ok()) {
     if (probe_count_ + 1 < connections_.size()) next_probe_time_ = Time::min();
   } else if (!coordinators_.is_avoided(index)) {
+    // A gateway that is silent right after it has answered a probe is busy. Without a longer
+    // timeout, the calls would join the end of one gateway's queue after another.
+    PeerConnection& target = *connections_[target_];
+    if (has_only_probe_answer_ &&
+        runtime_.get_time() - connect_time_ < 2 * target.get_silence_timeout()) {
+      target.raise_silence_timeout();
+    }
     coordinators_.record_silence(target_);
     forget_failures();
     move_to(index, /*is_probed=*/true);

@@ -52,9 +52,10 @@ class GatewaySearch {
   size_t target_;
   std::unique_ptr<Timer> move_timer_;  // While it runs, the target is not in use yet.
   Time connect_time_;
-  bool has_answer_ = false;          // A leader has answered through the target.
-  bool is_awaiting_leader_ = false;  // The target was asked to hold the calls until it has one.
-  uint32_t leaderless_count_ = 0;    // Refusals since the last answer from a leader.
+  bool has_answer_ = false;             // A leader has answered through the target.
+  bool has_only_probe_answer_ = false;  // The target has answered a probe, and no call since.
+  bool is_awaiting_leader_ = false;     // The target was asked to hold the calls until it has one.
+  uint32_t leaderless_count_ = 0;       // Refusals since the last answer from a leader.
 
   // These belong to one silence of the target.
   uint32_t probe_count_ = 0;

@@ -34,10 +34,17 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
   void accept(SimulatedNode& node, std::unique_ptr<Connection> connection) {
     last_accepting_node_ = &node;
     std::optional<Channel>& channel = channels_.emplace_back();
-    const auto answer = [this, &channel](const Envelope& request) {
+    const auto answer = [this, &node, &channel](const Envelope& request) {
       const uint64_t request_id = request.message.request_id();
       if (!has_leader_) {
         channel->respond_with_error(request_id, {ErrorCode::kNotLeader, ""});
+      } else if (call_stall_ != 0s && !request.message.has_heartbeat()) {
+        node.pause();
+        timers_.push_back(simulation_.get_nodes().back()->start_timer(
+            call_stall_, [&node, &channel, message = request.message] {
+              node.resume();
+              channel->respond(message.request_id(), message);
+            }));
       } else if (!is_holding_calls_) {
         channel->respond(request_id, request.message);
       }
@@ -81,10 +88,12 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
   ClusterDefinition cluster_;
   bool has_leader_ = true;
   bool is_holding_calls_ = false;
+  Duration call_stall_{};  // A coordinator is silent for this long after any call but a probe.
   SimulatedNode* last_accepting_node_ = nullptr;
   std::vector<std::string> results_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::list<std::optional<Channel>> channels_;
+  std::vector<std::unique_ptr<Timer>> timers_;
   std::optional<LeaderChannel> client_;
 };
 
@@ -108,6 +117,13 @@ TEST_P(LeaderChannelTest, NeverTimesOutACallThatALiveLeaderHolds) {
   channels_.front().reset();
   ASSERT_TRUE(wait_for_results(1, 2s));
   EXPECT_THAT(results_, ElementsAre("held"));
+}
+
+TEST_P(LeaderChannelTest, StopsMovingIfEveryGatewayAnswersOnlyProbesQuickly) {
+  call_stall_ = 2s;
+  call_leader("slow", 1min);
+  ASSERT_TRUE(wait_for_results(1, 10s));
+  EXPECT_THAT(results_, ElementsAre("slow"));
 }
 
 TEST_P(LeaderChannelTest, TimesOutWithoutALeaderAndBoundsItsConnectionRate) {

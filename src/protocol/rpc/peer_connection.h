@@ -57,6 +57,10 @@ class PeerConnection {
   void inherit_silence_timeout(const PeerConnection& other) {
     silence_timeout_ = other.silence_timeout_;
   }
+  // For a false alarm that the owner has recognized without hearing from the peer.
+  void raise_silence_timeout() {
+    silence_timeout_.record_silence(Duration::max(), runtime_.get_time().time_since_epoch());
+  }
   size_t get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
 
  private:
