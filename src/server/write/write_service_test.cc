@@ -25,6 +25,16 @@ class WriteServiceTest : public ServerFixture {
     }
   }
 
+  // Starts a write that exceeds the write budget for seconds.
+  Completion<Response> overload_disk(Channel& channel) {
+    auto& disk_options = get_node(0).get_disk().get_options();
+    disk_options.min_latency = disk_options.max_latency = 2s;
+    const Batch batch = make_put(1, "key", std::string(2 * get_budget_bytes(), 'x'));
+    auto write = start_call(channel, make_write(), {batch.bytes});
+    simulation.run_for(200ms);
+    return write;
+  }
+
   // Sends `byte_count` bytes from `offset` of a write of `bytes`, under a grant.
   Response send_piece(Channel& channel, const Buffer& bytes, size_t offset, size_t byte_count) {
     const Response grant = simulation.run_task(
@@ -276,12 +286,8 @@ TEST_F(WriteServiceTest, WritersShareTheBytesThatNeedNoCredit) {
 }
 
 TEST_F(WriteServiceTest, SlowDiskDelaysCreditAndUncreditedAcknowledgements) {
-  auto& disk_options = get_node(0).get_disk().get_options();
-  disk_options.min_latency = disk_options.max_latency = 2s;
   const auto channel = connect_client(0);
-  const Batch batch = make_put(1, "key", std::string(2 * get_budget_bytes(), 'x'));
-  auto first_write = start_call(*channel, make_write(), {batch.bytes});
-  simulation.run_for(200ms);
+  auto first_write = overload_disk(*channel);
   auto second_write = start_call(*channel, make_write(), {make_put(1, "other", "value").bytes});
   auto credit = start_call(*channel, make_credit_request(1));
   simulation.run_for(1s);
@@ -294,12 +300,8 @@ TEST_F(WriteServiceTest, SlowDiskDelaysCreditAndUncreditedAcknowledgements) {
 
 // The senders divide the window into their allowances of uncredited bytes.
 TEST_F(WriteServiceTest, ConnectionThatClosesWhileItAwaitsTheDiskIsNoSender) {
-  auto& disk_options = get_node(0).get_disk().get_options();
-  disk_options.min_latency = disk_options.max_latency = 2s;
   const auto channel = connect_client(0);
-  const Batch batch = make_put(1, "key", std::string(2 * get_budget_bytes(), 'x'));
-  auto first_write = start_call(*channel, make_write(), {batch.bytes});
-  simulation.run_for(200ms);
+  auto first_write = overload_disk(*channel);
   for (int index = 0; index < 200; ++index) {
     const auto closing_channel = connect_client(0);
     auto write = start_call(*closing_channel, make_write(), {make_put(1, "other", "value").bytes});
