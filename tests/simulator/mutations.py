@@ -515,7 +515,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit(
             "src/client/read/lost_names.cc",
             "catalog.min_lost_name_epoch = epoch;",
-            "catalog.min_lost_name_epoch = kMaxEpoch;",
+            "catalog.min_lost_name_epoch = epoch + 1000;",
         )
     ],
     "cursor_stops_at_range_end": [
