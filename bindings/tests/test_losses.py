@@ -252,6 +252,24 @@ def test_replacement_does_not_end_a_later_loss_of_names(ocean, output_directory)
                 snapshot.open_array(f"new-array{index}")
 
 
+@pytest.mark.parametrize("servers", ["[012]", "[123]"])
+def test_intact_replacement_record_does_not_hide_a_later_loss(ocean, output_directory, servers):
+    """The two cases lose disjoint groups, so at least one keeps the replacement's record."""
+    roll_back_lost_epoch(ocean, output_directory)
+    with lose_epoch(output_directory, 4, servers), ocean.open_epoch(4) as epoch:
+        write_objects(epoch, "new", 4)
+    ocean = epochstore.connect().open_container("ocean")
+    ocean.open_epoch(5, independent=True).commit()  # At epoch 4 itself, every listing fails.
+    lost_count = 0
+    with ocean.acquire_snapshot() as snapshot:
+        for index in INDEXES:
+            try:
+                snapshot.open_array(f"new-array{index}")
+            except epochstore.DataLostError:
+                lost_count += 1
+    assert 0 < lost_count < len(INDEXES)
+
+
 def test_names_of_older_epochs_are_empty_after_a_restart(ocean, output_directory):
     with ocean.start_checkpointer() as checkpointer:
         with checkpointer.open_checkpoint() as epoch:

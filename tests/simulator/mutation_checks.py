@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 SIMULATOR = "epochstore-simulator"
 PYTEST = "pytest"
+PYTEST_TARGETS = ["epochstore", "epochstore-agent", "epochstore-bench"]
 # Ends a test that a mutation sends into an endless loop. Unlike a timeout, it ignores the load.
 CPU_LIMIT = ["prlimit", "--cpu=400"]
 
@@ -54,7 +55,7 @@ class CheckRunner:
         )
 
     def run_check(self, check: Check) -> Failure | None:
-        targets = ["epochstore", "epochstore-agent"] if check.program == PYTEST else [check.program]
+        targets = PYTEST_TARGETS if check.program == PYTEST else [check.program]
         require_success(self.run_command("cmake", "--build", "build/release", "--target", *targets))
         if check.program == SIMULATOR:
             return self.run_simulator(check)

@@ -596,6 +596,7 @@ PROCESS_TESTS: dict[str, str] = {
     "remains_of_lost_name": "bindings/tests/test_losses.py",
     "later_loss_of_names": "bindings/tests/test_losses.py",
     "verify_waits_for_third_copy": "tests/cli/test_disk_failures.py",
+    "deferral_through_agent": "tests/bench/test_bench.py::PatternTest::test_deferred_replication",
     "lock_holder_check": "tests/cli/test_hosts.py",
     "tree_change_during_upload": "bindings/tests/test_restart_files.py",
     "file_open_for_writing": "bindings/tests/test_restart_files.py",
