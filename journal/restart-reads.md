@@ -59,7 +59,7 @@ What failed:
 ### On 12 machines
 
 One run per cell, with `tiles`, one of the 12 servers down, and links of 200 Mbit/s. Shares are of the 11 nominal rates. Rows come
-from two clusters, whose machines differ. The first row has declines, and the others are near commit dbcc6e5.
+from three clusters, whose machines differ. The first row has declines. The last four are at 2005517, and the others at dbcc6e5.
 
 | Writers; GB; payload | Restart, s | Share | Server messages | Server; client CPU, s | Disk bytes per byte |
 |---|---|---|---|---|---|
@@ -71,6 +71,10 @@ from two clusters, whose machines differ. The first row has declines, and the ot
 | 9; 2.8; ocean | 8.4 | 119% | 13,000 | 10.4; 7.0 | 0.83 |
 | 9; 2.8; random; unlimited links, disks of 25 MiB/s | 12.2 | 79% of the disks | 14,000 | 9.2; 4.5 | 1.20 |
 | 600; 1; the same | 6.7 | 52% of the disks | 13,000 | 8.1; 9.5 | 1.89 |
+| 30; 1.8; the same | 7.4 | 85% of the disks | 10,000 | 5.1; 4.9 | 1.16 |
+| 30; 2; ocean | 5.4 | 134% | 9,000 | 7.9; 6.2 | 0.77 |
+| 600; 3; random | 11.9 | 92% | 20,000 | 15.9; 23.1 | 1.78 |
+| 600; 3; ocean | 8.1 | 136% | 16,000 | 19.4; 27.7 | 1.36 |
 
 The rows with 3 GB and 600 writers have the 5 MB per rank of the main job. With 60 readers, the read p99 during checkpoints was 59 ms.
 
@@ -83,10 +87,12 @@ The rows with 3 GB and 600 writers have the 5 MB per rank of the main job. With 
   before it reads on, so they cannot fill the links.
 - **CPU per item.** Messages no longer matter. The servers' profile is flat: 17% `malloc`, 11% first touches of memory, 5% checksums.
 - **Small values.** Each key passes through the agent's scheduler, so a `keys` restart on one machine is bound by the agent's threads.
+  On a loaded one it took 1.0 to 1.6 s, against 0.65 to 1.1 with declines. `blocks` did not change beyond the noise.
 - **Partial overwrites.** After 80 of them a read costs 4 times the CPU of a fresh array once compaction has ended, and 10 to 30 times
   before. The profile is flat, and the disks supply 3.5 bytes per byte. Only rewriting fragmented chunks would help.
-- **Scattered readers.** 256 of them now cost 1.5 to 1.6 times the CPU of one, and 2.2 to 2.4 times that of 16, in two runs on a loaded
-  machine. The change that gained this was not isolated.
+- **Scattered readers are unconfirmed.** In five runs on a loaded machine, 256 of them cost 1.1 to 2.1 times the CPU of one, and 1.8 to
+  2.4 times that of 16. Their own cost, 14 to 28 s/GB, has not fallen. One reader's was 9 to 17, against 4 to 6 in
+  [earlier runs](read-path.md#scattered-restarts-and-partial-overwrites), so the load may flatter the ratio.
 
 ## The first design: declines
 
