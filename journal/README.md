@@ -47,6 +47,7 @@ entry, or a part of it.
 | [flow-control](flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](link-scheduler.md) |
 | [piece-memory](piece-memory.md) | the memory of writes that arrive in pieces | |
 | [link-scheduler](link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
+| [checkpoint-tail](checkpoint-tail.md) | why a few of 400 servers finished late | |
 | [slow-servers](slow-servers.md) | the leader decides which server writers skip | |
 | [relayed-writes](relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](link-scheduler.md) |
 | [event-loop](event-loop.md) | the event loop, sockets and disk I/O | |

@@ -20,7 +20,7 @@ than that ([link-scheduler.md](link-scheduler.md#the-first-version-failed-on-400
 
 At e56952a, the sampled host sends at its full share from the second or third second on. **The time is now lost in the tail:** the median
 rank finishes after 25 to 29 s and the last after 37 to 39, and that host's rate falls over the last 4 to 10 s. Hosts also still relay 1.4% of
-the bytes without need. Uneven placement explains about 5% at this size. The rest was not profiled.
+the bytes without need. Uneven placement explains about 5% at this size. The rest was not profiled; [checkpoint-tail.md](checkpoint-tail.md) has a model of it.
 
 ## Restarts
 

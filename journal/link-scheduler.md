@@ -7,6 +7,9 @@ halved the rate, 1% reordering cost a third, and one client host at 300 Mbit/s m
 packet that arrived out of order shrank the window for all senders. A grant covered at least a whole record, and held the
 write budget until its sender had used it. Four classes each had a queue, a count of bytes in transit and an overdue rule.
 
+The sections up to [the second version](#the-second-version-each-change-by-itself) describe earlier code. [checkpoint-tail.md](checkpoint-tail.md)
+has the rules that a server's rate added, and [scaling.md](../docs/reference/scaling.md#imperfect-networks) the current figures.
+
 ## The table
 
 `flow_control_test --gtest_filter='Table/*' | grep '^|'` simulates one checkpoint per condition: 6 servers at 200 Mbit/s,
@@ -77,7 +80,7 @@ half the rate, and the slowest hosts all ended within 50 ms, so they waited for 
 of a window that CPU latency or loss had shrunk, and smaller frames cost more CPU. The ramp equals the time in which the
 loss limit grows back from 64 KiB, which points at spurious retransmissions. That cause is inferred, not traced.
 
-Four changes followed together, and were not measured apart:
+Four changes followed together, and were [measured apart](#the-second-version-each-change-by-itself) only later:
 
 - Retransmissions that the receiver reports as duplicates are not loss.
 - The window stays at 24 ms of the peak rate unless loss limits it, and a frame is a quarter of it.
@@ -101,6 +104,60 @@ processes and two epochs per run. Every commit had three copies.
 Shallow queues vary: of six runs with earlier versions, four had an epoch at 48 to 84%, and three of those had repairs.
 The cause is not known. One run of 0.3.0 reached 93%.
 
+## The second version: each change by itself
+
+Simulated at commit fa71338 with seed 1, by undoing one change at a time. "Model" is `LargeClusterTest` on 10 servers, whose links
+need 31.1 s. Simulated nodes have no CPU cost here, so frame sizes stand for it.
+
+| Without | With → without |
+|---|---|
+| the filter for duplicates. The model then reports one packet of 60 kB for every frame that is 20 ms late. | mean delay 5 ms: 31.1 → 49 s, and frames of 145 → 26 kB; 20 ms: 31.8 → 188 s |
+| the window's floor, and frames of a quarter | the same times; frames of 142 → 71 kB in the model, and 132 → 67 kB per wait for credit on clean links |
+| the hosts' minimum frame of 256 KiB | the same times; 100 hosts: 94 → 46 kB per wait for credit |
+| relaying from 30 ms instead of 24 | clean links: 0 → 9% relayed. It costs a single slow host 7 points in its first epoch (83 against 90%). |
+
+So the first change explains a collapse by itself, and the next two save half of the frames. The first row also shows a remaining
+weakness: *true* loss of that size (0.7% of the bytes), with 100 hosts and 5 ms of jitter, would have the same effect.
+
+## Loss that is not the link's
+
+Real TCP. The last column has each change's own gain.
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| queues of 100 kB: a first epoch at 46 to 84%, with repairs | The token bucket's burst set the peak rate to 38 or 56 MB/s on a link of 25. The link never looked full, so its loss was ignored: 16 to 18 MB were retransmitted, against 1 to 5. | the peak comes from whole rounds only | first epochs of 2 s with repairs: 3 of 6 → 0 of 6, and 0 of 18 in further variants |
+| the same, simulated with 300 writers: a repair in 3 of 24 seeds | The limit reached the queue's size every 2 s, and a retransmission fell into the same overflow. | four times slower growth at the peak rate | 0 of 24; second epoch 90 to 98% → 98% |
+| 1 Gbit/s with 10 ms, simulated: 84 to 93% | The first overflow came while the peak rate lagged, and cut the window below the path's capacity. | the limit stays at 4/3 of that capacity | median of 12 seeds 88 → 92%, worst 84 → 86% |
+| one host at 300 Mbit/s on 12 machines: 14.3 s, and the *fast* hosts finished last | That host overflowed its own queue, and its reports cut all servers' windows 100 times per epoch. | a sender that is persistently later than the others does not report | 11.5 to 11.7 s on other machines, with the second change too; simulated first epoch 68 to 93% → 87 to 98% |
+
+The last change probably raised the read p99 beside a slow host, from 126 ms to 258 to 528: that host now keeps its queue full.
+Queues of 100 kB together with 10 ms reach 82, 95 and 96% of plain TCP in three epochs of `limited_links.py`. The simulator,
+whose senders are not paced, reaches only 64 to 68% of the link there.
+
+These had no effect or a bad one: growth of at most 1.25 while the rate is flat; a tolerance of 2% instead of ignoring loss on a link that is
+not full; and cutting from the last round's rate, which kept the window so near the queue's size that the next epoch overflowed (82 to 88%).
+
+## Hosts that are all limited alike
+
+A server cannot tell a queue that all hosts have from its own. But its rate then fluctuates below its peak, so its window
+[grows](checkpoint-tail.md), and the hosts' queues pass 30 ms. A host also keeps that knowledge between epochs.
+
+| Of one copy's rate, first / second epoch | Before | Now |
+|---|---|---|
+| simulated, one host at 300 Mbit/s | 32 / 94% | 83 / 98% |
+| simulated, three hosts at 120 Mbit/s; 64 KiB | 74 / 91% | 78 / 98% |
+| the same with 2 MiB | 60 / 77% | 76 / 82%; 80 to 87% over six seeds |
+| `limited_links.py`, three hosts at 120 Mbit/s, three epochs; one copy needs 3.3 s and three 10 s | not measured; 0.3.0: 11.8, 12.4, 11.7 s | 8.5, 5.4, 4.7 s |
+
+- **Large records miss 85%.** A server relays only whole records, so the links carry a third of their load until each host has sent its
+  first six, which takes 0.8 of 5 s. Relaying piece by piece would remove that.
+- **Real hosts relay only part of the time.** BBR holds much of the queue in the sockets, where some frames pass it. 16 real writers
+  at 200 Mbit/s took 3.4 to 4.0 s with records of 64 KiB, against 1.9 to 3.6 s before, and 4.2 to 4.3 s with 2 MiB. Three copies need 4.0 s.
+  The probable cause is that a sample of the queue now needs eight frames.
+- **Failed: probes.** Relaying the 32nd, 64th, 128th... delayed frame showed the servers a path without the hosts' queues. It gained
+  nothing with real TCP, and relayed 1% on clean links.
+- **Not built: the kernel's queue length.** With `fq`, pacing holds packets there although the limit is elsewhere.
+
 ## What failed
 
 - **Probes.** A server cannot tell its own queue from one that all its senders have. Running one round in 20 at a quarter
@@ -119,13 +176,7 @@ The cause is not known. One run of 0.3.0 reached 93%.
 ## Costs and limits
 
 - A frame costs four messages, and pieces cost the server one copy.
-- If all hosts are limited alike, their queue looks like the servers' until it passes 30 ms. A single simulated host at
-  300 Mbit/s missed that in its first epoch (32%), and found it in the second (94%). A host cannot see a queue that is
-  shorter, as on very fast links, or that per-flow queueing hides. The kernel's local queue length would be a better
-  signal, but there was no physical network card to test it on.
-- 16 real writers with links of 200 Mbit/s each, whose three copies need 4.0 s, took 1.9 to 3.6 s with records of 64 KiB and
-  3.7 to 4.4 s with 2 MiB. Large records fill the links, but gain little from relaying there.
-- A lossy host relays up to 60% of its batches, which gains it nothing.
+- A host cannot see a queue of its own that is shorter than 30 ms, as on very fast links, or that per-flow queueing hides.
+- A lossy host can relay up to a quarter of all batches in the simulator, which gains it nothing.
 - In the coordinators' gateways, the scheduler replaced a fixed window. The simulated launch of 20,000 direct sessions
   stayed at 1.4 s. With queues of 100 kB it took 2.3, 1.9 and 1.8 s against 1.8, 1.9 and 1.7.
-- `limited_links.py` has loss, but no delay, reordering or slow disks: it does not rely on netem, and its data is in tmpfs.
