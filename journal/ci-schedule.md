@@ -25,8 +25,9 @@ CPU times are from a loaded machine. Compile times are means over six random pro
 | unity builds | not tried | rejected: anonymous namespaces of one module would share their names |
 | fewer clang-tidy checks | none has more than 9% of its 10 to 13 s per file | rejected |
 
-What remains is CPU time: about 65 minutes for the AddressSanitizer build, and an estimated 95 for clang-tidy. With few cores,
-the schedule therefore gains only the time that tests wait.
+The first whole run shared its machine with other builds (load 50 to 100), and took about 30 minutes: `release` 161 s, `bindings` 216,
+`portable` 106, `asan` 409, `tsan` 313 and `fuzz` 19. It used about 500 CPU minutes, a quarter of them for clang-tidy, so an idle
+32-core machine needs at least 16 minutes, and two cores about four hours. Neither was measured.
 
 ## Races
 

@@ -74,6 +74,10 @@ took 1.1 s. The check was wrong, because that time grows with the data.
 
 That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer.
 
+Fresh seeds during the work on 0.4.0 found two faults of the product, each fixed since: a deferred container was granted one pin too
+many (seed 1012146 at `c06a81b`), and a listing of one group waited for a hung disk (membership seed 946 at `b36f552`).
+At `22dd595`, seeds 1,020,001 to 1,025,000 passed, as did 1,500 of the membership profile.
+
 ## Runs
 
 | Revision | Profile | Seeds | Failures |
