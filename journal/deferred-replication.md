@@ -68,15 +68,31 @@ The simulation never reproduced 42%, and that run left no profile. Three defects
 | one per stream, together half of the window | | 1.35 to 1.38 | |
 | one per stream, together the whole window | | 1.18 to 1.20 | |
 | one per stream, of 32, 64 or 128 KiB | | 1.18; 1.23; 1.46 | |
-| one per stream, the whole window, at least 64 KiB (the product) | | 1.15 at 200 Mbit/s | 1.22 to 1.33, at 60% CPU |
+| one per stream, the whole window, at least 64 KiB (the product) | | 1.15 at 200 Mbit/s | 1.17 to 1.33, at 60% CPU |
 
 The figures are multiples of the bytes' time. Simulation and real servers had seemed to disagree about large parts, but the simulated
 miss came from the derived table. Admitting the replies through the source's link scheduler gave 1.45 to 1.86. With 100 servers, a
 target has 20 sources, and a limit of 32 streams instead of 16 gave 1.44 instead of 1.55. Large parts cost a little on very slow
 links: 1.40 instead of 1.31 at 24 Mbit/s.
 
+Ocean state takes 1.20 to 1.45. In a run on one machine, its busiest server fetched 10% more than the mean, and its link was the limit.
+
+## Power losses
+
+Each run wrote 1.5 GB to 12 separate servers, cut the power while the third copy was under way, and then verified every byte in a restart.
+
+| Power loss | Result |
+|---|---|
+| all servers, under 1 s after the commit | no violation; three copies 10 s after the commit |
+| all servers after 2 s, and again 2.5 s after their restart | no violation; three copies after 15 s |
+| all servers and coordinators; one server never returned | no violation |
+
+Restarted servers no longer know the batches of installed epochs, so transfers made the third copy.
+
 ## What went wrong
 
+- **Servers that caught up were judged slow,** two of twelve after those power losses. Streams that fill the window count as a backlog,
+  although their sources are the limit. A server that receives nothing from writers now gets no new verdict.
 - **Overriding the table for an avoided server unbalanced it.** With one of 12 servers down, a simulated checkpoint took
   24% longer, where 9% is the minimum. Such groups are now fixed inputs of the balancing.
 - **A source whose disk hung blocked its half of the fetch for a minute,** because it answered pings. In simulated time, with
