@@ -20,10 +20,28 @@ Leaving that option out was a mistake: it is what a Ceph user would do, and the 
 The benchmark now has it, with the offsets of the fields in each object's header, and optionally Blosc in the writer. With
 zstd, Blosc matches our compression ratio, and on limited links Ceph came within 3 to 14% of our checkpoint time
 on a shared VM ([figures](compression.md#targets)). With LZ4, ocean state took 4.8 and 5.2 s in the two runs that finished.
-With one cluster at a time and a later commit, Ceph with zstd takes [24 to 25% longer](../docs/reference/compression.md#figures).
+With one cluster at a time and a later commit, Ceph with zstd took 24 to 25% longer. On ocean state, LZ4 took 42% longer, and no
+compression 165%.
 
 Seven of nine runs left no report when three Ceph clusters started on one machine, whereas two clusters always worked. The
 logs were lost; `fs.aio-max-nr` is a guess. Shared arrays with 100 fields finished no 1 GB epoch within a 300 s run on a busy machine.
+
+## Erasure-coded pools
+
+A primary receives the whole object and passes on the other chunks, so the servers' links carry 2 copies with 2+1 and 2.25 with 4+2.
+That equals or exceeds a deferred commit's 2. Primaries get half of those bytes, and Ceph's balancer ignores them, so the script now
+assigns all placement groups itself. That change was not measured alone.
+
+In the [figures](../docs/reference/compression.md#figures), Ceph takes 1.18 to 1.25 times our time with three copies, and 1.8 to 1.9 times
+our deferred time. The goal of 2 is missed. Its better erasure-coded pool takes 1.5 to 1.6 times our deferred time, and its fastest single
+epochs 1.2 to 1.3 times. On the whole restart, both pools are slightly faster than our immediate mode.
+
+- The coded pools vary twofold between epochs. With a limited client link, 2+1 was steady and faster, at 4.2 to 4.4 s. That suggests
+  overflowing queues at the primaries, so a paced Ceph client may do better than the table shows.
+- **With one client link of 1,360 Mbit/s we lose:** 9.3 and 6.4 s, against Ceph's 7.2 and 4.4 s. Those are the times of three and two
+  copies on that link, so the client evidently did not relay. That link's queue holds 12 ms, which may be too short to trigger relaying.
+- Ceph's runs had four epochs 1 s apart; ours had three, 1 s apart or 3 s if deferred. Ceph's servers used 10 to 26 CPU seconds per GB,
+  and ours 6 to 14, or 10 to 19 if deferred (once 28).
 
 ## Object size
 

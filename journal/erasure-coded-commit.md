@@ -47,7 +47,7 @@ the link scheduler. Shares are of the three-copy link roofline, as the median an
 | simulated: a server is paused in mid-checkpoint, with the link scheduler | | 5.0 s instead of 4.2 s | 12.9 s instead of 3.2 s |
 
 The first coded epoch of each run was the slow one; the cause is unknown. The run with limited client links did not relay.
-CPU time and Ceph with an erasure-coded pool were not measured.
+CPU time was not measured.
 
 ## Decision
 
@@ -65,3 +65,8 @@ and the prototype does not keep the promises yet:
 | a check of the parity before the commit, and relayed fragments | A wrong parity shows only after a loss, and a slow client sends 1.5 copies instead of 1. |
 
 The fault harness has not run on the prototype.
+
+Later measurements confirm the choice. With [even loads](deferred-replication.md#even-loads), two copies reach 146 to 148% and 216 to
+220%, so the code's measured lead has shrunk to 15 to 16% of the time. Three copies exist 4 s after the commit instead of 10, with a
+third less disk traffic, and a failed server adds 15% instead of quadrupling the simulated time. The code has not had that tuning, and its
+limit is 200% against 150%. It is the only way to twice [Ceph's speed](ceph-comparison.md#erasure-coded-pools), which two copies miss at 1.8 to 1.9.
