@@ -186,8 +186,10 @@ class Deployment:
         shutil.rmtree(server.data_directory, ignore_errors=True)
 
     def run_until_answered(self, *arguments: object) -> None:
-        """Runs a `node` command, and repeats it after a timeout, as the manual says."""
-        flags = ["--config", self.config_path, "--timeout-seconds", self.options.timeout_seconds]
+        """Runs a `node` or `key` command, and repeats it after a timeout, as the manual says."""
+        flags = ["--config", self.config_path]
+        if arguments[0] == "node":
+            flags += ["--timeout-seconds", self.options.timeout_seconds]
 
         def has_succeeded() -> bool:
             result = self.run_cli(*arguments, *flags)

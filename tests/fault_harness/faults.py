@@ -29,7 +29,7 @@ class Fault(NamedTuple):
 
     def permits_commits(self) -> bool:
         """Whether commits must continue while this fault alone lasts."""
-        if self in (*SELECTIVE_CUTS, *AGENT_FAULTS, DISJOINT_CORRUPTION):
+        if self in (*SELECTIVE_CUTS, *AGENT_FAULTS, DISJOINT_CORRUPTION, KEY_ROTATION):
             return True
         return self.target in (*NODE_ROLES, "host", "reader") and self.action != "cut_some_links"
 
@@ -58,6 +58,7 @@ LEADER_CUTS = [Fault(action, "coordinator") for action in ("cut_from_servers", "
 DOMAIN_CUT = Fault("cut_from_two_domains", "client_host")
 SELECTIVE_CUTS = [*LEADER_CUTS, DOMAIN_CUT]  # They need coordinators on hosts without servers.
 SLOW_LINK = Fault("slow_link", "host")
+KEY_ROTATION = Fault("rotate_key", "cluster")
 SIGNALS = {"pause": signal.SIGSTOP, "terminate": signal.SIGTERM}
 NETWORK_FAULTS = [
     Fault(action, target)
@@ -81,6 +82,7 @@ class FaultInjector:
             self.faults += [SLOW_LINK] * 4 * deployment.options.slow_links
         if deployment.options.agent == "on":
             self.faults += AGENT_FAULTS * 4
+        self.faults += [KEY_ROTATION] * 4 * deployment.options.key_rotation
         self.retiring_servers: list[Process] = []  # Removed at the end of the current episode.
         self.counts: Counter[str] = Counter()
         self.corrupted_servers: set[str] = set()
@@ -188,6 +190,8 @@ class FaultInjector:
             return lambda: self.deployment.network.limit_inbound_rate(host, None)
         if fault in LEADER_CUTS:
             return self.cut_leader(fault)
+        if fault == KEY_ROTATION:
+            return self.rotate_key()
         if fault == DOMAIN_CUT:
             return self.cut_client_host_from_two_domains()
         if fault in MEMBERSHIP_FAULTS:
@@ -236,6 +240,20 @@ class FaultInjector:
             self.record_fault(fault, f"{pids=}")
         self.deployment.signal_agents(pids, SIGNALS.get(fault.action, signal.SIGKILL))
         return lambda: self.deployment.signal_agents(pids, signal.SIGCONT)
+
+    def rotate_key(self) -> Callable[[], None]:
+        """Adds a key and kills a node. The previous key is retired at the end of the episode."""
+        if self.retire_key not in self.final_checks:
+            self.record_fault(KEY_ROTATION, "new key")
+            self.deployment.run_until_answered("key", "rotate")
+            self.final_checks.append(self.retire_key)
+        return self.inject_fault(Fault("kill", self.random.choice(NODE_ROLES)))
+
+    def retire_key(self) -> None:
+        log_message("  retiring the previous key")
+        self.deployment.run_until_answered("key", "retire")
+        self.deployment.run_until_answered("key", "status", "--check")
+        self.deployment.wait_for_progress()
 
     def fail_running_disk(self, server: Process, fault: Fault) -> Callable[[], None]:
         assert server.data_directory

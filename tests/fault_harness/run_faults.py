@@ -47,6 +47,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--bin-directory", type=Path, default=default_directory)
     parser.add_argument("--set", action="append", default=[], help="a cluster setting, NAME=VALUE")
     parser.add_argument("--slow-links", action="store_true", help="also limit hosts to 1 MB/s")
+    parser.add_argument("--key-rotation", action="store_true", help="also replace the cluster key")
     parser.add_argument("--no-partitions", action="store_true", help="use no network namespaces")
     parser.add_argument(
         "--separate-coordinators", action="store_true", help="run them on hosts without servers"
