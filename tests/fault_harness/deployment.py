@@ -264,6 +264,13 @@ class Deployment:
             "healthy cluster", lambda: self.query_cluster("cluster", "status").get("healthy")
         )
 
+    def wait_until_up(self, server: Process) -> None:
+        def is_up() -> bool:
+            nodes = self.query_cluster("cluster", "status").get("nodes", [])
+            return (server.get_name(), "up") in ((node["name"], node["state"]) for node in nodes)
+
+        self.wait_until(f"state up of {server.get_name()}", is_up)
+
     def wait_for_problem(self, kind: str) -> None:
         def has_problem() -> bool:
             problems = self.query_cluster("cluster", "status").get("problem_details", [])

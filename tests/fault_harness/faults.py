@@ -257,10 +257,13 @@ class FaultInjector:
 
     def fail_running_disk(self, server: Process, fault: Fault) -> Callable[[], None]:
         assert server.data_directory
+        # A server that this episode added creates its directory while it starts.
+        self.deployment.wait_until("data directory", server.data_directory.exists)
         if fault.action == "hang_disk":
             flag_file = server.data_directory / "HANG"  # See hang_disk.c.
             flag_file.touch()
             return flag_file.unlink
+        self.deployment.wait_until_up(server)
         self.corrupted_servers.add(server.get_name())
         # Without its directory, the server can create no file, as on a dead drive.
         while server.data_directory.exists():
