@@ -153,7 +153,8 @@ void add_name_and_settings(const CommandTable::Command<ContainerArguments>& comm
   add_number(parser, "--stall-timeout-ms", arguments.stall_timeout_ms,
              "Abort an epoch when no unfinished rank writes for this long", 1, kMaxTimeoutValue);
   add_number(parser, "--epoch-timeout-ms", arguments.epoch_timeout_ms,
-             "Abort an epoch that is undecided for this long", 1, kMaxTimeoutValue);
+             "Abort an epoch that makes no progress, or blocks a later one, for this long", 1,
+             kMaxTimeoutValue);
   const auto parse_quota = [validate =
                                 make_decimal_validator(1, kMaxQuotaBytes)](std::string& text) {
     if (text != "none") return validate(text);
