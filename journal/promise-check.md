@@ -337,7 +337,7 @@ The likely cause is that a client may wait 2.4 s for a silent coordinator. The d
 | the simulated TCP retransmits like Linux | The old tests keep their limits, but on another model of the network. |
 | the new table of network conditions accepts 65% and 80% of the links' rate in three rows | Lowered from 85% to what was measured. These are missed targets. |
 
-### Counts of 0.4.0
+### Counts of the sixth round
 
 Commit `2e82711`, on one VM with 32 cores that also ran the whole test suite (load averages up to 225). Every run passed at its
 first attempt, and met every progress requirement.
@@ -394,3 +394,90 @@ Not covered on this commit:
 - rollbacks and relaunches together with partitions or agent faults, since `run_launches.py` injects neither;
 - the upgrade from 0.2.0 under a running job, the full mutation run, and 200,000 simulator seeds. Four of the first 5,200 seeds failed,
   so the 13,500 that passed afterwards do not rule out rarer faults.
+
+## Seventh round
+
+The checker of this round wrote none of the product. These promises were new since `d7e075e`:
+
+| Promise | Stated in | Check under faults |
+|---|---|---|
+| a reused segment file yields no stale batch after a crash | [storage format](../docs/internals/storage-format.md) | `run_faults.py` for SIGKILL: the servers had reused 529 files since their last starts; the simulator for power loss |
+| reads that the agent schedules return the same bytes, and outlive it | [agent](../docs/reference/agent.md) | `run_faults.py --agent on`, simulator |
+| a commit has two copies, whichever member the leader defers | [deferred replication](../docs/reference/deferred-replication.md) | `run_faults.py --replication deferred`, simulator |
+| shares follow the drives' sizes, and moves lose nothing | [space](../docs/reference/space.md#drives-of-different-sizes) | two runs of `run_faults.py` with drives of 4 and 16 GB, simulator |
+| a quota aborts exactly the epochs that exceed it | [space](../docs/reference/space.md#quotas) | simulator; those two runs, which stayed far below their quota and had no such abort |
+| jobs keep running through a key rotation | [operators](../docs/guides/operators.md#replacing-the-cluster-key) | the new `run_faults.py --key-rotation`, which kills a node between `key rotate` and `key retire` |
+| a rollback restores its source; an age rule keeps an epoch of each interval | [guarantees](../docs/reference/guarantees.md#launches-and-recovery-commands) | `run_launches.py`, simulator |
+
+### Known failures
+
+No check found a wrong answer or lost data. Five of 48,000 simulator seeds fail a progress check at `112cb8e`. **None is fixed,** and the
+simulator still reports them.
+
+| Seeds | Failure | Cause | With the defaults |
+|---|---|---|---|
+| 20105679 | `stall_timeout` (4 s) aborts an epoch while a coordinator is paused. | An earlier partition had raised a writer's silence timeout to its maximum, four `suspect_timeout`s or 4.8 s, so it probed another gateway too late. The sixth round suspected this cause for seed 19106. | 2.4 s against 30 s |
+| 20114124, 20139436 | `writer_timeout` (3 s) aborts an epoch while an agent is paused. | A killed writer's successor had no answer yet, so it did not know `writer_timeout`, and waited `lag_timeout` (5 s) for the agent. Its predecessor's lease expired first. Traced in the first seed; the second has the same sequence of faults. | 5 s against 30 s |
+| 20113452, 20130243 | A phase exceeds its 200 s; `stall_timeout` (4 s) aborts an epoch. | Servers with 64 KiB of memory answered listings throughout, but slowly. With a longer limit, the first seed's epoch commits after 167 s, and the seed passes. In the second, a rank's listing waited 114 s for one server. | A config must give a server at least 1 MiB. |
+
+Shorter waits would fix the first two causes, but those waits keep a large launch from abandoning busy coordinators and agents, and
+no large run was left to measure a change. The [fault model](../docs/reference/guarantees.md#fault-model) now states both limits.
+
+The harness had one defect (seed 20100). It deleted the directory of a server that it had just added, 0.1 s before the server created
+it, and then waited in vain for `disk_failed`. It now waits until that server is up. A separate review accepted the change, and the seed passes.
+
+The full-disk fault now also makes the planner drain its server. It still fills a disk: in ten such episodes the server refused
+2 to 1,633 allocations each time, and three times it was drained before the fault ended.
+
+### Counts of the seventh round
+
+Commit `112cb8e`, on one VM with 32 cores that also ran the whole test suite (load averages up to 150). Every run with real processes
+passed at its first attempt, and met every progress requirement.
+
+| `run_faults.py` | Immediate | Deferred |
+|---|---|---|
+| seeds | 20200, 20202, 20204, 20206, 20208 | 20201, 20203, 20205, 20207 |
+| faults, of 41 kinds | 412 | 387 |
+| committed epochs (with two copies) | 2,769 (1,319) | 2,042 (1,989) |
+| aborted epochs, deliberate ones included | 395 | 325 |
+| write operations | 2,573,635 | 716,557 |
+| reads compared with the model | 177,855 | 144,045 |
+| observations of the highest committed epoch | 40,531 | 30,865 |
+| stale writes, all refused | 21,667 | 15,274 |
+| **violations** | **0** | **0** |
+
+All had `--fields 300 --key-rotation`. "Agents" and "five" are as in the sixth round, and runs without agents had `--agent off`.
+
+| Seed | Options |
+|---|---|
+| 20200, 20201 | agents, `--slow-links` |
+| 20202 | agents, five |
+| 20203 | five |
+| 20204, 20205 | `--hosts 3 --servers-per-host 1` |
+| 20206; 20207 with agents | set outside the harness: `server_capacity_bytes` of 4 and 16 GB in turn, and `container set --quota-bytes 2000000000 --retain-by-age 2s:10s,30s:30min` |
+| 20208 | `--agent on --episodes 16 --hosts 12 --servers-per-host 4 --coordinators 5 --ranks 2000 --writer-processes 16 --readers 12 --max-value-bytes 200 --pause-ms 500 --writer-timeout-ms 10000 --max-fault-seconds 12 --set rebuild_delay_ms=10000 --set segment_bytes=268435456 --set log_snapshot_entry_count=4096` |
+
+| Other check | Seeds | Counts |
+|---|---|---|
+| `run_launches.py --episodes 60` | 20210; 20211, deferred | 586 epochs, 40 of them rollbacks; 190 takeovers, 27 damaged values, 20 losses of epochs, 18 lost logs |
+| `check_model.py` | 20212 | 51 faults, 1,253 commits, 33,203 reads |
+| `check_upgrade.py` from `57d6a79` | | 2 upgrades under Veros, and 20 that were interrupted twice |
+| simulator | 20,100,001 to 20,148,000; the last 250 of each 1,000 with the membership profile | the five failures above |
+
+The same executables had passed seeds 20100 to 20107 before (794 faults, 3,233 commits, 223,587 reads). Commit `f54ca26` changed a help
+text, and passed seeds 20300 to 20303 with 20 episodes each (178 faults, 1,007 commits, 72,977 reads).
+
+- **Aborts.** Of the 720, 456 were deliberate, 141 were conflicts of the workload's own resizes, and 59 followed a dependency. 29 followed
+  a killed, paused or cut-off writer, 23 a kill of all servers, and 9 full disks. Three epochs were open when the job stopped. No key
+  rotation aborted an epoch by itself.
+- **Catch-up in three failure domains is still slow:** seed 20204 waited 81 s for an erased server.
+- **Reads of an overwritten array are still expensive,** as in 0.3.0. After 80 epochs of small overwrites, a cold read took 12 disk bytes
+  per byte instead of 0.9 (11 in 0.3.0).
+
+Not covered on this commit:
+
+- more than 48 initial servers or 2,000 ranks under the history checker, separate machines, and real power loss, which matters
+  most for reused segment files;
+- key rotation with container credentials or with a key file per host under faults; a nearly used quota with real processes under faults;
+- clock jumps with real processes, packet loss together with other faults, and rollbacks or relaunches together with partitions;
+- the upgrade from 0.2.0 under a running job, and 200,000 simulator seeds.
