@@ -241,7 +241,7 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
   delay = std::min(delay, timeouts_.max_hedge_delay);
   request.timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Time now = runtime_.get_time();
-    // A server that answers earlier requests is not stuck, however long its queue is.
+    // A server that answers any request does not count as stuck, however long its queue is.
     const Time progress_time =
         std::max(request.send_time, servers_[request.server.value].response_time);
     if (is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout) {

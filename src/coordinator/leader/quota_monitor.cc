@@ -44,10 +44,8 @@ std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {
   if (static_cast<double>(used_bytes) <= available_bytes) return std::nullopt;
   return fmt::format(
       "quota_exceeded: container {} has quota_bytes {} and used_bytes {}, and epoch {} adds "
-      "{}{:.0f} "
-      "bytes; delete objects or snapshots, lower the retention, or raise the quota with "
-      "`epochstore "
-      "container set`",
+      "{}{:.0f} bytes; delete objects or snapshots, lower the retention, or raise the quota with "
+      "`epochstore container set`",
       quote_text(container.get_name()), quota_bytes, used_bytes, id.epoch,
       container.get_open_epochs().at(id.epoch).is_sealed() ? "" : "at least ", added_bytes);
 }
