@@ -72,7 +72,8 @@ took 1.1 s. The check was wrong, because that time grows with the data.
 | also at most 2,000 s per phase | the first seed needs 2,900 s for a later check |
 | 200 s; only seeds with 64 KiB get more, from files x objects x latency, and must advance in every 30 s | chosen |
 
-That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer.
+That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer. The final comparison of the replicas waits 30 s
+for an answer with 64 KiB, and 3 s otherwise.
 
 Fresh seeds during the work on 0.4.0 found two faults of the product, each fixed since: a deferred container was granted one pin too
 many (seed 1012146 at `c06a81b`), and a listing of one group waited for a hung disk (membership seed 946 at `b36f552`).

@@ -86,6 +86,11 @@ struct Scenario {
   WorkloadOptions workload;
   FaultOptions faults;
   bool has_mixed_drives = false;  // Each start of a server has a random drive size.
+
+  // The servers have less memory than a config must give them, so nearly every read needs the disk.
+  bool lacks_server_cache() const {
+    return cluster.settings.server_memory_bytes < uint64_t{1} << 20;
+  }
 };
 
 enum class Profile : uint8_t {

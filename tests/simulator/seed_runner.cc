@@ -104,7 +104,7 @@ class SeedRun {
   Duration estimate_uncached_read_time() const {
     constexpr int kReadsPerFileAndObject = 64;  // Four requests in each of 16 retained epochs.
     const Scenario& scenario = environment_.scenario;
-    if (scenario.cluster.settings.server_memory_bytes >= uint64_t{1} << 20) return {};
+    if (!scenario.lacks_server_cache()) return {};
     size_t file_count = 0;
     for (const ClusterNode* server : environment_.cluster.list_servers()) {
       file_count += server->get_node().get_disk().get_file_count();
