@@ -1,3 +1,4 @@
+import os
 import tempfile
 import uuid
 from pathlib import Path
@@ -47,3 +48,11 @@ def install_prefix():
     with tempfile.TemporaryDirectory(prefix="epochstore-install-") as directory:
         run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory, "--strip")
         yield Path(directory)
+
+
+@pytest.fixture(scope="session")
+def make_fault_environment(tmp_path_factory):
+    """Returns a function from the variables of io_faults.c to the environment of a command."""
+    library = tmp_path_factory.mktemp("io_faults") / "io_faults.so"
+    run_command("cc", "-shared", "-fPIC", Path(__file__).with_name("io_faults.c"), "-o", library)
+    return lambda **variables: os.environ | variables | {"LD_PRELOAD": str(library)}

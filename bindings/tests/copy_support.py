@@ -13,10 +13,12 @@ NAMES = ["temperature", "a/b", "../escape", "/root", "..", "zarr.json", "_epochs
 NAMES += ["__x", "a\\b\n", "é" * 500, "é" * 501]
 
 
-def run_cli(*arguments, exit_code=0):
+def run_cli(*arguments, exit_code=0, env=None):
     """Returns the JSON result, or standard error if `exit_code` is not 0."""
     command = [EXECUTABLE, *map(str, arguments), "--json"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    result = subprocess.run(
+        command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, env=env
+    )
     assert result.returncode == exit_code and (exit_code or not result.stderr), result.stderr
     return result.stderr if exit_code else json.loads(result.stdout)
 

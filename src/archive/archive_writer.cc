@@ -36,27 +36,19 @@ Result<ScopedDescriptor> open_output(const fs::path& path) {
   return open_file(path, kFlags, 0666);
 }
 
-// Starts the writeback of large writes at once, so that the disk works while the store is read.
-Status append_bytes(const ScopedDescriptor& file, std::string_view bytes, const fs::path& path) {
-  constexpr size_t kMinWritebackBytes = 256 << 10;
-  RETURN_IF_ERROR(write_all(file.get(), bytes, path.native()));
-  if (bytes.size() >= kMinWritebackBytes)
-    ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-  return {};
-}
-
 Status close_output(ScopedDescriptor file, const fs::path& path) {
   const off_t size = ::lseek(file.get(), 0, SEEK_CUR);
   if (::lseek(file.get(), 0, SEEK_END) != size) {
     RETURN_IF_ERROR(set_file_size(file.get(), static_cast<uint64_t>(size), path));
   }
+  RETURN_IF_ERROR(sync_file(file.get(), path));
   return close_written_file(std::move(file), path);
 }
 
 Status write_file(const fs::path& path, std::string_view bytes) {
   auto file = open_output(path);
   RETURN_IF_ERROR(file);
-  RETURN_IF_ERROR(append_bytes(*file, bytes, path));
+  RETURN_IF_ERROR(write_all(file->get(), bytes, path.native()));
   return close_output(*std::move(file), path);
 }
 
@@ -87,24 +79,61 @@ Status withdraw_metadata(const fs::path& directory) {
 // Publishes the manifest of `snapshot` in an empty directory, or replaces a lost or damaged one.
 // `refusal` is the result if `directory` holds anything else.
 Status create_manifest(const Container& container, const Snapshot& snapshot,
-                       const fs::path& directory, const Status& refusal) {
+                       const CommitIdentity& commit, const fs::path& directory,
+                       const Status& refusal) {
   auto plan = client::plan_copy(snapshot);
   RETURN_IF_ERROR(plan);
   Manifest manifest{container.get_name(), container.get_identity(), snapshot.get_epoch(),
                     *std::move(plan)};
-  const std::string text = encode_manifest(manifest);
-  if (!refusal.is_ok()) {
-    // A record is valid only with the checksum of the manifest for which it was written.
+  manifest.commit = commit;
+  if (refusal.is_ok()) {
+    return publish_file(directory, kManifestPath, encode_manifest(manifest),
+                        /*should_replace=*/false);
+  }
+  // A record is valid only with the checksum of the manifest for which it was written.
+  for (const auto& candidate : {std::optional(commit), std::optional<CommitIdentity>()}) {
+    manifest.commit = candidate;
+    const std::string text = encode_manifest(manifest);
     const auto recorded = RecordedTasks::read_logs(directory, manifest, {});
     RETURN_IF_ERROR(recorded);
-    if (recorded->count_missing_tasks() == manifest.plan.task_count) return refusal;
+    if (recorded->count_missing_tasks() < manifest.plan.task_count) {
+      return publish_file(directory, kManifestPath, text, /*should_replace=*/true);
+    }
   }
-  return publish_file(directory, kManifestPath, text, /*should_replace=*/!refusal.is_ok());
+  return refusal;
+}
+
+// Whether `manifest`, which has the epoch number of `snapshot`, can describe it. Unless their
+// commits are equal, only the data can prove that.
+Result<bool> may_describe_snapshot(const Manifest& manifest, const Snapshot& snapshot,
+                                   const CommitIdentity& commit) {
+  if (manifest.commit == commit) return true;
+  if (manifest.commit && manifest.commit->unix_ms != 0 && commit.unix_ms != 0) return false;
+  auto plan = client::plan_copy(snapshot);
+  RETURN_IF_ERROR(plan);
+  Manifest expected = manifest;
+  expected.plan = *std::move(plan);
+  encode_manifest(expected);
+  return expected.checksum == manifest.checksum;
+}
+
+Status make_other_export_error(const fs::path& directory, const Manifest& manifest,
+                               bool is_same_container, EpochNumber epoch) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "directory {} holds an export of epoch {} of {} container {:?}: export epoch "
+                    "{} to another directory",
+                    directory.native(), manifest.epoch, is_same_container ? "the" : "another",
+                    manifest.container_name, epoch);
+}
+
+bool has_same_container(const Manifest& manifest, const Container& container) {
+  return manifest.container_identity == container.get_identity() &&
+         manifest.container_name == container.get_name();
 }
 
 // The first process to publish a manifest decides what the directory holds.
 Result<Manifest> claim_directory(const Container& container, const Snapshot& snapshot,
-                                 const fs::path& directory) {
+                                 const CommitIdentity& commit, const fs::path& directory) {
   RETURN_IF_ERROR(ensure_directory(directory));
   auto names = list_directory(directory);
   RETURN_IF_ERROR(names);
@@ -120,20 +149,22 @@ Result<Manifest> claim_directory(const Container& container, const Snapshot& sna
                      directory.native(), snapshot.get_epoch(), names->front());
       if (!has_private_directory) return refusal;
     }
-    RETURN_IF_ERROR(create_manifest(container, snapshot, directory, refusal));
+    RETURN_IF_ERROR(create_manifest(container, snapshot, commit, directory, refusal));
     manifest = read_manifest(directory);
   }
   RETURN_IF_ERROR(manifest);
-  const bool is_same_container = manifest->container_identity == container.get_identity();
-  if (is_same_container && manifest->epoch == snapshot.get_epoch()) return manifest;
-  return make_error(ErrorCode::kAlreadyExists,
-                    "directory {} holds an export of epoch {} of {} container {:?}: export epoch "
-                    "{} to another directory",
-                    directory.native(), manifest->epoch, is_same_container ? "the" : "another",
-                    manifest->container_name, snapshot.get_epoch());
+  const bool is_same_container = has_same_container(*manifest, container);
+  if (!is_same_container || manifest->epoch != snapshot.get_epoch()) {
+    return make_other_export_error(directory, *manifest, is_same_container, snapshot.get_epoch());
+  }
+  const auto is_plausible = may_describe_snapshot(*manifest, snapshot, commit);
+  RETURN_IF_ERROR(is_plausible);
+  if (*is_plausible) return manifest;
+  return make_other_export_error(directory, *manifest, /*is_same_container=*/false,
+                                 manifest->epoch);
 }
 
-// The file of one key range, while it is written.
+// The file of one key range, while it is written. Without `file`, it only computes the checksum.
 struct PairFile {
   Task<Status> append_pairs(std::span<const KeyValuePair> pairs) {
     for (const auto& [key, value] : pairs) {
@@ -147,8 +178,10 @@ struct PairFile {
   Status flush_frame() {
     std::string header;
     append_fixed(header, uint64_t{frame.size()});
-    RETURN_IF_ERROR(append_bytes(file, header, path));
-    RETURN_IF_ERROR(append_bytes(file, frame, path));
+    if (file.is_open()) {
+      RETURN_IF_ERROR(write_all(file.get(), header, path.native()));
+      RETURN_IF_ERROR(write_all(file.get(), frame, path.native()));
+    }
     checksum = compute_hash64(frame, checksum);
     written_bytes += frame.size();
     frame.clear();
@@ -164,18 +197,19 @@ struct PairFile {
 
 enum class Check : uint8_t {
   kChecksum,  // Reads every recorded file.
-  kVersion,   // Reads only the files that have changed since a process wrote or read them.
+  kVersion,   // Reads only the files that have changed since a process wrote them.
 };
 
 class TaskExporter {
  public:
-  TaskExporter(const Snapshot& snapshot, fs::path directory, const client::CopyPlan& plan,
-               TaskLogWriter& log)
+  TaskExporter(const Snapshot& snapshot, fs::path directory, const Manifest& manifest,
+               bool is_same_commit, TaskLogWriter& log)
       : client_(*snapshot.get_state().client),
         source_(snapshot),
         directory_(std::move(directory)),
-        layout_(directory_, plan),
-        plan_(plan),
+        layout_(directory_, manifest.plan),
+        manifest_(manifest),
+        is_same_commit_(is_same_commit),
         log_(log) {}
 
   uint64_t get_written_bytes() const { return written_bytes_; }
@@ -184,8 +218,8 @@ class TaskExporter {
   Status export_share(const client::WorkShare& share, const RecordedTasks& recorded, Check check) {
     std::vector<Block> blocks(share.thread_count);
     const Status status =
-        run_tasks(share, plan_.task_count, [&](uint32_t thread_index, uint64_t index) {
-          const CopyTask task = plan_.get_task(index);
+        run_tasks(share, manifest_.plan.task_count, [&](uint32_t thread_index, uint64_t index) {
+          const CopyTask task = manifest_.plan.get_task(index);
           return client::add_object_name(export_task(task, blocks[thread_index], recorded, check),
                                          task.object.name);
         });
@@ -198,30 +232,63 @@ class TaskExporter {
   Status export_task(const CopyTask& task, Block& block, const RecordedTasks& recorded,
                      Check check) {
     const std::optional<TaskRecord> earlier_record = recorded.find_record(task.index);
-    if (earlier_record && earlier_record->coverage == Coverage::kNone) return {};
     if (const auto& spec = task.object.array) {
       block.select_block(*spec, task.object.block_shape, task.part_index);
     }
     if (earlier_record) {
-      const Result<uint64_t> version = read_version(task, block, *earlier_record);
-      const bool is_known = version.is_ok() && recorded.has_version(*version);
-      if (is_known && check == Check::kVersion) return {};
-      if (version.is_ok() && verify_files(task, block, *earlier_record).is_ok()) {
-        return is_known ? Status() : log_.add_record(task.index, *earlier_record, *version);
-      }
+      const Result<bool> is_reused = reuse_files(task, block, *earlier_record, recorded, check);
+      if (!is_reused.is_ok() || *is_reused) return is_reused.status();
       // If the repair fails, the archive must not look complete.
       RETURN_IF_ERROR(withdraw_metadata(directory_));
       if (task.object.array) RETURN_IF_ERROR(withdraw_metadata(layout_.get_node_path(task)));
     }
     const auto record = task.object.array ? export_block(task, block) : export_pairs(task);
     RETURN_IF_ERROR(record);
-    const Result<uint64_t> version = read_version(task, block, *record);
-    RETURN_IF_ERROR(version);
-    return log_.add_record(task.index, *record, *version);
+    return record_task(task, *record, list_paths(task, block, *record));
   }
 
-  Result<uint64_t> read_version(const CopyTask& task, const Block& block,
-                                const TaskRecord& record) const {
+  // Returns false if the files of `record` must be exported again.
+  Result<bool> reuse_files(const CopyTask& task, Block& block, const TaskRecord& record,
+                           const RecordedTasks& recorded, Check check) {
+    const std::vector<fs::path> paths = list_paths(task, block, record);
+    const Result<uint64_t> version = read_version(task, paths);
+    const bool is_durable = version.is_ok() && recorded.has_version(*version);
+    if (is_durable && is_same_commit_ && check == Check::kVersion) return true;
+
+    for (const fs::path& path : paths) evict_cached_pages(path);
+    const bool is_intact = version.is_ok() && verify_files(task, block, record).is_ok();
+    TaskRecord expected = record;
+    if (is_intact && !is_same_commit_ && task.object.array) {
+      // An earlier release may have chosen another placeholder.
+      block.replace_placeholder(choose_placeholder(task.object));
+      expected.checksum = compute_block_checksum(block);
+    }
+    if (!is_same_commit_) RETURN_IF_ERROR(check_source(task, block, expected));
+    if (!is_intact || expected.checksum != record.checksum) return false;
+    if (is_durable) return true;
+    for (const fs::path& path : paths) RETURN_IF_ERROR(rewrite_file(path));
+    RETURN_IF_ERROR(record_task(task, record, paths));
+    return true;
+  }
+
+  Status check_source(const CopyTask& task, Block& block, const TaskRecord& expected) const {
+    PairFile no_output;
+    const auto actual = task.object.array ? read_block(task, block) : copy_pairs(task, no_output);
+    RETURN_IF_ERROR(actual);
+    if (actual->coverage == expected.coverage && actual->checksum == expected.checksum) return {};
+    return make_other_export_error(directory_, manifest_, /*is_same_container=*/false,
+                                   manifest_.epoch);
+  }
+
+  Status record_task(const CopyTask& task, const TaskRecord& record,
+                     std::span<const fs::path> paths) {
+    const Result<uint64_t> version = read_version(task, paths);
+    RETURN_IF_ERROR(version);
+    return log_.add_record(task.index, record, *version, paths);
+  }
+
+  std::vector<fs::path> list_paths(const CopyTask& task, const Block& block,
+                                   const TaskRecord& record) const {
     std::vector<fs::path> paths;
     if (task.object.array && record.coverage != Coverage::kNone) {
       paths.push_back(layout_.get_chunk_path(task, block));
@@ -229,6 +296,10 @@ class TaskExporter {
     if (!task.object.array || record.coverage == Coverage::kPartial) {
       paths.push_back(layout_.get_private_path(task));
     }
+    return paths;
+  }
+
+  static Result<uint64_t> read_version(const CopyTask& task, std::span<const fs::path> paths) {
     uint64_t version = task.index;
     for (const fs::path& path : paths) {
       struct stat status{};
@@ -244,8 +315,21 @@ class TaskExporter {
     return client_.run(read_recorded_pairs(layout_, task, record, client::ignore_pairs));
   }
 
-  Result<TaskRecord> export_block(const CopyTask& task, Block& block) {
+  Result<TaskRecord> read_block(const CopyTask& task, Block& block) const {
     RETURN_IF_ERROR(client_.run(source_.read_block(task, block, choose_placeholder(task.object))));
+    return TaskRecord{block.coverage, compute_block_checksum(block)};
+  }
+
+  Result<TaskRecord> copy_pairs(const CopyTask& task, PairFile& output) const {
+    RETURN_IF_ERROR(client_.run(
+        source_.read_pairs(task, [&](auto pairs) { return output.append_pairs(pairs); })));
+    if (!output.frame.empty()) RETURN_IF_ERROR(output.flush_frame());
+    return TaskRecord{Coverage::kAll, output.checksum};
+  }
+
+  Result<TaskRecord> export_block(const CopyTask& task, Block& block) {
+    auto record = read_block(task, block);
+    RETURN_IF_ERROR(record);
     if (block.coverage != Coverage::kNone) {
       RETURN_IF_ERROR(write_file(layout_.get_chunk_path(task, block), block.elements));
       written_bytes_ += block.elements.size();
@@ -253,7 +337,7 @@ class TaskExporter {
     if (block.coverage == Coverage::kPartial) {
       RETURN_IF_ERROR(write_file(layout_.get_private_path(task), block.unwritten_mask));
     }
-    return TaskRecord{block.coverage, compute_block_checksum(block)};
+    return record;
   }
 
   Result<TaskRecord> export_pairs(const CopyTask& task) {
@@ -261,33 +345,35 @@ class TaskExporter {
     auto file = open_output(path);
     RETURN_IF_ERROR(file);
     PairFile output{*std::move(file), path};
-    RETURN_IF_ERROR(client_.run(
-        source_.read_pairs(task, [&](auto pairs) { return output.append_pairs(pairs); })));
-    if (!output.frame.empty()) RETURN_IF_ERROR(output.flush_frame());
+    auto record = copy_pairs(task, output);
+    RETURN_IF_ERROR(record);
     RETURN_IF_ERROR(close_output(std::move(output.file), path));
     written_bytes_ += output.written_bytes;
-    return TaskRecord{Coverage::kAll, output.checksum};
+    return record;
   }
 
   const Client::State& client_;
   const client::SnapshotSource source_;
   const fs::path directory_;
   const Layout layout_;
-  const client::CopyPlan& plan_;
+  const Manifest& manifest_;
+  const bool is_same_commit_;  // Otherwise the recorded tasks may be those of another cluster.
   TaskLogWriter& log_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 
 // Zarr reads an absent chunk as fill values, so no array has metadata before all data is durable.
 Status complete_archive(const fs::path& directory, const client::CopyPlan& plan,
-                        const TaskLogWriter& log, uint32_t thread_count) {
+                        uint32_t thread_count) {
   const ZarrMetadata metadata = make_zarr_metadata(plan);
-  RETURN_IF_ERROR(client::run_tasks(
-      {.thread_count = thread_count}, metadata.arrays.size(), [&](uint32_t, uint64_t index) {
-        const auto& [node_name, document] = metadata.arrays[index];
-        return write_file(directory / node_name / kZarrMetadataName, document);
-      }));
-  RETURN_IF_ERROR(log.sync_file_system());
+  RETURN_IF_ERROR(client::run_tasks({.thread_count = thread_count}, metadata.arrays.size(),
+                                    [&](uint32_t, uint64_t index) -> Status {
+                                      const auto& [node_name, document] = metadata.arrays[index];
+                                      RETURN_IF_ERROR(write_file(
+                                          directory / node_name / kZarrMetadataName, document));
+                                      return sync_directory(directory / node_name);
+                                    }));
+  RETURN_IF_ERROR(sync_directory(directory));
   return publish_file(directory, kZarrMetadataName, metadata.root_document,
                       /*should_replace=*/true);
 }
@@ -295,19 +381,20 @@ Status complete_archive(const fs::path& directory, const client::CopyPlan& plan,
 }  // namespace
 
 Result<ExportResult> export_snapshot(const Container& container, const Snapshot& snapshot,
-                                     const fs::path& directory, const client::WorkShare& share) {
-  const auto manifest = claim_directory(container, snapshot, directory);
+                                     const CommitIdentity& commit, const fs::path& directory,
+                                     const client::WorkShare& share) {
+  const auto manifest = claim_directory(container, snapshot, commit, directory);
   RETURN_IF_ERROR(manifest);
   auto log_file = TaskLogWriter::create_log(directory);
   RETURN_IF_ERROR(log_file);
-  TaskLogWriter log(*std::move(log_file), manifest->checksum);
+  TaskLogWriter log(directory, *std::move(log_file), manifest->checksum);
   const bool was_complete = does_path_exist(directory / kZarrMetadataName);
   auto recorded = RecordedTasks::read_logs(directory, *manifest, share);
   RETURN_IF_ERROR(recorded);
   if (was_complete && recorded->count_missing_tasks() > 0) {
     RETURN_IF_ERROR(withdraw_metadata(directory));
   }
-  TaskExporter exporter(snapshot, directory, manifest->plan, log);
+  TaskExporter exporter(snapshot, directory, *manifest, manifest->commit == commit, log);
   RETURN_IF_ERROR(exporter.export_share(share, *recorded, Check::kChecksum));
 
   recorded = RecordedTasks::read_logs(directory, *manifest, share);
@@ -320,7 +407,7 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
   if (share.rank_count > 1) recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks);
   RETURN_IF_ERROR(recorded);
   RETURN_IF_ERROR(exporter.export_share(all_tasks, *recorded, Check::kVersion));
-  RETURN_IF_ERROR(complete_archive(directory, manifest->plan, log, share.thread_count));
+  RETURN_IF_ERROR(complete_archive(directory, manifest->plan, share.thread_count));
   return ExportResult{true, exporter.get_written_bytes()};
 }
 

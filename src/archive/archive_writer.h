@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "archive/manifest.h"
 #include "client/copy/work_share.h"
 
 namespace epochstore::archive {
@@ -15,8 +16,9 @@ struct ExportResult {
 // Writes this process's share of `snapshot`, except the files of an earlier attempt that match
 // their checksums. The process that finds all shares written checks and repairs the files of all of
 // them, and completes the archive. `directory` must be absent or empty, or hold an export of the
-// same epoch.
+// same epoch, which `commit` identifies.
 Result<ExportResult> export_snapshot(const Container& container, const Snapshot& snapshot,
+                                     const CommitIdentity& commit,
                                      const std::filesystem::path& directory,
                                      const client::WorkShare& share);
 

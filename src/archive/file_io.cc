@@ -1,5 +1,7 @@
 #include "archive/file_io.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <random>
@@ -42,6 +44,42 @@ uint64_t compute_file_version(const struct stat& status, uint64_t seed) {
   return compute_hash64(bytes, seed);
 }
 
+Status sync_ancestors(const fs::path& directory) {
+  std::error_code error;
+  fs::path path = fs::canonical(directory, error);
+  if (error) return make_system_error(error.value(), "resolve " + directory.native());
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    // A directory that this user cannot write has no entry of theirs, and a sync needs read access.
+    if (::access(path.parent_path().c_str(), R_OK | W_OK) != 0) break;
+    struct stat status{};
+    struct stat parent_status{};
+    if (::stat(path.c_str(), &status) != 0 ||
+        ::stat(path.parent_path().c_str(), &parent_status) != 0) {
+      return make_system_error(errno, "stat " + path.native());
+    }
+    if (status.st_dev != parent_status.st_dev) break;
+    RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  }
+  return {};
+}
+
+void evict_cached_pages(const fs::path& path) {
+  const auto file = open_file(path, O_RDONLY);
+  if (file.is_ok()) ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+Status rewrite_file(const fs::path& path) {
+  const auto file = open_file(path, O_RDWR | O_NOFOLLOW);
+  RETURN_IF_ERROR(file);
+  std::string buffer(size_t{1} << 20, '\0');
+  for (uint64_t offset = 0;; offset += buffer.size()) {
+    const auto size = read_at(file->get(), offset, buffer, path);
+    RETURN_IF_ERROR(size);
+    RETURN_IF_ERROR(write_all(file->get(), {buffer.data(), *size}, path.native()));
+    if (*size < buffer.size()) return sync_file(file->get(), path);
+  }
+}
+
 Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
                        const fs::path& path) {
   size_t size = 0;
@@ -65,6 +103,10 @@ Status write_at(int descriptor, uint64_t offset, std::string_view bytes, const f
 Status set_file_size(int descriptor, uint64_t size, const fs::path& path) {
   if (::ftruncate(descriptor, static_cast<off_t>(size)) == 0) return {};
   return make_system_error(errno, "resize " + path.native());
+}
+
+Status sync_file(int descriptor, const fs::path& path) {
+  return ::fsync(descriptor) == 0 ? Status() : make_system_error(errno, "sync " + path.native());
 }
 
 Status close_written_file(ScopedDescriptor file, const fs::path& path) {

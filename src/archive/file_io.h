@@ -20,6 +20,14 @@ std::string generate_unique_name();
 // changes.
 uint64_t compute_file_version(const struct stat& status, uint64_t seed = 0);
 
+// Makes the entry of `directory` durable, and those of its ancestors on the same file system.
+Status sync_ancestors(const std::filesystem::path& directory);
+// Asks the kernel to serve the next read from the disk.
+void evict_cached_pages(const std::filesystem::path& path);
+// Writes the file's own bytes again, and syncs them. After a failed writeback, Linux marks the
+// pages as clean, so neither a read nor another fsync() shows that the disk lacks them.
+Status rewrite_file(const std::filesystem::path& path);
+
 // `path` is only for error messages in the following.
 
 // Returns less than the size of `buffer` only at the end of the file.
@@ -28,6 +36,7 @@ Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
 Status write_at(int descriptor, uint64_t offset, std::string_view bytes,
                 const std::filesystem::path& path);
 Status set_file_size(int descriptor, uint64_t size, const std::filesystem::path& path);
+Status sync_file(int descriptor, const std::filesystem::path& path);
 // Returns the write errors that a network file system reports only when a file is closed.
 Status close_written_file(ScopedDescriptor file, const std::filesystem::path& path);
 

@@ -111,6 +111,9 @@ Result<Manifest> decode_manifest(const std::string& text) try {
                     snapshot.at("epoch"),
                     {.attributes = decode_attributes(snapshot.at("attributes"))},
                     checksum};
+  if (const auto commit = snapshot.find("commit"); commit != snapshot.end()) {
+    manifest.commit = CommitIdentity{commit->at("unix_ms"), commit->at("rebuild_id")};
+  }
   for (const Json& object : snapshot.at("objects")) {
     RETURN_IF_ERROR(manifest.plan.add_object(decode_object(object)));
   }
@@ -127,6 +130,9 @@ std::string encode_manifest(Manifest& manifest) {
                    {"epoch", manifest.epoch},
                    {"attributes", encode_attributes(manifest.plan.attributes)},
                    {"objects", Json::array()}};
+  if (const auto& commit = manifest.commit) {
+    snapshot["commit"] = {{"unix_ms", commit->unix_ms}, {"rebuild_id", commit->rebuild_id}};
+  }
   for (const auto& object : manifest.plan.objects) {
     snapshot["objects"].push_back(encode_object(object));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "client/copy/copy_plan.h"
@@ -14,12 +15,22 @@ inline constexpr std::string_view kManifestPath = "_epochstore/manifest.json";
 // The one in the root directory is written last, and marks the archive as complete.
 inline constexpr std::string_view kZarrMetadataName = "zarr.json";
 
+// Tells apart epochs with equal numbers. A cluster that is formatted again keeps its cluster_id,
+// and counts its containers and epochs from 1.
+struct CommitIdentity {
+  bool operator==(const CommitIdentity&) const = default;
+
+  uint64_t unix_ms = 0;     // 0 if the coordinators' log lacks the time of the commit.
+  uint64_t rebuild_id = 0;  // Only then: of the last `cluster rebuild-log`, or 0.
+};
+
 struct Manifest {
   std::string container_name;
   std::string container_identity;
   EpochNumber epoch = 0;
   client::CopyPlan plan;
   uint64_t checksum = 0;  // Of the other fields; set by encode_manifest() and read_manifest().
+  std::optional<CommitIdentity> commit;  // Absent up to release 0.4.0.
 };
 
 std::string encode_manifest(Manifest& manifest);

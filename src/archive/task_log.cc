@@ -21,6 +21,7 @@ constexpr size_t kFieldBytes = 16;
 constexpr size_t kRecordBytes = 24;
 // In place of a coverage: the record holds a version instead of a checksum.
 constexpr uint32_t kVersionKind = 3;
+constexpr uint32_t kSyncMarkerKind = 4;
 constexpr auto kFlushInterval = std::chrono::seconds(5);
 
 static_assert(client::kMaxCopyTaskCount <= UINT32_MAX);
@@ -34,6 +35,7 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
   tasks.rank_count_ = share.rank_count;
   tasks.is_recorded_.resize(task_count);
   tasks.own_records_.resize(task_count / share.rank_count + 1);
+  size_t synced_version_count = 0;
   const auto add_record = [&](std::string_view bytes) {
     ByteReader reader(bytes);
     const auto index = reader.read_fixed<uint32_t>();
@@ -41,7 +43,11 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
     const auto value = reader.read_fixed<uint64_t>();
     if (reader.read_fixed<uint64_t>() !=
             compute_hash64(bytes.substr(0, kFieldBytes), manifest.checksum) ||
-        index >= task_count || kind > kVersionKind) {
+        index >= task_count || kind > kSyncMarkerKind) {
+      return;
+    }
+    if (kind == kSyncMarkerKind) {
+      synced_version_count = tasks.own_versions_.size();
       return;
     }
     if (kind != kVersionKind) tasks.is_recorded_[index] = true;
@@ -49,7 +55,9 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
     if (kind == kVersionKind) {
       tasks.own_versions_.push_back(value);
     } else {
-      tasks.own_records_[index / share.rank_count] = {static_cast<client::Coverage>(kind), value};
+      const auto coverage = static_cast<client::Coverage>(kind);
+      tasks.own_records_[index / share.rank_count] = {coverage, value};
+      if (coverage == client::Coverage::kNone) tasks.own_versions_.push_back(index);
     }
   };
 
@@ -69,6 +77,7 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
       }
       if (*size < buffer.size()) break;
     }
+    tasks.own_versions_.resize(synced_version_count);
   }
   std::ranges::sort(tasks.own_versions_);
   return tasks;
@@ -89,27 +98,39 @@ bool RecordedTasks::has_version(uint64_t version) const {
 
 Result<ScopedDescriptor> TaskLogWriter::create_log(const fs::path& directory) {
   RETURN_IF_ERROR(ensure_directory(directory / kLogDirectory));
-  // The last log in name order wins. The prefix sorts after the hexadecimal names of release 0.3.0,
+  // The last log in name order wins. The prefix sorts after the names of releases 0.3.0 and 0.4.0,
   // whose files for the same task can differ in their unwritten elements.
-  return open_file(directory / kLogDirectory / ("log-" + generate_unique_name()),
-                   O_WRONLY | O_CREAT | O_EXCL, 0666);
+  auto log = open_file(directory / kLogDirectory / ("tasks-" + generate_unique_name()),
+                       O_WRONLY | O_CREAT | O_EXCL, 0666);
+  RETURN_IF_ERROR(log);
+  RETURN_IF_ERROR(sync_directory(directory / kLogDirectory));
+  RETURN_IF_ERROR(sync_ancestors(directory / kLogDirectory));
+  return log;
 }
 
-Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, uint64_t version) {
-  const auto encode_record = [&](uint32_t kind, uint64_t value) {
-    std::string bytes;
-    append_fixed(bytes, static_cast<uint32_t>(task_index));
-    append_fixed(bytes, kind);
-    append_fixed(bytes, value);
-    append_fixed(bytes, compute_hash64(bytes, manifest_checksum_));
-    return bytes;
-  };
-  // The version comes first, so that a torn append leaves no recorded task without one.
+std::string TaskLogWriter::encode_record(uint64_t task_index, uint32_t kind, uint64_t value) const {
   std::string bytes;
-  if (record.coverage != client::Coverage::kNone) bytes = encode_record(kVersionKind, version);
-  bytes += encode_record(static_cast<uint32_t>(record.coverage), record.checksum);
+  append_fixed(bytes, static_cast<uint32_t>(task_index));
+  append_fixed(bytes, kind);
+  append_fixed(bytes, value);
+  append_fixed(bytes, compute_hash64(bytes, manifest_checksum_));
+  return bytes;
+}
+
+Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, uint64_t version,
+                                 std::span<const fs::path> paths) {
+  std::string bytes;
+  if (record.coverage != client::Coverage::kNone) {
+    bytes = encode_record(task_index, kVersionKind, version);
+  }
+  bytes += encode_record(task_index, static_cast<uint32_t>(record.coverage), record.checksum);
   std::unique_lock lock(mutex_);
   pending_records_ += bytes;
+  for (const fs::path& path : paths) {
+    // The empty path is its own parent.
+    fs::path ancestor = path.lexically_relative(directory_).parent_path();
+    while (pending_directories_.insert(ancestor).second) ancestor = ancestor.parent_path();
+  }
   if (is_flushing_ || std::chrono::steady_clock::now() - flush_time_ < kFlushInterval) return {};
   is_flushing_ = true;
   lock.unlock();
@@ -124,18 +145,22 @@ Status TaskLogWriter::flush_records() {
   const std::scoped_lock flush_lock(flush_mutex_);
   std::unique_lock lock(mutex_);
   const std::string records = std::exchange(pending_records_, {});
+  const std::set<fs::path> directories = std::exchange(pending_directories_, {});
   lock.unlock();
-  if (records.empty()) return flush_status_;
-  if (flush_status_.is_ok()) flush_status_ = sync_file_system();
-  if (flush_status_.is_ok()) flush_status_ = write_all(log_.get(), records, "the export's log");
-  if (flush_status_.is_ok() && ::fsync(log_.get()) != 0) {
-    flush_status_ = make_system_error(errno, "sync the export's log");
+  if (flush_status_.is_ok() && !records.empty()) {
+    flush_status_ = append_records(records, directories);
   }
   return flush_status_;
 }
 
-Status TaskLogWriter::sync_file_system() const {
-  return ::syncfs(log_.get()) == 0 ? Status() : make_system_error(errno, "sync the exported files");
+Status TaskLogWriter::append_records(std::string_view records,
+                                     const std::set<fs::path>& directories) const {
+  constexpr std::string_view kDescription = "the export's log";
+  for (const fs::path& path : directories) RETURN_IF_ERROR(sync_directory(directory_ / path));
+  RETURN_IF_ERROR(write_all(log_.get(), records, kDescription));
+  RETURN_IF_ERROR(sync_file(log_.get(), kDescription));
+  // If the marker is lost, the next export only repeats work.
+  return write_all(log_.get(), encode_record(0, kSyncMarkerKind, 0), kDescription);
 }
 
 }  // namespace epochstore::archive

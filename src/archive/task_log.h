@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "archive/manifest.h"
@@ -14,7 +16,8 @@
 // Each exporting process appends a record to its own log for every task whose files are durable.
 // Together, the logs tell an export what remains, and an import what each file must contain.
 // A second record holds the task's *version*, a hash of its files' sizes and times when they were
-// last known to be right. It lets another process check them without reading them.
+// written and synced. It lets another process check them without reading them. A *sync marker*
+// follows the records that are known to be on the disk: others may exist only in the page cache.
 namespace epochstore::archive {
 
 struct TaskRecord {
@@ -32,7 +35,8 @@ class RecordedTasks {
   std::optional<TaskRecord> find_record(uint64_t task_index) const;
   // Of all shares.
   uint64_t count_missing_tasks() const;
-  // Whether a task of the share was recorded with `version`.
+  // Whether a task of the share was durably recorded with `version`. The version of a task without
+  // files is its index.
   bool has_version(uint64_t version) const;
 
  private:
@@ -42,27 +46,34 @@ class RecordedTasks {
   std::vector<uint64_t> own_versions_;  // Sorted. A task has one per repair or copy.
 };
 
-// Thread-safe. One syncfs() covers the files of many tasks, where fsync() would cost a journal
-// commit per file.
+// Thread-safe.
 class TaskLogWriter {
  public:
   static Result<ScopedDescriptor> create_log(const std::filesystem::path& directory);
-  TaskLogWriter(ScopedDescriptor log, uint64_t manifest_checksum)
-      : log_(std::move(log)), manifest_checksum_(manifest_checksum) {}
+  TaskLogWriter(std::filesystem::path directory, ScopedDescriptor log, uint64_t manifest_checksum)
+      : directory_(std::move(directory)),
+        log_(std::move(log)),
+        manifest_checksum_(manifest_checksum) {}
 
-  // Call it once the task's files are written and closed.
-  Status add_record(uint64_t task_index, const TaskRecord& record, uint64_t version);
-  // Makes the files of the added tasks durable, and then their records.
+  // Call it once the task's files, `paths`, are written and synced.
+  Status add_record(uint64_t task_index, const TaskRecord& record, uint64_t version,
+                    std::span<const std::filesystem::path> paths);
+  // Makes the directory entries of the added tasks durable, and then their records.
   Status flush_records();
-  Status sync_file_system() const;
 
  private:
+  std::string encode_record(uint64_t task_index, uint32_t kind, uint64_t value) const;
+  Status append_records(std::string_view records,
+                        const std::set<std::filesystem::path>& directories) const;
+
+  const std::filesystem::path directory_;
   const ScopedDescriptor log_;
   const uint64_t manifest_checksum_;
   std::mutex flush_mutex_;
-  Status flush_status_;  // Guarded by flush_mutex_. A later syncfs() would not repeat an error.
+  Status flush_status_;  // Guarded by flush_mutex_. A later fsync() would not repeat an error.
   std::mutex mutex_;     // Guards the following fields.
   std::string pending_records_;
+  std::set<std::filesystem::path> pending_directories_;  // Relative to directory_.
   std::chrono::steady_clock::time_point flush_time_ = std::chrono::steady_clock::now();
   bool is_flushing_ = false;
 };

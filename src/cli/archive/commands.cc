@@ -6,6 +6,7 @@
 #include "archive/file_tree.h"
 #include "cli/archive/parallel_command.h"
 #include "common/hash.h"
+#include "protocol/container_record.h"
 
 namespace epochstore::cli {
 namespace {
@@ -103,6 +104,21 @@ Status run_download(
                        [&](const Snapshot& snapshot) { return download(snapshot, *share); });
 }
 
+// `epoch` must be pinned.
+Result<archive::CommitIdentity> get_commit_identity(Session& session, const std::string& container,
+                                                    EpochNumber epoch) {
+  wire::Message request;
+  request.mutable_get_container()->set_name(container);
+  request.mutable_get_container()->set_include_commit_times(true);
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& info = response->container_info();
+  const auto& epochs = info.retained_epochs();
+  const auto index = static_cast<int>(std::ranges::find(epochs, epoch) - epochs.begin());
+  const uint64_t unix_ms = get_commit_unix_ms(info, index);
+  return archive::CommitIdentity{unix_ms, unix_ms == 0 ? get_rebuild_id(info) : 0};
+}
+
 Status run_export(Session& session, const DownloadArguments& arguments) {
   const auto container = open_container(session, arguments.source.container);
   RETURN_IF_ERROR(container);
@@ -112,11 +128,13 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
   }
   EpochNumber epoch = 0;
   archive::ExportResult result;
-  RETURN_IF_ERROR(
-      run_download(session, source, arguments.share, [&](const auto& snapshot, const auto& share) {
-        const auto exported =
-            archive::export_snapshot(*container, snapshot, arguments.directory, share);
+  RETURN_IF_ERROR(run_download(
+      session, source, arguments.share, [&](const auto& snapshot, const auto& share) -> Status {
         epoch = snapshot.get_epoch();
+        const auto commit = get_commit_identity(session, source.container, epoch);
+        if (!commit.is_ok()) return commit.status();
+        const auto exported =
+            archive::export_snapshot(*container, snapshot, *commit, arguments.directory, share);
         if (exported.is_ok()) result = *exported;
         return exported.status();
       }));

@@ -173,6 +173,26 @@ Task<Status> Block::read_from(const SnapshotReader& snapshot, ReadableObject arr
   co_return Status();
 }
 
+void Block::replace_placeholder(std::string_view placeholder) {
+  if (coverage == Coverage::kNone || (coverage == Coverage::kAll && !is_padded())) return;
+  const auto is_padding = [&](uint64_t index) {
+    for (size_t dimension = block_shape_->size(); dimension-- > 0;) {
+      if (index % (*block_shape_)[dimension] >= box_.count[dimension]) return true;
+      index /= (*block_shape_)[dimension];
+    }
+    return false;
+  };
+  for (uint64_t index = 0; index < elements.size() / placeholder.size(); ++index) {
+    if (is_padding(index) || (coverage == Coverage::kPartial && !is_written(index))) {
+      placeholder.copy(&elements[index * placeholder.size()], placeholder.size());
+    }
+  }
+}
+
+bool Block::is_written(uint64_t index) const {
+  return (static_cast<uint8_t>(unwritten_mask[index / 8]) >> index % 8 & 1) == 0;
+}
+
 Task<Status> Block::write_to(RankWriter& rank, WritableObject& array) const {
   if (coverage == Coverage::kNone || element_count_ == 0) co_return Status();
   if (coverage == Coverage::kPartial) co_return co_await write_masked_elements(rank, array);
@@ -184,9 +204,6 @@ Task<Status> Block::write_masked_elements(RankWriter& rank, WritableObject& arra
   Selection selection = IndexList();
   std::vector<uint64_t>& indexes = std::get<IndexList>(selection).indexes;
   std::string values;
-  const auto is_written = [&](uint64_t index) {
-    return (static_cast<uint8_t>(unwritten_mask[index / 8]) >> index % 8 & 1) == 0;
-  };
   const uint64_t row_length = box_.count.empty() ? 1 : box_.count.back();
   for (uint64_t row_start = 0; row_start < element_count_; row_start += row_length) {
     uint64_t array_index = 0;

@@ -28,6 +28,8 @@ class Block {
   // Unwritten elements, and the padding beyond the array's edge, become `placeholder`.
   Task<Status> read_from(const SnapshotReader& snapshot, ReadableObject array,
                          std::string_view placeholder);
+  // Gives the result of read_from() with another placeholder.
+  void replace_placeholder(std::string_view placeholder);
   // Writes only the written elements.
   Task<Status> write_to(RankWriter& rank, WritableObject& array) const;
 
@@ -38,6 +40,7 @@ class Block {
 
  private:
   bool is_padded() const { return element_count_ * spec_->element_bytes < elements.size(); }
+  bool is_written(uint64_t index) const;
   std::vector<int64_t> get_strides() const;
   Task<Status> write_masked_elements(RankWriter& rank, WritableObject& array) const;
 
