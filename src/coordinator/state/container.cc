@@ -294,12 +294,15 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
   return {};
 }
 
-void Container::end_legacy_epochs(ApplyContext& context) {
+void Container::abort_epochs_for_upgrade(ApplyContext& context) {
   while (!open_epochs_.empty()) {
     wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
     info.set_detail("the cluster was upgraded before the epoch committed");
     abort_with_dependents(std::move(info), context);
   }
+}
+
+void Container::end_legacy_epochs(ApplyContext& context) {
   info_.set_last_legacy_epoch(info_.highest_committed_epoch());
   // So far they cover the entries after this coordinator's snapshot, which differs from its peers'.
   total_digest_ = {};

@@ -61,7 +61,9 @@ class Container {
   stored::Container save_state() const;
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
-  // Aborts the undecided epochs of an older release, which makes last_legacy_epoch final.
+  // Aborts the undecided epochs of an older release.
+  void abort_epochs_for_upgrade(ApplyContext& context);
+  // Sets last_legacy_epoch. Requires that no epoch is undecided.
   void end_legacy_epochs(ApplyContext& context);
 
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,

@@ -130,11 +130,15 @@ std::string StateMachine::save_snapshot() const {
 void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes) {
   counters_before_entry_ = {membership_.get_map().version(), next_credential_};
   const uint32_t previous_version = std::exchange(format_version_, format_version);
-  if (previous_version > kLastLegacyFormatVersion || format_version <= kLastLegacyFormatVersion) {
-    return;
-  }
+  const bool ends_legacy_ids =
+      previous_version <= kLastLegacyFormatVersion && format_version > kLastLegacyFormatVersion;
+  // The upgrade from format version 3 to 4 kept the undecided epochs, and must replay that way.
+  if (!ends_legacy_ids && (format_version <= previous_version || format_version < 5)) return;
   ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
-  for (auto& [id, container] : containers_) container.end_legacy_epochs(context);
+  for (auto& [id, container] : containers_) {
+    container.abort_epochs_for_upgrade(context);
+    if (ends_legacy_ids) container.end_legacy_epochs(context);
+  }
 }
 
 void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {

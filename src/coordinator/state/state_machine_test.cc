@@ -330,6 +330,28 @@ TEST_F(StateMachineTest, DeletionInLogFormat2IsForced) {
   EXPECT_THAT(apply_command(entry.commands(0)), is_ok());
 }
 
+TEST_F(StateMachineTest, UpgradeAbortsUndecidedEpochs) {
+  Changes changes;
+  for (uint32_t version = 1; version < kFormatVersion; ++version) {
+    const EpochNumber epoch = EpochNumber{10} * version;
+    state_.begin_entry(version, 1000, changes);
+    seal_epoch(epoch);
+    expect_success(make_join(epoch + 1, 0, 2));
+    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    state_.begin_entry(kFormatVersion, 1000, changes);
+    EXPECT_EQ(get_state(epoch), EpochInfo::ABORTED) << version;
+    EXPECT_EQ(get_state(epoch + 1), EpochInfo::ABORTED) << version;
+  }
+}
+
+TEST_F(StateMachineTest, UpgradeFromLogFormat3To4ReplaysWithoutAborts) {
+  Changes changes;
+  state_.begin_entry(3, 1000, changes);
+  seal_epoch(1);
+  state_.begin_entry(4, 1000, changes);
+  EXPECT_THAT(apply_command(make_commit(1)), is_ok());
+}
+
 TEST_F(StateMachineTest, RevokedWriterLearnsOnlyTheDecisionsOfEarlierEpochs) {
   const Principal writer{Access::kReadWrite, ContainerId(1), 1};
   expect_success(parse_text("issue_credential <container: 1 can_write: true>"));

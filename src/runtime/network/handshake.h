@@ -8,7 +8,7 @@
 
 namespace epochstore {
 
-inline constexpr uint32_t kWireVersion = 3;
+inline constexpr uint32_t kWireVersion = 4;
 
 // Mutual proof of a secret in three fixed-size messages, without I/O:
 //   initiator: preamble, principal, nonce
