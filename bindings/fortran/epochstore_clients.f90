@@ -195,9 +195,15 @@ contains
     if (present(epoch)) epoch = commit%epoch
   end subroutine
 
+  pure integer function get_run_id_length(job)
+    type(epochstore_job), intent(in) :: job
+    get_run_id_length = 0
+    if (allocated(job%run_id)) get_run_id_length = len_trim(job%run_id)
+  end function
+
   function get_c_run_id(job) result(run_id)
     type(epochstore_job), intent(in) :: job
-    character(:, c_char), allocatable :: run_id
+    character(get_run_id_length(job) + 1, c_char) :: run_id
     run_id = c_null_char
     if (allocated(job%run_id)) run_id = to_c_string(job%run_id)
   end function

@@ -95,12 +95,12 @@ module epochstore_interface
       type(memory_layout), intent(out) :: layout
     end subroutine
 
-    integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+    pure integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
       import
       type(c_ptr), value :: text
     end function
 
-    type(c_ptr) function c_get_error_message() bind(c, name='epochstore_get_error_message')
+    pure type(c_ptr) function c_get_error_message() bind(c, name='epochstore_get_error_message')
       import
     end function
 

@@ -2,6 +2,9 @@
 !>
 !> Procedures that take `code` do nothing if it already holds an error, so that a sequence of steps
 !> needs one check, in finish_call.
+!>
+!> No function of the library has a deferred-length result: gfortran keeps that length in a static
+!> variable of the caller, even with -frecursive, so threads would get each other's lengths.
 module epochstore_support
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use epochstore_constants
@@ -24,10 +27,14 @@ module epochstore_support
 
 contains
 
+  pure integer(c_size_t) function get_error_message_length()
+    get_error_message_length = c_strlen(c_get_error_message())
+  end function
+
   !> Returns the message of the calling thread's last failed call.
   function epochstore_get_error_message() result(message)
-    character(:), allocatable :: message
-    message = to_text(c_get_error_message(), c_strlen(c_get_error_message()))
+    character(get_error_message_length()) :: message
+    message = to_text(c_get_error_message(), len(message, c_size_t))
   end function
 
   !> Stores `code` in `status`. Without `status`, an error stops the program, as for `stat=`.
@@ -77,22 +84,36 @@ contains
       get_type_name(expected_data_type), code)
   end subroutine
 
-  function get_type_name(data_type) result(name)
+  pure character(11) function get_padded_type_name(data_type) result(name)
     integer, intent(in) :: data_type
-    character(:), allocatable :: name
     character(*), parameter :: names(-1:15) = [character(11) :: 'unsupported', 'text', 'int8', &
       'int16', 'int32', 'int64', 'uint8', 'uint16', 'uint32', 'uint64', 'float16', 'float32', &
       'float64', 'complex64', 'complex128', 'bool', 'bytes']
-    name = trim(names(merge(data_type, -1, data_type >= 0 .and. data_type <= 15)))
+    name = names(merge(data_type, -1, data_type >= 0 .and. data_type <= 15))
+  end function
+
+  function get_type_name(data_type) result(name)
+    integer, intent(in) :: data_type
+    character(len_trim(get_padded_type_name(data_type))) :: name
+    name = get_padded_type_name(data_type)
+  end function
+
+  pure function format_padded_integers(values) result(text)
+    integer(int64), intent(in) :: values(:)
+    character(24 * size(values) + 2) :: text
+    write (text, '(*(i0, :, ", "))') values
+    if (size(values) /= 1) text = '(' // trim(text) // ')'
+  end function
+
+  pure integer function get_formatted_length(values)
+    integer(int64), intent(in) :: values(:)
+    get_formatted_length = len_trim(format_padded_integers(values))
   end function
 
   function format_integers(values) result(text)
     integer(int64), intent(in) :: values(:)
-    character(:), allocatable :: text
-    character(24 * size(values) + 1) :: line
-    write (line, '(*(i0, :, ", "))') values
-    text = trim(line)
-    if (size(values) /= 1) text = '(' // text // ')'
+    character(get_formatted_length(values)) :: text
+    text = format_padded_integers(values)
   end function
 
   !> Trailing blanks are padding, as in Fortran's own comparisons.
@@ -105,10 +126,9 @@ contains
   function to_text(data, byte_count) result(text)
     type(c_ptr), intent(in) :: data
     integer(c_size_t), intent(in) :: byte_count
-    character(:), allocatable :: text
+    character(byte_count) :: text
     character(kind=c_char), pointer :: characters(:)
     call c_f_pointer(data, characters, [byte_count])
-    allocate (character(byte_count) :: text)
     if (byte_count > 0) text = transfer(characters, text)
   end function
 
@@ -212,6 +232,8 @@ contains
     if (present(start)) selection%start(:n) = start(n:1:-1) - 1
     if (present(step)) selection%step(:n) = step(n:1:-1)
     call check_bounds(spec, selection, code)
+    ! An empty tile of a decomposition can start beyond the array.
+    where (selection%count(:n) == 0) selection%start(:n) = 0
   end subroutine
 
   !> The library checks this too, but would report zero-based, row-major values.

@@ -104,6 +104,29 @@ def test_fortran_write_of_a_string_does_not_compile(install_prefix, output_direc
     assert "no matching specific binding" in run_command(*command, should_succeed=False)
 
 
+def test_fortran_calls_keep_no_string_length_in_a_static_variable(install_prefix, output_directory):
+    source = output_directory / "print_message.f90"
+    source.write_text("use epochstore\nprint *, epochstore_get_error_message()\nend\n")
+    module_directory = next(install_prefix.rglob("epochstore.mod")).parent
+    run_command("gfortran", "-c", "-I", module_directory, source, cwd=output_directory)
+    library = next(install_prefix.rglob("libepochstore_fortran.a"))
+    symbols = run_command("nm", library, source.with_suffix(".o"))
+    assert "epochstore_get_error_message" in symbols
+    assert re.findall(r"\bslen\.\S*", symbols) == []
+
+
+def test_empty_fortran_section_may_start_beyond_the_array(
+    container, install_prefix, output_directory
+):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("a", 10)
+    source = TEST_DIRECTORY / "fortran_empty_section_check.f90"
+    program = compile_program(
+        "gfortran", source, "epochstore-fortran", install_prefix, output_directory
+    )
+    run_command(program, container.name)
+
+
 def test_killed_mpi_model_restarts_bit_identically(client, install_prefix, output_directory):
     run_command(
         *(
