@@ -90,6 +90,18 @@ def kill_server():
         wait_until(lambda: subprocess.run(check_command, capture_output=True).returncode == 0)
 
 
+@contextlib.contextmanager
+def pause_nodes(role):
+    """Pauses all servers or all coordinators of the local cluster of EPOCHSTORE_CONFIG."""
+    nodes = json.loads(run_command(EXECUTABLE, "cluster", "status", "--json"))["nodes"]
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            if node["name"].startswith(role):
+                stack.callback(os.kill, node["pid"], signal.SIGCONT)
+                os.kill(node["pid"], signal.SIGSTOP)
+        yield
+
+
 def get_compression_ratio(container):
     """Returns 0 until a server has reported the container's size."""
     usage = json.loads(run_command(EXECUTABLE, "container", "show", container.name, "--json"))

@@ -202,7 +202,7 @@ def test_error_codes_agree_between_languages():
         assert python_names[code].lower() in (name, f"{name}error")
 
 
-def test_unpickling_refuses_a_recreated_container(client, container):
+def test_unpickled_copy_refuses_a_recreated_container(client, container):
     def commit_value(target, value):
         with target.open_epoch(1) as epoch:
             epoch.require_array("field", (1,))[0] = value
@@ -216,6 +216,13 @@ def test_unpickling_refuses_a_recreated_container(client, container):
         assert pickle.loads(pickle.dumps(array))[0] == 1
     client.delete_container(container.name)
     commit_value(client.create_container(container.name), 2)
-    for data in pickles:
+    first_uses = (
+        lambda container: container.get_committed_epoch(),
+        lambda snapshot: snapshot.attrs,
+        lambda array: array[0],
+        lambda table: table.get("key"),
+    )
+    for data, use_copy in zip(pickles, first_uses, strict=True):
+        copy = pickle.loads(data)
         with pytest.raises(epochstore.NotFoundError, match="now belongs to another container"):
-            pickle.loads(data)
+            use_copy(copy)

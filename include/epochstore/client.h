@@ -49,6 +49,12 @@ class Container {
   // cluster, has a different identity.
   std::string get_identity() const;
 
+  // These two are for a library whose unrelated callers share one client.
+  // Returns a handle with a base of its own (see EpochOptions::independent), as a new client's has.
+  Container create_separate_handle() const;
+  // Moves the base as opening a snapshot of the committed `epoch` does. Does not block.
+  Status record_snapshot(EpochNumber epoch) const;
+
   // Collective; call it once per launch. Takes the container over, and returns the checkpointer
   // that restarts the job and numbers its epochs.
   Result<Checkpointer> start_checkpointer(Communicator communicator = {},
@@ -99,6 +105,7 @@ class Container {
 
   struct State;
   explicit Container(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  const State& get_state() const { return *state_; }
 
  private:
   std::shared_ptr<State> state_;
@@ -120,6 +127,8 @@ class Client {
   // snapshots or open epochs.
   Status delete_container(std::string_view name, bool force = false) const;
 
+  // Differs between clusters, also if one replaces another at the same addresses.
+  std::string get_cluster_identity() const;
   // This client's counters and gauges, by Prometheus series name.
   Result<std::map<std::string, double>> get_metrics() const;
 

@@ -71,10 +71,11 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
   if (!state) {
     state = std::make_shared<ContainerState>(ContainerId(info.id()), info.name(),
                                              info.last_legacy_epoch(), get_rebuild_id(info));
+    context.default_callers[state->id] = std::make_shared<CallerState>();
   }
   state->observe_epoch(info.highest_committed_epoch());
   co_await prune_listed_pins(context, info);
-  co_return ContainerClient(context, state);
+  co_return ContainerClient(context, state, context.default_callers.at(state->id));
 }
 
 Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context, ContainerState& state) {
@@ -88,16 +89,12 @@ Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context, Contain
   co_return std::move(info);
 }
 
-Task<Result<EpochNumber>> fetch_next_epoch(Context& context, ContainerState& state) {
+Task<Result<EpochNumber>> fetch_next_epoch(Context& context, ContainerState& state,
+                                           CallerState& caller) {
   const auto info = co_await fetch_container_info(context, state);
   CO_RETURN_IF_ERROR(info);
-  state.queried_epoch = info->highest_committed_epoch();
+  caller.update_base([&](Base& base) { base.queried_epoch = info->highest_committed_epoch(); });
   co_return info->next_epoch();
-}
-
-Task<Status> record_borrowed_snapshot(ContainerState& state, EpochNumber epoch) {
-  state.record_snapshot(epoch);
-  co_return Status();
 }
 
 // Sends a request that needs a token to identify its retries.
@@ -114,8 +111,10 @@ Task<Response> call_with_token(Context& context, wire::Message request,
 
 // The writers exist before the caller resumes, so that its cancellation aborts the epoch.
 Task<Result<Writers>> join_ranks(Context& context, std::shared_ptr<ContainerState> container,
-                                 EpochNumber epoch, std::span<const EpochOptions> options) {
-  const auto ranks = co_await context.epochs.join_epoch(std::move(container), epoch, options);
+                                 std::shared_ptr<CallerState> caller, EpochNumber epoch,
+                                 std::span<const EpochOptions> options) {
+  const auto ranks =
+      co_await context.epochs.join_epoch(std::move(container), std::move(caller), epoch, options);
   CO_RETURN_IF_ERROR(ranks);
   Writers writers;
   for (const auto& rank : *ranks) writers.push_back(std::make_unique<RankWriter>(context, rank));
@@ -139,7 +138,7 @@ Task<> run_pin_request(Context& context, std::shared_ptr<ContainerState> contain
     co_return;
   }
   snapshot->set_epoch(response->message.pin_info().epoch());
-  container->record_snapshot(snapshot->get_epoch());
+  container->observe_epoch(snapshot->get_epoch());
   on_result(std::move(snapshot));
 }
 
@@ -235,6 +234,14 @@ const std::string& ContainerClient::get_name() const { return state_->name; }
 
 ContainerId ContainerClient::get_id() const { return state_->id; }
 
+ContainerClient ContainerClient::create_separate_handle() const {
+  return {*context_, state_, std::make_shared<CallerState>()};
+}
+
+void ContainerClient::record_snapshot(EpochNumber epoch) const {
+  caller_->record_snapshot(epoch, state_->observed_epoch);
+}
+
 Task<Result<std::unique_ptr<RankWriter>>> ContainerClient::open_epoch(EpochNumber epoch,
                                                                       EpochOptions options) const {
   Result<Writers> writers = co_await open_epochs(epoch, {&options, 1});
@@ -247,7 +254,7 @@ Task<Result<Writers>> ContainerClient::open_epochs(EpochNumber epoch,
   if (options.empty()) co_return Writers();
   CO_RETURN_IF_ERROR(validate_join(epoch, options));
   Result<Writers> writers =
-      co_await context_->dispatcher.call(join_ranks(*context_, state_, epoch, options));
+      co_await context_->dispatcher.call(join_ranks(*context_, state_, caller_, epoch, options));
   CO_RETURN_IF_ERROR(writers);
   for (const auto& writer : *writers) {
     CO_RETURN_IF_ERROR(co_await migrate_if_needed(*context_, *state_, *writer));
@@ -262,9 +269,13 @@ Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions 
   if (options.name) CO_RETURN_IF_ERROR(validate_name("snapshot name", *options.name));
   CO_RETURN_IF_ERROR(validate_timeout("time_to_live", options.time_to_live));
   auto snapshot = co_await context_->dispatcher.call(acquire_pin(*context_, state_, options));
-  if (snapshot.status().code() != ErrorCode::kNoSpace) co_return snapshot;
-  CO_RETURN_IF_ERROR(co_await context_->dispatcher.run(prune_pins(*context_, state_->id)));
-  co_return co_await context_->dispatcher.call(acquire_pin(*context_, state_, std::move(options)));
+  if (snapshot.status().code() == ErrorCode::kNoSpace) {
+    CO_RETURN_IF_ERROR(co_await context_->dispatcher.run(prune_pins(*context_, state_->id)));
+    snapshot =
+        co_await context_->dispatcher.call(acquire_pin(*context_, state_, std::move(options)));
+  }
+  if (snapshot.is_ok()) record_snapshot((*snapshot)->get_epoch());
+  co_return snapshot;
 }
 
 Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch) const {
@@ -276,7 +287,7 @@ Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch
                          "epoch {} is not retained: highest_committed_epoch is {}", epoch,
                          info->highest_committed_epoch());
   }
-  CO_RETURN_IF_ERROR(co_await context_->dispatcher.call(record_borrowed_snapshot(*state_, epoch)));
+  record_snapshot(epoch);
   const auto snapshot = std::make_shared<SnapshotReader>(*context_, state_, /*pin=*/0);
   snapshot->set_epoch(epoch);
   co_return snapshot;
@@ -312,7 +323,7 @@ Task<Result<EpochNumber>> ContainerClient::get_committed_epoch() const {
 }
 
 Task<Result<EpochNumber>> ContainerClient::get_next_epoch() const {
-  co_return co_await context_->dispatcher.call(fetch_next_epoch(*context_, *state_));
+  co_return co_await context_->dispatcher.call(fetch_next_epoch(*context_, *state_, *caller_));
 }
 
 Task<Result<EpochNumber>> ContainerClient::wait_for_epoch(

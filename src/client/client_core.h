@@ -20,6 +20,7 @@
 // sends nothing more, like a killed process.
 namespace epochstore::client {
 
+class CallerState;
 struct Context;
 struct ContainerState;
 
@@ -34,11 +35,15 @@ struct Takeover {
 // A copyable handle.
 class ContainerClient {
  public:
-  ContainerClient(Context& context, std::shared_ptr<ContainerState> state)
-      : context_(&context), state_(std::move(state)) {}
+  ContainerClient(Context& context, std::shared_ptr<ContainerState> state,
+                  std::shared_ptr<CallerState> caller)
+      : context_(&context), state_(std::move(state)), caller_(std::move(caller)) {}
 
   const std::string& get_name() const;
   ContainerId get_id() const;
+  CallerState& get_caller() const { return *caller_; }
+  ContainerClient create_separate_handle() const;
+  void record_snapshot(EpochNumber epoch) const;
 
   // Neither examines nor restores an epoch after a loss; see api/restart.h.
   Task<Result<Takeover>> take_over(TakeoverOptions options) const;
@@ -75,6 +80,7 @@ class ContainerClient {
  private:
   Context* context_;
   std::shared_ptr<ContainerState> state_;
+  std::shared_ptr<CallerState> caller_;
 };
 
 // Constructed and destroyed on the loop.

@@ -16,6 +16,7 @@ struct Context : ClusterContext {
   WriteBuffer write_buffer;
   EpochTracker epochs;
   std::map<ContainerId, std::shared_ptr<ContainerState>> containers;
+  std::map<ContainerId, std::shared_ptr<CallerState>> default_callers;
   CleanupTasks cleanup;
   TaskScope tasks;  // Background tasks that shutdown cancels.
 };

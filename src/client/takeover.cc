@@ -12,6 +12,7 @@ namespace {
 
 struct TakeoverCall {
   std::shared_ptr<ContainerState> container;
+  std::shared_ptr<CallerState> caller;
   Callback<Result<Takeover>> on_result;
   bool is_abandoned = false;  // The caller has stopped waiting.
 };
@@ -38,7 +39,10 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
   }
   const wire::TakeOverResponse& takeover = response->message.take_over_response();
   snapshot->set_epoch(takeover.restart_epoch());
-  container.record_snapshot(takeover.restart_epoch());
+  call->caller->record_snapshot(takeover.restart_epoch(),
+                                container.observe_epoch(takeover.restart_epoch()));
+  // The takeover has decided all of the caller's earlier epochs.
+  call->caller->rank_histories.clear();
   context.epochs.start_run(container.id, takeover.writer_timeout_ms());
   call->on_result(
       Takeover{std::move(snapshot),
@@ -50,6 +54,7 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
 
 // `request` has the run_id and what the takeover depends on.
 Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<ContainerState> container,
+                                        std::shared_ptr<CallerState> caller,
                                         wire::Message request) {
   wire::TakeOverRequest& body = *request.mutable_take_over();
   body.set_container(container->id.value);
@@ -58,8 +63,8 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   *body.mutable_process() = context.options.process;
 
   Completion<Result<Takeover>> completion;
-  const auto call =
-      std::make_shared<TakeoverCall>(std::move(container), completion.make_callback());
+  const auto call = std::make_shared<TakeoverCall>(std::move(container), std::move(caller),
+                                                   completion.make_callback());
   const absl::Cleanup stop_waiting = [&] { call->is_abandoned = true; };
   context.cleanup.spawn(run_takeover(context, call, std::move(request)));
   co_return co_await completion;
@@ -67,6 +72,7 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
 
 Task<Result<Takeover>> replace_current_owner(Context& context,
                                              std::shared_ptr<ContainerState> container,
+                                             std::shared_ptr<CallerState> caller,
                                              TakeoverOptions options) {
   wire::Message request;
   request.mutable_get_container()->set_container(container->id.value);
@@ -76,7 +82,8 @@ Task<Result<Takeover>> replace_current_owner(Context& context,
   body.set_run_id(std::move(options.run_id));
   body.set_expected_generation(info->message.container_info().owner_generation());
   body.set_force(options.force);
-  co_return co_await request_takeover(context, std::move(container), std::move(request));
+  co_return co_await request_takeover(context, std::move(container), std::move(caller),
+                                      std::move(request));
 }
 
 Task<> end_abandoned_run(Context& context, ContainerId container, std::string run_id,
@@ -90,7 +97,7 @@ Task<> end_abandoned_run(Context& context, ContainerId container, std::string ru
 Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
   co_return co_await context_->dispatcher.call(
-      replace_current_owner(*context_, state_, std::move(options)));
+      replace_current_owner(*context_, state_, caller_, std::move(options)));
 }
 
 Task<Result<Takeover>> ContainerClient::change_restart_epoch(std::string run_id,
@@ -103,7 +110,7 @@ Task<Result<Takeover>> ContainerClient::change_restart_epoch(std::string run_id,
   body.set_force(true);
   body.set_restart_epoch(epoch);
   co_return co_await context_->dispatcher.call(
-      request_takeover(*context_, state_, std::move(request)));
+      request_takeover(*context_, state_, caller_, std::move(request)));
 }
 
 Task<Status> ContainerClient::release_ownership(std::string run_id,

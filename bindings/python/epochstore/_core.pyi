@@ -122,6 +122,8 @@ class Checkpointer:
 
 class Container:
     def get_identity(self) -> str: ...
+    def create_separate_handle(self) -> Container: ...
+    def record_snapshot(self, epoch: int, /) -> None: ...
     def start_checkpointer(
         self,
         rank: int,
@@ -169,6 +171,7 @@ class Container:
     def wait_for_epoch(self, epoch: int, timeout: float | None) -> int: ...
 
 class Client:
+    def get_cluster_identity(self) -> str: ...
     def create_container(
         self,
         name: str,

@@ -4,12 +4,14 @@ import contextlib
 import functools
 import os
 import uuid
+import weakref
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
 from typing import Any, Literal, NamedTuple
 
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
+from ._lazy_handle import HandleOwner
 from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
@@ -34,13 +36,16 @@ def _unpack_communicator(
     return communicator.rank, communicator.size, functools.partial(reduce_max, communicator)
 
 
-class Container:
+class Container(HandleOwner[_core.Container]):
     """The unit of atomicity: named objects and one sequence of epochs."""
 
-    def __init__(self, client: "Client", name: str, handle: _core.Container) -> None:
+    def __init__(
+        self, client: "Client", name: str, identity: str, handle: _core.Container | None = None
+    ) -> None:
+        super().__init__(handle or functools.partial(client._reopen_container, name, identity))
         self.name = name
         self._client = client
-        self._handle = handle
+        self._identity = identity
 
     def start_checkpointer(
         self,
@@ -97,7 +102,7 @@ class Container:
         rank, size, reduction = _unpack_communicator(communicator)
         with contextlib.ExitStack() as stack:
             if snapshot is None:
-                snapshot = stack.enter_context(self.acquire_snapshot(epoch, name=name))
+                snapshot = stack.enter_context(self._pin_snapshot(epoch, name, None))
             result = self._handle.rollback(
                 snapshot._handle, rank, size, reduction, bool(force), thread_count
             )
@@ -150,12 +155,12 @@ class Container:
         time_to_live: float | None = None,
     ) -> Snapshot:
         """Pins the highest committed epoch, a retained `epoch`, or the snapshot called `name`."""
-        number = check_optional_unsigned("epoch", epoch)
-        return Snapshot(self, self._handle.acquire_snapshot(number, name, time_to_live))
+        return self._record_snapshot(self._pin_snapshot(epoch, name, time_to_live))
 
     def borrow_snapshot(self, epoch: int) -> Snapshot:
         """Returns a snapshot that relies on a pin that another process of the job holds."""
-        return Snapshot(self, self._handle.borrow_snapshot(check_unsigned("epoch", epoch)))
+        handle = self._borrow_handle(check_unsigned("epoch", epoch))
+        return self._record_snapshot(Snapshot(self, handle))
 
     def create_named_snapshot(self, name: str, epoch: int | None = None) -> int:
         """Retains `epoch` (default: the highest committed one) under `name`, and returns it."""
@@ -210,20 +215,52 @@ class Container:
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _restore_container, (self._client, self.name, self._handle.get_identity())
+        return Container, (self._client, self.name, self._identity)
 
     def __repr__(self) -> str:
         return f"<epochstore.Container {self.name!r}>"
 
+    def _pin_snapshot(
+        self, epoch: int | None, name: str | None, time_to_live: float | None
+    ) -> Snapshot:
+        """Like acquire_snapshot(), but leaves the base unchanged."""
+        number = check_optional_unsigned("epoch", epoch)
+        handle = self._handle.create_separate_handle()
+        return Snapshot(self, handle.acquire_snapshot(number, name, time_to_live))
 
-class Client:
-    """One library thread and its connections. After fork() the child must connect again."""
+    def _borrow_handle(self, epoch: int) -> _core.Snapshot:
+        return self._handle.create_separate_handle().borrow_snapshot(epoch)
 
-    def __init__(self, config_path: str, options: "_Options") -> None:
-        self.config_path = config_path
-        self._options = options
+    def _record_snapshot(self, snapshot: Snapshot) -> Snapshot:
+        """Moves the base. This is a call's last step, since a signal can fail any earlier one."""
+        self._handle.record_snapshot(snapshot.epoch)
+        return snapshot
+
+
+class _ConnectionKey(NamedTuple):
+    """Unpickled clients with equal keys share one connection per process."""
+
+    config_path: str
+    options: "_Options"
+    cluster_identity: str
+    config_modification_time: float
+
+
+class Client(HandleOwner[_core.Client]):
+    """One library thread and its connections. After fork() the child must connect again.
+
+    An unpickled copy is a client of its own for the base rule, with another default run_id.
+    """
+
+    def __init__(self, key: _ConnectionKey, handle: _core.Client | None = None) -> None:
+        super().__init__(handle or (lambda: _get_shared_connection(key, os.getpid())))
+        self.config_path = key.config_path
+        self._key = key
         self._default_run_id = uuid.uuid4().hex
-        self._handle = _core.connect(os.fsencode(config_path), *options)
+        self._is_connection_shared = handle is None
+        # By container identity, for a shared connection.
+        self._container_handles: dict[str, _core.Container] = {}
+        self._unpickled_epochs: dict[str, int] = {}
 
     def create_container(
         self,
@@ -252,10 +289,10 @@ class Client:
             replication == "deferred",
             check_optional_unsigned("quota_bytes", quota_bytes, 64),
         )
-        return Container(self, name, handle)
+        return self._wrap_container(name, handle)
 
     def open_container(self, name: str) -> Container:
-        return Container(self, name, self._handle.open_container(name))
+        return self._wrap_container(name, self._handle.open_container(name))
 
     def list_containers(self) -> list[str]:
         return self._handle.list_containers()
@@ -269,10 +306,35 @@ class Client:
         return self._handle.get_metrics()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _restore_client, (self.config_path, self._options, self._default_run_id)
+        return Client, (self._key,)
 
     def __repr__(self) -> str:
         return f"<epochstore.Client {self.config_path!r}>"
+
+    def _wrap_container(self, name: str, handle: _core.Container) -> Container:
+        return Container(self, name, handle.get_identity(), self._attach_base(handle))
+
+    def _reopen_container(self, name: str, identity: str) -> _core.Container:
+        handle = self._handle.open_container(name)
+        if handle.get_identity() != identity:
+            raise NotFoundError(
+                f"the pickled container {name!r} (identity {identity}) no longer exists; "
+                f"that name now belongs to another container (identity {handle.get_identity()})"
+            )
+        return self._attach_base(handle)
+
+    def _attach_base(self, handle: _core.Container) -> _core.Container:
+        """Returns the handle of the same container that has this client's base."""
+        if not self._is_connection_shared:
+            return handle
+        identity, handle = handle.get_identity(), handle.create_separate_handle()
+        if identity in self._unpickled_epochs:
+            handle.record_snapshot(self._unpickled_epochs[identity])
+        return self._container_handles.setdefault(identity, handle)
+
+    def _record_unpickled_snapshot(self, identity: str, epoch: int) -> None:
+        """The oldest snapshot that was pickled with this client is its first base."""
+        self._unpickled_epochs[identity] = min(epoch, self._unpickled_epochs.get(identity, epoch))
 
 
 _Options = tuple[int | None, float | None, float | None]
@@ -295,25 +357,19 @@ def connect(
     buffer_bytes = check_optional_unsigned("write_buffer_bytes", write_buffer_bytes)
     # Worker processes that unpickle the client can have another working directory.
     absolute_path = path and os.path.join(os.getcwd(), path)
-    return Client(absolute_path, (buffer_bytes, unreachable_timeout, connect_timeout))
+    options = (buffer_bytes, unreachable_timeout, connect_timeout)
+    handle = _core.connect(os.fsencode(absolute_path), *options)
+    key = _ConnectionKey(
+        absolute_path, options, handle.get_cluster_identity(), os.path.getmtime(absolute_path)
+    )
+    return Client(key, handle)
 
 
-def _restore_container(client: Client, name: str, identity: str) -> Container:
-    container = client.open_container(name)
-    current_identity = container._handle.get_identity()
-    if current_identity != identity:
-        raise NotFoundError(
-            f"the pickled container {name!r} (identity {identity}) no longer exists; "
-            f"that name now belongs to another container (identity {current_identity})"
-        )
-    return container
+_shared_connections = weakref.WeakValueDictionary[tuple[_ConnectionKey, int], _core.Client]()
 
 
-def _restore_client(config_path: str, options: _Options, origin_id: str) -> Client:
-    return _get_shared_client(config_path, options, origin_id, os.getpid())
-
-
-@functools.lru_cache(maxsize=8)
-def _get_shared_client(config_path: str, options: _Options, origin_id: str, pid: int) -> Client:
-    """All unpickled copies of one client share one connection per process."""
-    return Client(config_path, options)
+@functools.lru_cache(maxsize=8)  # Keeps a connection open between a worker's tasks.
+def _get_shared_connection(key: _ConnectionKey, pid: int) -> _core.Client:
+    return _shared_connections.get((key, pid)) or _shared_connections.setdefault(
+        (key, pid), _core.connect(os.fsencode(key.config_path), *key.options)
+    )

@@ -5,7 +5,7 @@ import uuid
 from collections.abc import Callable, ItemsView, Iterable, Iterator, Mapping, ValuesView
 from functools import cached_property, partial
 from types import MappingProxyType
-from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, Self, TypeVar
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -14,8 +14,9 @@ from . import _core
 from ._array import ArrayDescription
 from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
 from ._indexing import AdvancedIndex, list_parts, parse_index
+from ._lazy_handle import HandleOwner
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
-from .errors import Error, InvalidArgumentError, NotFoundError
+from .errors import Error, InvalidArgumentError, NotFoundError, SnapshotReleasedError
 
 if TYPE_CHECKING:
     from .client import Container
@@ -37,13 +38,21 @@ def _iterate_pages(
         yield from entries
 
 
-class ArrayReader(ArrayDescription):
+class ArrayReader(ArrayDescription, HandleOwner[_core.ArrayReader]):
     """Accepts NumPy indexing, and reads the selected elements into a new array."""
 
-    def __init__(self, snapshot: "Snapshot", name: str, handle: _core.ArrayReader) -> None:
-        super().__init__(name, handle.get_spec())
+    def __init__(
+        self,
+        snapshot: "Snapshot",
+        name: str,
+        spec: "_core.ArraySpec",
+        handle: _core.ArrayReader | None = None,
+    ) -> None:
+        super().__init__(name, spec)
+        fill_bytes = np.asarray(self.fill_value, self.dtype).tobytes()
+        HandleOwner.__init__(self, handle or partial(_reopen_array, snapshot, name, fill_bytes))
         self._snapshot = snapshot
-        self._handle = handle
+        self._spec = spec
 
     @property
     def attrs(self) -> Mapping[str, Any]:
@@ -76,7 +85,7 @@ class ArrayReader(ArrayDescription):
         return np.asarray(self[...], dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _restore_array, (self._snapshot, self.name, self.fill_value)
+        return ArrayReader, (self._snapshot, self.name, self._spec)
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
@@ -84,33 +93,40 @@ class ArrayReader(ArrayDescription):
     def _override_fill_value(self, fill_value: Any) -> "ArrayReader":
         """Returns a reader in which unwritten and punched elements read as `fill_value`."""
         handle = self._handle.override_fill_value(np.asarray(fill_value, self.dtype).tobytes())
-        return ArrayReader(self._snapshot, self.name, handle)
+        return ArrayReader(self._snapshot, self.name, handle.get_spec(), handle)
 
 
-def _restore_array(snapshot: "Snapshot", name: str, fill_value: Any) -> ArrayReader:
-    return snapshot.open_array(name)._override_fill_value(fill_value)
+def _reopen_array(snapshot: "Snapshot", name: str, fill_bytes: bytes) -> _core.ArrayReader:
+    return snapshot._handle.open_array(name).override_fill_value(fill_bytes)
 
 
-class KeyValueReader(Mapping[str, bytes]):
+class KeyValueReader(HandleOwner[_core.KeyValueReader], Mapping[str, bytes]):
     """A read-only mapping that iterates in ascending byte order. len() lists every key."""
 
-    def __init__(self, snapshot: "Snapshot", name: str, handle: _core.KeyValueReader) -> None:
+    def __init__(
+        self, snapshot: "Snapshot", name: str, handle: _core.KeyValueReader | None = None
+    ) -> None:
+        super().__init__(handle or (lambda: snapshot._handle.open_key_value(name)))
         self.name = name
         self._snapshot = snapshot
-        self._handle = handle
 
     @property
     def attrs(self) -> Mapping[str, Any]:
         return self._snapshot._get_attributes(self.name)
 
     def __getitem__(self, key: str) -> bytes:
-        value = self._handle.get_many((encode_key(key),))[0]
+        value: bytes | None = self.get(key)
         if value is None:
             raise NotFoundError(f"object {self.name!r} has no key {key!r}")
         return value
 
+    def get(self, key: str, default: Any = None) -> Any:
+        # Mapping.get() would take any NotFoundError, such as the container's, for an absent key.
+        value = self._handle.get_many((encode_key(key),))[0]
+        return default if value is None else value
+
     def __contains__(self, key: object) -> bool:
-        return isinstance(key, str) and super().__contains__(key)
+        return isinstance(key, str) and self.get(key) is not None
 
     def __iter__(self) -> Iterator[str]:
         return self.list_keys()
@@ -145,7 +161,7 @@ class KeyValueReader(Mapping[str, bytes]):
         return ((decode_key(key), value) for key, value in entries)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Snapshot.open_key_value, (self._snapshot, self.name)
+        return KeyValueReader, (self._snapshot, self.name)
 
     def __repr__(self) -> str:
         return f"<epochstore.KeyValueReader {self.name!r}>"
@@ -154,6 +170,11 @@ class KeyValueReader(Mapping[str, bytes]):
 # The default views would make one round trip per key.
 class _PagedItemsView(ItemsView[str, bytes]):
     _mapping: KeyValueReader
+
+    def __contains__(self, item: Any) -> bool:
+        key, expected = item
+        value = self._mapping.get(key)
+        return value is not None and bool(value == expected)
 
     def __iter__(self) -> Iterator[tuple[str, bytes]]:
         return self._mapping.list_items()
@@ -166,7 +187,7 @@ class _PagedValuesView(ValuesView[bytes]):
         return (value for _, value in self._mapping.list_items())
 
 
-class Snapshot:
+class Snapshot(HandleOwner[_core.Snapshot]):
     """A pinned, committed epoch.
 
     The pin ends on release(), at the end of a `with` block, when the snapshot and its readers are
@@ -174,11 +195,16 @@ class Snapshot:
     the original's pin.
     """
 
-    def __init__(self, container: "Container", handle: _core.Snapshot) -> None:
-        self.epoch = handle.get_epoch()
+    def __init__(self, container: "Container", source: _core.Snapshot | int) -> None:
         self._container = container
-        self._handle = handle
-        register_handle(self)
+        if isinstance(source, int):
+            super().__init__(partial(container._borrow_handle, source))
+            self.epoch = source
+            container._client._record_unpickled_snapshot(container._identity, source)
+        else:
+            super().__init__(source)
+            self.epoch = source.get_epoch()
+            register_handle(self)
 
     @property
     def attrs(self) -> Mapping[str, Any]:
@@ -186,7 +212,8 @@ class Snapshot:
         return self._get_attributes("")
 
     def open_array(self, name: str) -> ArrayReader:
-        return ArrayReader(self, name, self._handle.open_array(name))
+        handle = self._handle.open_array(name)
+        return ArrayReader(self, name, handle.get_spec(), handle)
 
     def read_many(self, keys: Mapping[str, Any]) -> dict[str, Any]:
         """Returns `{name: self.open_array(name)[key]}` for all `keys`, with concurrent reads."""
@@ -218,7 +245,7 @@ class Snapshot:
 
     def release(self) -> None:
         """Ends the pin; later reads raise SnapshotReleasedError. Idempotent."""
-        self._handle.release(None)
+        self._release_pin(None)
 
     def __enter__(self) -> Self:
         return self
@@ -230,7 +257,7 @@ class Snapshot:
             self._close_at_exit()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self._container).borrow_snapshot, (self._container, self.epoch)
+        return Snapshot, (self._container, self.epoch)
 
     def __deepcopy__(self, memo: object) -> Self:
         # A copy through __reduce__ would not keep the pin alive.
@@ -262,9 +289,19 @@ class Snapshot:
             for name, data_type, is_scalar, data in self._handle.get_attributes(object_name)
         }
 
+    def _release_pin(self, timeout: float | None) -> None:
+        if callable(self._handle_source):  # An unpickled copy has no pin, and need not connect.
+            self._handle_source = partial(_raise_released_error, self.epoch)
+        else:
+            self._handle.release(timeout)
+
     def _close_at_exit(self) -> None:
         with contextlib.suppress(Error):
-            self._handle.release(CLEANUP_TIMEOUT_SECONDS)
+            self._release_pin(CLEANUP_TIMEOUT_SECONDS)
 
     def _reset_after_fork(self) -> None:
         """A snapshot has no Python-level lock."""
+
+
+def _raise_released_error(epoch: int) -> NoReturn:
+    raise SnapshotReleasedError(f"the snapshot of epoch {epoch} was released")

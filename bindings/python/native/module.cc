@@ -446,6 +446,11 @@ void bind_container(nb::module_& module) {
   nb::class_<Container> container(module, "Container");
   bind_retention(container);
   container.def("get_identity", &Container::get_identity)
+      .def("create_separate_handle", &Container::create_separate_handle)
+      .def("record_snapshot",
+           [](const Container& self, EpochNumber epoch) {
+             raise_if_failed(self.record_snapshot(epoch));
+           })
       .def(
           "start_checkpointer",
           [](const Container& self, uint32_t rank, uint32_t size, nb::object reduce_max, bool force,
@@ -547,7 +552,8 @@ Client connect_client(const nb::bytes& config_path, std::optional<size_t> write_
 }
 
 void bind_client(nb::module_& module) {
-  nb::class_<Client>(module, "Client")
+  nb::class_<Client>(module, "Client", nb::is_weak_referenceable())
+      .def("get_cluster_identity", &Client::get_cluster_identity)
       .def(
           "create_container",
           [](const Client& self, std::string_view name, std::optional<uint32_t> retain_count,

@@ -25,8 +25,19 @@ Result<Snapshot> wrap_snapshot(const std::shared_ptr<Client::State>& owner,
 const std::string& Container::get_name() const { return state_->container.get_name(); }
 
 std::string Container::get_identity() const {
-  return fmt::format("{:02x}/{}", fmt::join(state_->client->get_cluster_id(), ""),
+  return fmt::format("{}/{}", Client(state_->client).get_cluster_identity(),
                      state_->container.get_id().value);
+}
+
+Container Container::create_separate_handle() const {
+  return Container(
+      std::make_shared<State>(state_->client, state_->container.create_separate_handle()));
+}
+
+Status Container::record_snapshot(EpochNumber epoch) const {
+  RETURN_IF_ERROR(state_->client->check_process());
+  state_->container.record_snapshot(epoch);
+  return {};
 }
 
 Result<Takeover> Container::take_over(const TakeoverOptions& options) const {
@@ -136,6 +147,10 @@ Result<std::vector<std::string>> Client::list_containers() const {
 
 Status Client::delete_container(std::string_view name, bool force) const {
   return state_->run(state_->get_core().delete_container(std::string(name), force));
+}
+
+std::string Client::get_cluster_identity() const {
+  return fmt::format("{:02x}", fmt::join(state_->get_cluster_id(), ""));
 }
 
 Result<std::map<std::string, double>> Client::get_metrics() const {

@@ -6,6 +6,7 @@
 
 #include "client/api/collective.h"
 #include "client/api/collective_copy.h"
+#include "client/api/library_thread.h"
 #include "common/error.h"
 
 namespace epochstore {
@@ -31,10 +32,9 @@ Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicato
 
 std::string make_run_id(int64_t token) { return fmt::format("rollback-{:016x}", token); }
 
-}  // namespace
-
-Result<CommitResult> rollback(const Container& container, const Snapshot& source,
-                              const Communicator& communicator, const RollbackOptions& options) {
+Result<CommitResult> run_rollback(const Container& container, const Snapshot& source,
+                                  const Communicator& communicator,
+                                  const RollbackOptions& options) {
   RETURN_IF_ERROR(client::validate_communicator(communicator));
   const client::WorkShare share = client::make_work_share(communicator, options.thread_count);
   const auto plan = plan_rollback(source, communicator, share.thread_count);
@@ -65,6 +65,14 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
     std::ignore = container.release_ownership(make_run_id(token), generation);
   }
   return result;
+}
+
+}  // namespace
+
+Result<CommitResult> rollback(const Container& container, const Snapshot& source,
+                              const Communicator& communicator, const RollbackOptions& options) {
+  return container.get_state().restore_base_on_failure(
+      [&] { return run_rollback(container, source, communicator, options); });
 }
 
 }  // namespace epochstore

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/read/catalog_reader.h"
+#include "client/session/caller_state.h"
 #include "client/session/epoch_catalog.h"
 #include "client/write/outgoing_batch.h"
 #include "client/write/rank_writes.h"
@@ -38,17 +39,6 @@ struct ContainerState {
   ObjectId get_data_id(std::string_view object_name) const {
     return is_upgraded() ? get_legacy_object_id(object_name) : get_object_id(object_name);
   }
-  // See EpochOptions::independent and JoinEpochRequest.Run. These three belong to the loop.
-  std::optional<EpochNumber> base_epoch;
-  EpochNumber read_epoch = 0;  // The client has seen all updates of other runs up to this epoch.
-  EpochNumber queried_epoch = 0;
-
-  // The application has opened a snapshot of `epoch`.
-  void record_snapshot(EpochNumber epoch) {
-    set_base(epoch);
-    queried_epoch = observe_epoch(epoch);
-  }
-  void set_base(EpochNumber epoch) { base_epoch = read_epoch = epoch; }
   EpochNumber observe_epoch(EpochNumber epoch) {
     if (epoch > observed_epoch) observed_epoch = epoch;
     return observed_epoch;
@@ -76,13 +66,14 @@ struct EpochSession : BatchEpoch {
 
   // The remaining fields belong to the loop.
   wire::EpochOrigin origin;
+  // The callers that have joined, and whether each gave an explicit base_epoch.
+  std::map<std::weak_ptr<CallerState>, bool, std::owner_less<>> callers;
   Duration writer_timeout{};
   size_t unfinished_rank_count = 0;
   uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
   RankWrites unsent_writes;  // Cover at least `unsent_finishes`.
   bool is_abort_requested = false;
-  bool is_base_explicit = false;
   std::optional<Result<CommitResult>> outcome;
   Status last_unreachable_error;
   Notifier on_change;  // Of `outcome` or `last_unreachable_error`.

@@ -56,18 +56,18 @@ std::string describe_conflicting_object(const EpochSession& session, const wire:
   return name ? fmt::format(" (object {})", quote_text(*name)) : "";
 }
 
-wire::JoinEpochRequest::Run encode_run(const ContainerState& container,
+wire::JoinEpochRequest::Run encode_run(const Base& caller_base,
                                        std::span<const EpochOptions> options) {
   wire::JoinEpochRequest::Run run;
   run.set_owner_generation(options.front().owner_generation);
-  run.set_queried_epoch(container.queried_epoch);
+  run.set_queried_epoch(caller_base.queried_epoch);
   for (const EpochOptions& rank : options) {
     if (rank.yields_to_active_run) run.set_yields_to_active_run(true);
     if (rank.independent) continue;
-    const EpochNumber base = rank.base_epoch.value_or(container.base_epoch.value_or(kMaxEpoch));
+    const EpochNumber base = rank.base_epoch.value_or(caller_base.epoch.value_or(kMaxEpoch));
     run.set_base_epoch(run.has_base_epoch() ? std::min(run.base_epoch(), base) : base);
     if (rank.base_epoch) run.set_is_base_explicit(true);
-    if (!rank.base_epoch && container.base_epoch) run.set_read_epoch(container.read_epoch);
+    if (!rank.base_epoch && caller_base.epoch) run.set_read_epoch(caller_base.read_epoch);
   }
   return run;
 }
@@ -87,13 +87,35 @@ Result<CommitResult> decode_outcome(const EpochSession& session, const Response&
 
 void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
   if (info.state() != wire::EpochInfo::COMMITTED) return;
-  ContainerState& container = *session.container;
-  container.observe_epoch(session.epoch);
-  container.base_epoch = std::max(container.base_epoch.value_or(0), session.epoch);
-  if (session.is_base_explicit ||
-      (info.has_other_run_epoch() && info.other_run_epoch() <= container.read_epoch)) {
-    container.read_epoch = std::max(container.read_epoch, session.epoch);
+  session.container->observe_epoch(session.epoch);
+  for (const auto& [weak_caller, is_base_explicit] : session.callers) {
+    const std::shared_ptr<CallerState> caller = weak_caller.lock();
+    if (!caller) continue;
+    caller->update_base([&, is_explicit = is_base_explicit](Base& base) {
+      base.epoch = std::max(base.epoch.value_or(0), session.epoch);
+      if (is_explicit ||
+          (info.has_other_run_epoch() && info.other_run_epoch() <= base.read_epoch)) {
+        base.read_epoch = std::max(base.read_epoch, session.epoch);
+      }
+    });
   }
+}
+
+// Drops what later epochs of a rank need not depend on, and returns the rest.
+const EpochTracker::Ranks& prune_history(EpochTracker::Ranks& history) {
+  // A committed independent epoch is a new base, whatever happened before it.
+  EpochNumber base_epoch = 0;
+  for (const auto& earlier : history) {
+    if (earlier->is_independent && is_committed(*earlier->epoch)) {
+      base_epoch = std::max(base_epoch, earlier->epoch->epoch);
+    }
+  }
+  std::erase_if(history, [&](const auto& earlier) {
+    return earlier->is_outcome_observed || is_committed(*earlier->epoch) ||
+           earlier->epoch->epoch < base_epoch;
+  });
+  std::ranges::sort(history, {}, [](const auto& earlier) { return earlier->epoch->epoch; });
+  return history;
 }
 
 // The dependency is not cleared here: a retry loop would then commit on the base that vanished.
@@ -139,6 +161,7 @@ wire::Message make_abort_request(ContainerId container, EpochNumber epoch,
 
 struct EpochTracker::Join {
   std::shared_ptr<ContainerState> container;
+  std::shared_ptr<CallerState> caller;
   EpochNumber epoch = 0;
   Ranks ranks;
   Callback<Status> on_result;
@@ -148,11 +171,13 @@ struct EpochTracker::Join {
 };
 
 Task<Result<EpochTracker::Ranks>> EpochTracker::join_epoch(
-    std::shared_ptr<ContainerState> container, EpochNumber epoch,
-    std::span<const EpochOptions> options) {
+    std::shared_ptr<ContainerState> container, std::shared_ptr<CallerState> caller,
+    EpochNumber epoch, std::span<const EpochOptions> options) {
   Completion<Status> completion;
-  const auto join = std::make_shared<Join>(Join{
-      .container = std::move(container), .epoch = epoch, .on_result = completion.make_callback()});
+  const auto join = std::make_shared<Join>(Join{.container = std::move(container),
+                                                .caller = std::move(caller),
+                                                .epoch = epoch,
+                                                .on_result = completion.make_callback()});
   const absl::Cleanup stop_waiting = [&] { join->is_abandoned = true; };
   cleanup_.spawn(run_join(join, prepare_join(*join, options)));
   CO_RETURN_IF_ERROR(co_await completion);
@@ -160,26 +185,8 @@ Task<Result<EpochTracker::Ranks>> EpochTracker::join_epoch(
 }
 
 void EpochTracker::start_run(ContainerId container, uint64_t writer_timeout_ms) {
-  std::erase_if(rank_histories_, [&](const auto& entry) { return entry.first.first == container; });
   active_run_timeouts_[container] = decode_writer_timeout(writer_timeout_ms);
   update_lease_timeout();
-}
-
-const EpochTracker::Ranks& EpochTracker::prune_history(ContainerId container, uint32_t rank) {
-  Ranks& history = rank_histories_[{container, rank}];
-  // A committed independent epoch is a new base, whatever happened before it.
-  EpochNumber base_epoch = 0;
-  for (const auto& earlier : history) {
-    if (earlier->is_independent && is_committed(*earlier->epoch)) {
-      base_epoch = std::max(base_epoch, earlier->epoch->epoch);
-    }
-  }
-  std::erase_if(history, [&](const auto& earlier) {
-    return earlier->is_outcome_observed || is_committed(*earlier->epoch) ||
-           earlier->epoch->epoch < base_epoch;
-  });
-  std::ranges::sort(history, {}, [](const auto& earlier) { return earlier->epoch->epoch; });
-  return history;
 }
 
 wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOptions> options) {
@@ -195,7 +202,7 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
     body.set_writer_timeout_ms(static_cast<uint64_t>(timeout->count()));
   }
   *body.mutable_process() = options_.process;
-  *body.mutable_run() = encode_run(*join.container, options);
+  *body.mutable_run() = encode_run(join.caller->get_base(), options);
   join.is_base_explicit = body.run().is_base_explicit();
 
   for (const EpochOptions& rank_options : options) {
@@ -209,7 +216,7 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
       entry.add_dependencies(base);
       entry.add_dependency_open_unix_ms(0);
     }
-    for (const auto& earlier : prune_history(join.container->id, rank->rank)) {
+    for (const auto& earlier : prune_history(join.caller->rank_histories[rank->rank])) {
       if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
       entry.add_dependencies(earlier->epoch->epoch);
       entry.add_dependency_open_unix_ms(earlier->epoch->origin.open_unix_ms());
@@ -232,10 +239,12 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       join->container->catalog.set_unchanged_range(body.catalog_epoch(),
                                                    body.highest_committed_epoch());
     }
-    if (!join->container->base_epoch) join->container->set_base(body.highest_committed_epoch());
+    join->caller->update_base([&](Base& base) {
+      if (!base.epoch) base.epoch = base.read_epoch = body.highest_committed_epoch();
+    });
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
-    session->is_base_explicit |= join->is_base_explicit;
+    session->callers[join->caller] |= join->is_base_explicit;
     if (body.is_active_process()) {
       active_run_timeouts_[join->container->id] = session->writer_timeout;
     } else {
@@ -247,7 +256,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     session->unfinished_rank_count += join->ranks.size();
     for (const auto& rank : join->ranks) {
       rank->epoch = session;
-      rank_histories_[{join->container->id, rank->rank}].push_back(rank);
+      join->caller->rank_histories[rank->rank].push_back(rank);
     }
     update_lease_timeout();
     join->on_result(Status());

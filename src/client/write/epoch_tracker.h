@@ -29,9 +29,10 @@ class EpochTracker {
 
   // `options` are valid and agree on everything but `rank` and the base. If the task is
   // cancelled, the ranks may have joined, so the epoch is aborted.
-  Task<Result<Ranks>> join_epoch(std::shared_ptr<ContainerState> container, EpochNumber epoch,
+  Task<Result<Ranks>> join_epoch(std::shared_ptr<ContainerState> container,
+                                 std::shared_ptr<CallerState> caller, EpochNumber epoch,
                                  std::span<const EpochOptions> options);
-  // This client has taken `container` over, which has decided all of its earlier epochs there.
+  // This client has taken `container` over.
   void start_run(ContainerId container, uint64_t writer_timeout_ms);
   // The rank has submitted its last batch. It finishes once all of them are acknowledged.
   void finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes);
@@ -53,8 +54,6 @@ class EpochTracker {
   };
   struct Join;
 
-  // Drops what later epochs of `rank` need not depend on, and returns the rest.
-  const Ranks& prune_history(ContainerId container, uint32_t rank);
   wire::Message prepare_join(Join& join, std::span<const EpochOptions> options);
   Task<> run_join(std::shared_ptr<Join> join, wire::Message request);
   std::shared_ptr<EpochSession> open_session(const Join& join);
@@ -73,7 +72,6 @@ class EpochTracker {
   WriteBuffer& buffer_;
   CleanupTasks& cleanup_;
   std::map<EpochKey, OpenEpoch> open_epochs_;
-  std::map<std::pair<ContainerId, uint32_t>, Ranks> rank_histories_;  // Ascending by epoch.
   // The writer_timeout of each container whose active run depends on this client's heartbeats.
   std::map<ContainerId, Duration> active_run_timeouts_;
   TaskScope tasks_;

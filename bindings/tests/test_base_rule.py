@@ -1,0 +1,88 @@
+"""A client's base moves only by the snapshots that its caller receives."""
+
+import pickle
+
+import pytest
+from harness import TIMEOUT_SECONDS, make_python_command, pause_nodes, start_process
+
+import epochstore
+
+
+def copy_by_pickle(value):
+    return pickle.loads(pickle.dumps(value))
+
+
+def write_total(container, total):
+    with container.open_epoch(container.get_next_epoch()) as epoch:
+        epoch.attrs["total"] = total
+
+
+def read_total(container):
+    with container.acquire_snapshot() as snapshot:
+        return snapshot.attrs["total"]
+
+
+@pytest.mark.parametrize("is_writer_unpickled", [False, True])
+def test_unpickled_containers_share_neither_base_nor_run(container, is_writer_unpickled):
+    write_total(container, 0)
+    stale, other = copy_by_pickle(container), copy_by_pickle(container)
+    total = read_total(stale)
+    write_total(other if is_writer_unpickled else container, 100)
+    assert read_total(other) == 100
+    with pytest.raises(epochstore.EpochAbortedError):
+        write_total(stale, total + 1)
+    write_total(stale, read_total(stale) + 1)
+    assert read_total(container) == 101
+
+
+def test_snapshot_is_the_base_of_the_container_that_is_pickled_with_it(container):
+    write_total(container, 0)
+    with container.acquire_snapshot() as snapshot:
+        write_total(container, 100)
+        copy, _ = copy_by_pickle((container, snapshot))
+        with pytest.raises(epochstore.EpochAbortedError):
+            write_total(copy, 1)
+
+
+def test_containers_of_an_unpickled_client_share_a_base(client, container):
+    write_total(container, 0)
+    copy = copy_by_pickle(client)
+    total = read_total(copy.open_container(container.name))
+    write_total(container, 100)
+    with pytest.raises(epochstore.EpochAbortedError):
+        write_total(copy.open_container(container.name), total + 1)
+
+
+def test_refused_rollback_keeps_the_base(container):
+    write_total(container, 0)
+    write_total(epochstore.connect().open_container(container.name), 100)
+    with pytest.raises(epochstore.InvalidArgumentError):
+        container.rollback(2, thread_count=0)
+    with pytest.raises(epochstore.EpochAbortedError):
+        write_total(container, 1)
+
+
+def test_interrupted_acquisition_keeps_the_base(container):
+    write_total(container, 0)
+    source = """
+        import signal
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        container.acquire_snapshot().release()
+        input("ready\\n")
+        try:
+            signal.setitimer(signal.ITIMER_REAL, 0.2)
+            container.acquire_snapshot()
+        except KeyboardInterrupt:
+            input("interrupted\\n")
+        container.create_named_snapshot("follows the pin in the log")
+        with container.open_epoch(3) as epoch:
+            epoch.attrs["total"] = 1
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "ready\n"
+        write_total(container, 100)
+        with pause_nodes("coordinator"):
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "interrupted\n"
+        assert "EpochAbortedError" in process.communicate("\n", timeout=TIMEOUT_SECONDS)[1]
+    assert read_total(container) == 100

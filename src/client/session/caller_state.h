@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "epochstore/types.h"
+
+namespace epochstore::client {
+
+struct RankSession;
+
+// See EpochOptions::independent and JoinEpochRequest.Run.
+struct Base {
+  std::optional<EpochNumber> epoch;
+  EpochNumber read_epoch = 0;  // The caller has seen all updates of other runs up to this epoch.
+  EpochNumber queried_epoch = 0;
+};
+
+// What one caller has read from and written to a container. A client's handles share it, except
+// those from create_separate_handle(). The methods are thread-safe.
+class CallerState {
+ public:
+  Base get_base() const {
+    const std::scoped_lock lock(mutex_);
+    return base_;
+  }
+
+  template <typename Function>
+  void update_base(Function update) {
+    const std::scoped_lock lock(mutex_);
+    update(base_);
+  }
+
+  // The caller receives a snapshot of `epoch`.
+  void record_snapshot(EpochNumber epoch, EpochNumber observed_epoch) {
+    update_base([&](Base& base) { base = {epoch, epoch, std::max(epoch, observed_epoch)}; });
+  }
+
+  // For a call that fails after it has opened a snapshot. Another thread may have opened an older
+  // one meanwhile, so this never advances the base.
+  void restore_base(const Base& previous) {
+    update_base([&](Base& base) {
+      if (previous.epoch && previous.read_epoch <= base.read_epoch) base = previous;
+    });
+  }
+
+  // The epochs that a rank's next one may depend on, ascending. Belongs to the loop.
+  std::map<uint32_t, std::vector<std::shared_ptr<RankSession>>> rank_histories;
+
+ private:
+  mutable std::mutex mutex_;
+  Base base_;
+};
+
+}  // namespace epochstore::client
