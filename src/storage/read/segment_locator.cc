@@ -96,10 +96,13 @@ Task<> SegmentLocator::add_segment(std::shared_ptr<Segment> segment) {
   const uint64_t segment_id = segment->info.id();
   if (row_count_ + segment->info.entry_count() > max_row_count_) {
     SegmentState& state = segments_[segment_id];
-    state.phase = Phase::kProbed;
-    if (state.probe_cost < kClearingCostFactor * get_addition_cost(*segment)) co_return;
+    if (state.probe_cost < kClearingCostFactor * get_addition_cost(*segment)) {
+      state.phase = Phase::kProbed;
+      co_return;
+    }
     clear_table();
   }
+  // The phase stays kQueued during the read, so that lookups do not queue the segment again.
   const Result<std::vector<uint64_t>> key_hashes = co_await read_key_hashes(*segment);
   // After a failure, lookups keep probing the segment, and report the damage that concerns them.
   SegmentState& state = segments_[segment_id];

@@ -142,6 +142,32 @@ TEST(SegmentLocatorTest, FullTableMovesToTheEpochThatIsRead) {
   EXPECT_LT(fixture.get_locator_bytes(), kMemoryBytes / 3);
 }
 
+TEST(SegmentLocatorTest, LookupsDuringTheClearingOfAFullTableQueueNoSegmentTwice) {
+  SegmentedStore fixture(/*memory_bytes=*/6000);  // For 150 rows.
+  fixture.commit_chunks(100);
+  fixture.commit_chunks(100);
+  fixture.check_random_reads(1, 400);
+  // Each lookup costs more probes than a segment's addition, and several start during a disk read.
+  std::vector<std::string> keys(300);
+  for (size_t index = 0; std::string& key : keys) key = std::to_string(index++);
+  const std::vector<std::string_view> key_views(keys.begin(), keys.end());
+  fixture.store.get_disk().get_options() = {.min_latency = 3ms, .max_latency = 3ms};
+  const std::shared_ptr<View> view = fixture.store->open_view(kReplica, 2);
+  ASSERT_TRUE(fixture.simulation.run_task(view->get_values(kPutObject, key_views, 1)).is_ok());
+  fixture.simulation.run_for(10s);
+  constexpr int kLookupCount = 40;
+  int success_count = 0;
+  TaskScope tasks;
+  for (int count = 0; count < kLookupCount; ++count) {
+    tasks.spawn(view->get_values(kPutObject, key_views, 1),
+                [&](const auto& values) { success_count += values.is_ok() ? 1 : 0; });
+    fixture.simulation.run_for(1ms);
+  }
+  fixture.simulation.run_for(10s);
+  EXPECT_EQ(success_count, kLookupCount);
+  EXPECT_EQ(fixture.check_random_reads(2, 50), 1);
+}
+
 TEST(SegmentLocatorTest, PartialOverwritesMatchAModelDuringAggregation) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
