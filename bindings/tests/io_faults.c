@@ -3,12 +3,16 @@
 //   FAILING_SYNC_PATH   fsync() fails with EIO for a path that contains this text
 //   SLOW_READ_PATH      pread() takes 100 ms for a path that contains this text
 //   SLOW_STAT_PATH      likewise for lstat()
-//   SIGNAL_TRIGGER      raises SIGTERM when readv() first returns this text
+//   STOPPING_STAT_PATH  raises SIGSTOP in the first lstat() of such a path
+//   HIDDEN_PATH         lstat() fails for such a path
+//   FILE_SYSTEM_TYPE    fstatfs() reports this number, and every lease is granted
+//   SIGNAL_TRIGGER      raises SIGTERM when the main thread's readv() first returns this text
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -17,6 +21,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 enum { kDelayMicroseconds = 100000 };
@@ -56,19 +61,43 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
 }
 
 int lstat(const char* path, struct stat* status) {
+  static atomic_flag has_stopped = ATOMIC_FLAG_INIT;
+  if (is_selected(path, "STOPPING_STAT_PATH") && !atomic_flag_test_and_set(&has_stopped)) {
+    (void)raise(SIGSTOP);
+  }
   if (is_selected(path, "SLOW_STAT_PATH")) usleep(kDelayMicroseconds);
+  if (is_selected(path, "HIDDEN_PATH")) path = "";
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+int fstatfs(int descriptor, struct statfs* status) {
+  const int result = (int)syscall(SYS_fstatfs, descriptor, status);
+  const char* type = getenv("FILE_SYSTEM_TYPE");
+  if (type != NULL) status->f_type = strtol(type, NULL, 0);
+  return result;
+}
+
+int fcntl(int descriptor, int command, ...) {
+  if (command == F_SETLEASE && getenv("FILE_SYSTEM_TYPE") != NULL) return 0;
+  va_list arguments;
+  va_start(arguments, command);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+  return (int)syscall(SYS_fcntl, descriptor, command, argument);
 }
 
 ssize_t readv(int descriptor, const struct iovec* buffers, int count) {
   static atomic_flag has_raised = ATOMIC_FLAG_INIT;
   const ssize_t size = syscall(SYS_readv, descriptor, buffers, count);
   const char* text = getenv("SIGNAL_TRIGGER");
-  if (text == NULL || size <= 0) return size;
-  const size_t length = (size_t)size < buffers->iov_len ? (size_t)size : buffers->iov_len;
-  if (memmem(buffers->iov_base, length, text, strlen(text)) != NULL &&
-      !atomic_flag_test_and_set(&has_raised)) {
-    (void)kill(getpid(), SIGTERM);
+  if (text == NULL || size <= 0 || gettid() != getpid()) return size;
+  for (size_t remaining_bytes = (size_t)size; remaining_bytes > 0; ++buffers) {
+    const size_t length = remaining_bytes < buffers->iov_len ? remaining_bytes : buffers->iov_len;
+    remaining_bytes -= length;
+    if (length > 0 && memmem(buffers->iov_base, length, text, strlen(text)) != NULL &&
+        !atomic_flag_test_and_set(&has_raised)) {
+      (void)raise(SIGTERM);
+    }
   }
   return size;
 }

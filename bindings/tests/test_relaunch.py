@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 import uuid
 
 import pytest
@@ -107,6 +108,97 @@ def test_restart_count_separates_launches_that_overlap(client, target, output_di
         assert "has epoch 1 open" in run_cli(*old[0], exit_code=1)
         collect_results([*processes, start_new_rank(1)])
     assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
+@pytest.fixture
+def suspend_in_scan(make_fault_environment):
+    @contextlib.contextmanager
+    def start_suspended_rank(arguments, rank, rank_count):
+        environment = make_fault_environment(STOPPING_STAT_PATH="/restart-")
+        with start_rank(arguments, rank, rank_count, env=environment) as process:
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+            yield process
+
+    return start_suspended_rank
+
+
+@pytest.mark.parametrize("restart_count", [0, 1])
+def test_suspended_launch_does_not_commit_over_its_relaunch(
+    client, target, output_directory, suspend_in_scan, restart_count
+):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    with suspend_in_scan(old[0], 0, 1) as process:
+        run_cli(*new[0], "--restart-count", restart_count)
+        process.send_signal(signal.SIGCONT)
+        assert "a later launch" in collect_results([process], should_succeed=False)[0]
+    assert read_launches(target) == [b"b"]
+
+
+def test_suspended_relaunch_commits_over_the_earlier_launch(
+    client, target, output_directory, suspend_in_scan
+):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    with suspend_in_scan(old[0], 0, 1) as first, suspend_in_scan(new[0], 0, 1) as second:
+        for process in first, second:
+            process.send_signal(signal.SIGCONT)
+            collect_results([process])
+    assert read_launches(target) == [b"b"]
+
+
+@pytest.mark.parametrize("command", ["put-files", "import", "rollback"])
+def test_lower_restart_count_is_refused_after_the_relaunch_has_ended(
+    client, target, output_directory, command
+):
+    old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
+    run_cli(*new[0], "--restart-count", 1)
+    assert "--restart-count 1" in run_cli(*old[0], exit_code=1)
+    assert target.get_next_epoch() == 2
+
+
+def test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch(
+    client, target, output_directory, suspend_in_scan
+):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    start_time = time.monotonic()
+    with suspend_in_scan(old[1], 1, RANK_COUNT) as survivor:
+        with start_rank(old[0], 0, RANK_COUNT):
+            wait_for_joins(target, 1, 1)
+        # The launches start further apart than the ranks of the first one.
+        time.sleep(time.monotonic() - start_time)
+        with start_rank(new[0], 0, RANK_COUNT) as first, start_rank(new[2], 2, RANK_COUNT) as third:
+            wait_for_joins(target, 2, 2)
+            survivor.send_signal(signal.SIGCONT)
+            assert "has replaced" in collect_results([survivor], should_succeed=False)[0]
+            with start_rank(new[1], 1, RANK_COUNT) as second:
+                collect_results([first, second, third])
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-survivor-joins-relaunch.md"
+)
+def test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch(
+    client, target, output_directory, suspend_in_scan
+):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    with suspend_in_scan(old[1], 1, 2) as survivor, start_rank(new[0], 0, 2):
+        survivor.send_signal(signal.SIGCONT)
+        survivor.wait()
+    assert sorted(read_launches(target)) != [b"a", b"b"]
+
+
+def test_signal_that_arrives_with_the_abort_ends_a_searching_rank(
+    client, target, output_directory, make_fault_environment
+):
+    commands = make_commands("put-files", client, target, output_directory, "a")
+    with start_rank(commands[0], 0, RANK_COUNT):
+        wait_for_joins(target, 1, 1)
+    environment = make_fault_environment(SIGNAL_TRIGGER="an operator aborted it")
+    with start_rank(commands[1], 1, RANK_COUNT, env=environment) as process:
+        wait_for_joins(target, 1, 2)
+        time.sleep(0.2)  # The library's next call then polls for a signal.
+        run_cli("epoch", "abort", target.name, 1)
+        assert process.wait(timeout=60) == 130
 
 
 def test_killed_launch_on_this_host_does_not_delay_another_job(client, target, output_directory):

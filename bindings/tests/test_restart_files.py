@@ -1,6 +1,8 @@
 """The commands put-files and get-files."""
 
 import contextlib
+import ctypes
+import fcntl
 import mmap
 import os
 import random
@@ -198,6 +200,77 @@ def test_second_read_detects_a_write_that_keeps_the_file_times(container):
                 mapping[0] += 1
             process.send_signal(signal.SIGCONT)
             assert "changed during" in collect_results([process], should_succeed=False)[0]
+
+
+@pytest.mark.parametrize("variable", ["SLOW_READ_PATH", "SLOW_STAT_PATH"])
+def test_long_reads_and_scans_count_as_progress(
+    container, output_directory, make_fault_environment, variable
+):
+    run_cli("container", "set", container.name, "--stall-timeout-ms", 6000)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as slow_directory:
+        for index in range(90):  # Each pass takes 9 s.
+            Path(slow_directory, f"tile-{index}").write_text("data")
+        directories = [*make_host_directories(output_directory, 1), slow_directory]
+        commands = [
+            ["put-files", container.name, path, "--run-id", 1, "--threads", 1]
+            for path in directories
+        ]
+        environment = make_fault_environment(**{variable: "/tile-"})
+        with (
+            start_rank(commands[0], 0, 2) as first,
+            start_rank(commands[1], 1, 2, env=environment) as second,
+        ):
+            collect_results([first, second])
+
+
+@contextlib.contextmanager
+def hold_file(path, method):
+    """Leaves only the evidence of a writer that `method` names."""
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(path.open("rb" if method == "lock" else "r+b"))
+        if method == "lock":
+            fcntl.flock(file, fcntl.LOCK_EX)
+        if method == "mapping":  # mmap.mmap() would keep a descriptor.
+            size, offset = ctypes.c_size_t(1), ctypes.c_long(0)
+            address = libc.mmap(None, size, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), offset)
+            stack.callback(libc.munmap, ctypes.c_void_p(address), size)
+            file.close()
+        yield
+
+
+@pytest.mark.parametrize("method", ["descriptor", "mapping", "lock"])
+@pytest.mark.parametrize("file_system_type", ["0x6969", "0x794c7630"], ids=["nfs", "overlayfs"])
+def test_writer_is_found_without_a_lease(
+    container, output_directory, make_fault_environment, file_system_type, method
+):
+    path = output_directory / "state"
+    path.write_bytes(bytes(4096))
+    command = ["put-files", container.name, output_directory]
+    environment = make_fault_environment(FILE_SYSTEM_TYPE=file_system_type)
+    with hold_file(path, method):
+        assert "for writing" in run_cli(*command, exit_code=1, env=environment)
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY):
+        fcntl.flock(file, fcntl.LOCK_SH)
+        run_cli(*command, env=environment)
+
+
+UNSEEN_WRITER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-put-files-unseen-writer.md"
+)
+
+
+@pytest.mark.parametrize("has_lock", [True, pytest.param(False, marks=UNSEEN_WRITER)])
+def test_paused_writer_of_another_host_is_found(
+    container, output_directory, make_fault_environment, has_lock
+):
+    environment = make_fault_environment(FILE_SYSTEM_TYPE="0x6969", HIDDEN_PATH="/proc/")
+    with (output_directory / "state").open("wb", buffering=0) as file:
+        file.write(b"first half")
+        if has_lock:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+        run_cli("put-files", container.name, output_directory, exit_code=1, env=environment)
 
 
 @pytest.mark.parametrize("kind", ["file", "link"])

@@ -14,6 +14,7 @@
 #include "archive/file_format.h"
 #include "archive/file_io.h"
 #include "archive/temporary_files.h"
+#include "archive/writer_search.h"
 #include "common/error.h"
 
 namespace epochstore::archive {
@@ -31,28 +32,38 @@ constexpr std::array<uint32_t, 3> kLocalFileSystems{EXT4_SUPER_MAGIC, BTRFS_SUPE
 // A write can leave more recent times as they are, since their resolution is up to 1 s.
 constexpr time_t kMinReliableAgeSeconds = 2;
 
+enum class LeaseResult : uint8_t {
+  kInconclusive,
+  kNoLocalWriter,
+  kNoWriter,  // The file system is also in kLocalFileSystems.
+};
+
 // Linux refuses a read lease while any process of this host has the file open or mapped for
-// writing. Returns whether a lease has proved that there is no writer, on a file system in
-// kLocalFileSystems.
-Result<bool> check_no_writer(const fs::path& path) {
+// writing.
+Result<LeaseResult> check_no_writer(const fs::path& path) {
+  using enum LeaseResult;
   // If the file is unreadable, the read of its first block reports that.
   const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
   struct statfs file_system{};
-  if (!file.is_ok() || ::fstatfs(file->get(), &file_system) != 0) return false;
+  if (!file.is_ok() || ::fstatfs(file->get(), &file_system) != 0) return kInconclusive;
   const auto type = static_cast<uint32_t>(file_system.f_type);
-  if (std::ranges::count(kDelegatingFileSystems, type) > 0) return false;
+  const bool is_local = std::ranges::count(kLocalFileSystems, type) > 0;
+  if (!is_local) RETURN_IF_ERROR(check_no_record_lock(file->get(), path));
+  if (std::ranges::count(kDelegatingFileSystems, type) > 0) return kInconclusive;
   // The lease ends when `file` closes. A writer that opens the file before then raises a signal;
   // SIGIO would end this process, whereas SIGURG is ignored by default.
-  if (::fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
+  if (::fcntl(file->get(), F_SETSIG, SIGURG) != 0) return kInconclusive;
   if (::fcntl(file->get(), F_SETLEASE, F_RDLCK) == 0) {
-    return std::ranges::count(kLocalFileSystems, type) > 0;
+    // On overlayfs, a mapping refers to the file of the upper layer, which has no lease.
+    if (type == OVERLAYFS_SUPER_MAGIC) return kInconclusive;
+    return is_local ? kNoWriter : kNoLocalWriter;
   }
-  if (errno != EAGAIN) return false;  // Only the file's owner may take a lease.
-  return make_error(ErrorCode::kConflict,
-                    "{} is open or mapped for writing, so it may be incomplete", path.native());
+  if (errno != EAGAIN) return kInconclusive;  // Only the file's owner may take a lease.
+  return make_open_file_error(path);
 }
 
-Status add_entry(const fs::path& directory, const std::string& relative_path, DirectoryScan& scan) {
+Status add_entry(const fs::path& directory, const std::string& relative_path, DirectoryScan& scan,
+                 WriterSearch& writer_search) {
   const fs::path path = directory / relative_path;
   if (is_temporary_name(path.filename().native())) {
     return make_error(ErrorCode::kConflict,
@@ -71,10 +82,11 @@ Status add_entry(const fs::path& directory, const std::string& relative_path, Di
   if (!S_ISDIR(entry.mode)) state.version = compute_file_version(status);
   if (S_ISREG(entry.mode)) {
     entry.size = static_cast<uint64_t>(status.st_size);
-    const auto is_proven = check_no_writer(path);
-    RETURN_IF_ERROR(is_proven);
-    state.is_version_reliable =
-        *is_proven && scan_time - status.st_ctim.tv_sec >= kMinReliableAgeSeconds;
+    const auto lease = check_no_writer(path);
+    RETURN_IF_ERROR(lease);
+    if (*lease == LeaseResult::kInconclusive) writer_search.add_file(path, status);
+    state.is_version_reliable = *lease == LeaseResult::kNoWriter &&
+                                scan_time - status.st_ctim.tv_sec >= kMinReliableAgeSeconds;
   } else if (S_ISLNK(entry.mode)) {
     std::error_code error;
     entry.link_target = fs::read_symlink(path, error);
@@ -92,13 +104,16 @@ Status add_entry(const fs::path& directory, const std::string& relative_path, Di
 
 }  // namespace
 
-Result<DirectoryScan> scan_directory(const fs::path& directory) {
+Result<DirectoryScan> scan_directory(const fs::path& directory, const ScanCallback& report_entry) {
   DirectoryScan scan;
+  WriterSearch writer_search;
   const auto add_entries = [&](const std::string& prefix) -> Status {
     const auto names = list_directory(directory / prefix);
     RETURN_IF_ERROR(names);
-    for (const std::string& name : *names)
-      RETURN_IF_ERROR(add_entry(directory, prefix + name, scan));
+    for (const std::string& name : *names) {
+      RETURN_IF_ERROR(report_entry());
+      RETURN_IF_ERROR(add_entry(directory, prefix + name, scan, writer_search));
+    }
     return {};
   };
   RETURN_IF_ERROR(add_entries(""));
@@ -106,14 +121,16 @@ Result<DirectoryScan> scan_directory(const fs::path& directory) {
   for (size_t index = 0; index < scan.tree.size(); ++index) {
     if (S_ISDIR(scan.tree[index].mode)) RETURN_IF_ERROR(add_entries(scan.tree[index].path + '/'));
   }
+  RETURN_IF_ERROR(writer_search.check_no_writer());
   if (compute_totals(scan.tree).file_count > 0) return scan;
   // An unmounted or replaced drive can still show directories: lost+found, or a job's `mkdir -p`.
   return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty{}", directory.native(),
                     scan.tree.empty() ? "" : " except for directories");
 }
 
-Status check_unchanged(const fs::path& directory, const DirectoryScan& scan) {
-  const auto current = scan_directory(directory);
+Status check_unchanged(const fs::path& directory, const DirectoryScan& scan,
+                       const ScanCallback& report_entry) {
+  const auto current = scan_directory(directory, report_entry);
   RETURN_IF_ERROR(current);
   const FileTree& longer_tree = current->tree.size() > scan.tree.size() ? current->tree : scan.tree;
   const size_t common_count = std::min(current->tree.size(), scan.tree.size());

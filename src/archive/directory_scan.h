@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "archive/file_tree.h"
@@ -19,12 +20,17 @@ struct DirectoryScan {
   std::vector<FileState> states;  // One per entry of `tree`.
 };
 
+// Runs before each entry of a scan, which its error ends.
+using ScanCallback = std::function<Status()>;
+
 // Does not follow the symbolic links below `directory`. Refuses a tree that may be incomplete: one
 // without files or links, one with a file that is open for writing, and the output of an unfinished
 // get_files().
-Result<DirectoryScan> scan_directory(const std::filesystem::path& directory);
+Result<DirectoryScan> scan_directory(const std::filesystem::path& directory,
+                                     const ScanCallback& report_entry);
 // Scans again, and fails unless the result equals `scan`.
-Status check_unchanged(const std::filesystem::path& directory, const DirectoryScan& scan);
+Status check_unchanged(const std::filesystem::path& directory, const DirectoryScan& scan,
+                       const ScanCallback& report_entry);
 Status make_changed_error(const std::filesystem::path& path);
 
 }  // namespace epochstore::archive

@@ -77,6 +77,7 @@ Status put_files(std::span<Epoch> ranks, const fs::path& directory, const Direct
   const auto reread_blocks = [&](uint32_t thread_index, uint64_t task_index) -> Status {
     for (const FileBlock& block : tasks.list_blocks(task_index)) {
       if (scan.states[get_index(block)].is_version_reliable) continue;
+      client::report_write_progress(ranks[thread_index]);
       RETURN_IF_ERROR(add_checksum(second_checksums, block, buffers[thread_index]));
     }
     return {};
@@ -88,7 +89,11 @@ Status put_files(std::span<Epoch> ranks, const fs::path& directory, const Direct
     }
     if (!is_shared) tree[index].checksum = checksums[index];
   }
-  RETURN_IF_ERROR(check_unchanged(directory, scan));
+  const auto report_entry = [&] {
+    client::report_write_progress(ranks.front());
+    return Status();
+  };
+  RETURN_IF_ERROR(check_unchanged(directory, scan, report_entry));
 
   auto index_writer = ranks.front().require_key_value(kFileIndexObject);
   RETURN_IF_ERROR(index_writer);

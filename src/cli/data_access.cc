@@ -8,11 +8,15 @@
 namespace epochstore::cli {
 namespace {
 
-std::atomic<bool> has_pending_signal = false;
+std::atomic<bool> has_received_signal = false;
+// The signal cancels at most one library call, so that the cleanup calls run to completion.
+std::atomic<bool> is_signal_reported = false;
+
+bool should_cancel_call() { return has_received_signal && !is_signal_reported.exchange(true); }
 
 void install_interrupt_handlers() {
   struct sigaction action{};
-  action.sa_handler = [](int /*signal_number*/) { has_pending_signal = true; };
+  action.sa_handler = [](int /*signal_number*/) { has_received_signal = true; };
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
     struct sigaction previous{};
     ::sigaction(signal_number, nullptr, &previous);
@@ -33,16 +37,16 @@ void add_snapshot_selector(CLI::App& parser, SnapshotSelector& selector) {
 }
 
 Status check_interrupt() {
-  // Consuming the signal lets the cleanup calls that follow run to completion.
-  if (!has_pending_signal.exchange(false)) return {};
+  if (!has_received_signal) return {};
+  is_signal_reported = true;
   return {ErrorCode::kInterrupted, "a signal arrived"};
 }
 
 Result<Container> open_container(const Session& session, const std::string& name) {
   install_interrupt_handlers();
   const auto client = Client::connect(
-      session.get_config_path(), {.unreachable_timeout = std::chrono::minutes(1),
-                                  .should_interrupt = [] { return !check_interrupt().is_ok(); }});
+      session.get_config_path(),
+      {.unreachable_timeout = std::chrono::minutes(1), .should_interrupt = should_cancel_call});
   RETURN_IF_ERROR(client);
   return client->open_container(name);
 }
@@ -54,7 +58,7 @@ Status read_snapshot(const Session& session, const SnapshotSelector& selector,
   auto snapshot = container->acquire_snapshot(selector.snapshot);
   RETURN_IF_ERROR(snapshot);
   const Status read_status = read(*snapshot);
-  has_pending_signal = false;
+  is_signal_reported = has_received_signal.load();
   const Status release_status = snapshot->release();
   return read_status.is_ok() ? release_status : read_status;
 }

@@ -567,13 +567,17 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "tree_change_during_upload": [
-        Edit("src/archive/put_files.cc", "RETURN_IF_ERROR(check_unchanged(directory, scan));", "")
+        Edit(
+            "src/archive/put_files.cc",
+            "RETURN_IF_ERROR(check_unchanged(directory, scan, report_entry));",
+            "",
+        )
     ],
     "file_open_for_writing": [
         Edit(
             "src/archive/directory_scan.cc",
-            "if (errno != EAGAIN) return false;",
-            "if (true) return false;",
+            "if (errno != EAGAIN) return",
+            "if (true) return",
         )
     ],
     "tree_without_files": [

@@ -56,6 +56,9 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     return {ErrorCode::kInvalidArgument, "give --epoch or --snapshot, or --target for a clone"};
   }
   RETURN_IF_ERROR(check_common_epoch(arguments.write.share, selected));
+  const std::string target = arguments.target.value_or(source_name);
+  const auto start = record_process_start(session, target);
+  RETURN_IF_ERROR(start);
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
     const auto plan = client::plan_copy(snapshot);
     RETURN_IF_ERROR(plan);
@@ -63,7 +66,8 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     const auto commit =
         commit_shared_epoch(session, arguments.write,
                             {.command = "rollback",
-                             .container = arguments.target.value_or(source_name),
+                             .container = target,
+                             .start = *start,
                              .creates_container = true,
                              .takes_over = true,
                              .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
@@ -75,6 +79,8 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
 }
 
 Status run_import(Session& session, const UploadArguments& arguments) {
+  const auto start = record_process_start(session, arguments.container);
+  RETURN_IF_ERROR(start);
   const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
   RETURN_IF_ERROR(reader);
   const archive::Manifest& manifest = reader->get_manifest();
@@ -82,6 +88,7 @@ Status run_import(Session& session, const UploadArguments& arguments) {
       commit_shared_epoch(session, arguments.write,
                           {.command = "import",
                            .container = arguments.container,
+                           .start = *start,
                            .creates_container = true,
                            .takes_over = true,
                            .input_fingerprint = manifest.checksum,
@@ -150,21 +157,38 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
 }
 
 Status run_put_files(Session& session, const UploadArguments& arguments) {
-  const auto scan = archive::scan_directory(arguments.directory);
+  const auto start = record_process_start(session, arguments.container);
+  RETURN_IF_ERROR(start);
   const bool is_only_process = arguments.write.share.rank_count == 1;
   const bool is_whole_tree = arguments.is_shared || is_only_process;
+  // Hosts with smaller trees wait only for the stall_timeout, so a long scan restarts after the
+  // join, where it counts as progress.
+  const auto deadline = std::chrono::steady_clock::now() + start->stall_timeout / 4;
+  bool is_scan_deferred = false;
+  auto scan = archive::scan_directory(arguments.directory, [&] {
+    is_scan_deferred = !is_whole_tree && std::chrono::steady_clock::now() > deadline;
+    return is_scan_deferred ? Status(ErrorCode::kTimeout, "the scan is deferred") : Status();
+  });
   // A process whose tree is refused still joins, so that its abort ends the others at once.
   if (is_only_process) RETURN_IF_ERROR(scan);
   const auto commit = commit_shared_epoch(
       session, arguments.write,
       {.command = "put-files",
        .container = arguments.container,
+       .start = *start,
        .input_fingerprint =
            is_whole_tree && scan.is_ok() ? archive::compute_fingerprint(scan->tree) : 0,
        .write_share = [&](auto ranks, const auto& share) -> Status {
+         if (std::exchange(is_scan_deferred, false)) {
+           scan = archive::scan_directory(arguments.directory, [&] {
+             client::report_write_progress(ranks.front());
+             return check_interrupt();
+           });
+         }
          RETURN_IF_ERROR(scan);
          return archive::put_files(ranks, arguments.directory, *scan, is_whole_tree, share);
        }});
+  if (is_scan_deferred) return commit.status();
   RETURN_IF_ERROR(scan);
   const archive::FileTotals totals = archive::compute_totals(scan->tree);
   return print_commit(session, commit, &totals);

@@ -21,17 +21,18 @@ struct RunName {
     if (separator == std::string::npos) return std::nullopt;
     RunName name{run_id.substr(0, separator)};
     // NOLINTNEXTLINE(cert-err34-c): formatting the fields again detects every conversion error.
-    std::ignore = std::sscanf(&run_id[separator], "/%9u-%9u-%9u-%16" SCNx64 "-%16" SCNx64,
-                              &name.restart_count, &name.rank_count, &name.thread_count,
-                              &name.input_fingerprint, &name.token);
+    std::ignore =
+        std::sscanf(&run_id[separator], "/%9u-%9u-%9u-%16" SCNx64 "-%16" SCNx64 "-%16" SCNx64,
+                    &name.restart_count, &name.rank_count, &name.thread_count,
+                    &name.input_fingerprint, &name.start_unix_us, &name.token);
     const bool is_valid = name.get_run_id() == run_id && name.thread_count > 0 &&
                           name.thread_count <= client::kMaxThreadCount;
     return is_valid ? std::optional(name) : std::nullopt;
   }
 
   std::string get_run_id() const {
-    return fmt::format("{}/{}-{}-{}-{:016x}-{:016x}", job_name, restart_count, rank_count,
-                       thread_count, input_fingerprint, token);
+    return fmt::format("{}/{}-{}-{}-{:016x}-{:x}-{:016x}", job_name, restart_count, rank_count,
+                       thread_count, input_fingerprint, start_unix_us, token);
   }
   uint32_t get_extra_rank_count() const { return rank_count == 1 ? 0 : rank_count; }
   // Returns how many processes have joined `epoch`, including rank 0's.
@@ -44,7 +45,8 @@ struct RunName {
   uint32_t rank_count = 1;
   uint32_t thread_count = 1;
   uint64_t input_fingerprint = 0;
-  uint64_t token = 0;  // Random, so no two launches share a run_id.
+  uint64_t start_unix_us = 0;  // Of rank 0.
+  uint64_t token = 0;          // Random, so no two launches share a run_id.
 };
 
 // The interval grows with the time waited, which bounds both the delay and the coordinator's load.
@@ -67,12 +69,14 @@ class Launcher {
         container_(container),
         options_(options),
         share_(share),
-        name_{options.job_name,   options.restart_count,     share.rank_count,
-              share.thread_count, options.input_fingerprint, session.generate_token()} {}
+        name_{options.job_name,        options.restart_count,     share.rank_count,
+              share.thread_count,      options.input_fingerprint, options.start.unix_us,
+              session.generate_token()} {}
 
   Result<Launch> join_launch() {
     RETURN_IF_ERROR(validate_name("--run-id", name_.get_run_id()));
     RETURN_IF_ERROR(refresh_container_info());
+    RETURN_IF_ERROR(check_launch_order(name_));
     return share_.rank == 0 ? open_epoch() : find_epoch();
   }
 
@@ -94,6 +98,50 @@ class Launcher {
     if (response->epoch_info().run_id() == name.get_run_id()) return response->epoch_info();
     return make_error(ErrorCode::kConflict, "epoch {} does not belong to run {}", epoch,
                       quote_text(name.get_run_id()));
+  }
+
+  // Fails if one of the container's recent epochs shows that `name` is not the launch with which
+  // this process may commit.
+  Status check_launch_order(const RunName& name) {
+    RETURN_IF_ERROR(check_interrupt());
+    const auto list = session_.list_epochs(info_.id());
+    RETURN_IF_ERROR(list);
+    const EpochNumber start_epoch = options_.start.next_epoch;
+    if (share_.rank == 0 && !options_.force && start_epoch != 0 && !list->epochs().empty() &&
+        list->epochs(0).epoch() > start_epoch) {
+      return make_error(ErrorCode::kConflict,
+                        "other writers have used epochs since this process started, and those "
+                        "below {} may belong to a later launch",
+                        list->epochs(0).epoch());
+    }
+    for (const wire::EpochInfo& epoch : list->epochs()) {
+      const std::optional<RunName> other = RunName::parse_run_id(epoch.run_id());
+      if (!other || other->job_name != name.job_name) continue;
+      // The hosts' clocks are compared only between launches that are known to overlap.
+      const bool is_concurrent =
+          other->restart_count == name.restart_count && epoch.epoch() >= start_epoch;
+      if (other->restart_count > name.restart_count ||
+          (is_concurrent && share_.rank == 0 && other->start_unix_us > name.start_unix_us)) {
+        return make_error(ErrorCode::kFenced,
+                          "a later launch of run {}, with --restart-count {}, has epoch {}{}",
+                          quote_text(name.job_name), other->restart_count, epoch.epoch(),
+                          epoch.state() == wire::EpochInfo::OPEN ? " open" : "");
+      }
+      if (is_concurrent && other->start_unix_us < name.start_unix_us &&
+          get_start_distance_us(*other) < get_start_distance_us(name)) {
+        return make_error(
+            ErrorCode::kFenced,
+            "rank {} started with the launch of epoch {}, which a later launch of run "
+            "{} has replaced",
+            share_.rank, epoch.epoch(), quote_text(name.job_name));
+      }
+    }
+    return {};
+  }
+
+  uint64_t get_start_distance_us(const RunName& name) const {
+    const auto [earlier_us, later_us] = std::minmax(name.start_unix_us, name_.start_unix_us);
+    return later_us - earlier_us;
   }
 
   Result<Takeover> take_over(const std::string& run_id, bool force) {
@@ -182,8 +230,11 @@ class Launcher {
     }
     auto launch = join_ranks(name_, epoch, owner_generation, options_.takes_over);
     RETURN_IF_ERROR(add_remedy(launch.status()));
-    const Status status =
-        acknowledge_processes(std::span(launch->ranks).subspan(name_.thread_count));
+    // A launch that this check does not see gets a higher epoch.
+    Status status = check_launch_order(name_);
+    if (status.is_ok()) {
+      status = acknowledge_processes(std::span(launch->ranks).subspan(name_.thread_count));
+    }
     if (status.is_ok()) return launch;
     return finish_launch(container_, *launch, share_, status).status();
   }
@@ -238,6 +289,8 @@ class Launcher {
       return make_error(ErrorCode::kConflict, "it has --restart-count {} and --rank-count {}",
                         active.restart_count, active.rank_count);
     }
+    is_final = true;
+    RETURN_IF_ERROR(check_launch_order(active));
     const EpochNumber number = *info_.open_epochs().rbegin();
     auto launch =
         join_ranks(active, number, info_.owner_generation(), info_.active_run().is_owner());
@@ -285,6 +338,17 @@ class Launcher {
 
 }  // namespace
 
+Result<ProcessStart> record_process_start(Session& session, const std::string& container) {
+  ProcessStart start{
+      .unix_us = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us)};
+  const auto info = session.get_container(container);
+  if (info.status().code() == ErrorCode::kNotFound) return start;
+  RETURN_IF_ERROR(info);
+  start.next_epoch = info->next_epoch();
+  start.stall_timeout = std::chrono::milliseconds(info->settings().stall_timeout_ms());
+  return start;
+}
+
 Result<Launch> join_launch(Session& session, const Container& container,
                            const LaunchOptions& options, const client::WorkShare& share) {
   return Launcher(session, container, options, share).join_launch();
@@ -292,7 +356,8 @@ Result<Launch> join_launch(Session& session, const Container& container,
 
 Result<CommitResult> finish_launch(const Container& container, Launch& launch,
                                    const client::WorkShare& share, const Status& write_status) {
-  Result<CommitResult> commit = client::finish_thread_ranks(launch.ranks, write_status);
+  Result<CommitResult> commit = client::finish_thread_ranks(
+      launch.ranks, write_status.is_ok() ? check_interrupt() : write_status);
   // The next writer then need not wait for a writer_timeout. After a failure here, it does.
   if (share.rank == 0) {
     std::ignore = container.release_ownership(launch.run_id, launch.owner_generation);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -15,12 +16,23 @@
 // commit. The new rank 0 aborts it, and the processes that it did not acknowledge search again.
 namespace epochstore::cli {
 
+// When a process began. It orders launches whose processes take long to read their input.
+struct ProcessStart {
+  EpochNumber next_epoch = 0;  // Of the container, or 0 if that did not exist.
+  uint64_t unix_us = 0;
+  std::chrono::milliseconds stall_timeout{0};
+};
+
+// Call it before the input is read.
+Result<ProcessStart> record_process_start(Session& session, const std::string& container);
+
 struct LaunchOptions {
   std::string job_name;  // The command and its --run-id.
   uint32_t restart_count = 0;
   uint64_t input_fingerprint = 0;
   bool takes_over = false;
   bool force = false;
+  ProcessStart start;
 };
 
 struct Launch {

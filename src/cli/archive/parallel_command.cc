@@ -2,7 +2,6 @@
 
 #include <iostream>
 
-#include "cli/archive/launch.h"
 #include "runtime/process_limits.h"
 
 namespace epochstore::cli {
@@ -99,7 +98,8 @@ Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments&
                              .restart_count = arguments.restart_count,
                              .input_fingerprint = write.input_fingerprint,
                              .takes_over = write.takes_over,
-                             .force = arguments.force},
+                             .force = arguments.force,
+                             .start = write.start},
                             *share);
   RETURN_IF_ERROR(launch);
   const Status status =

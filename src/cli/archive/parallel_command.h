@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "cli/archive/launch.h"
 #include "cli/data_access.h"
 #include "cli/output.h"
 #include "client/copy/work_share.h"
@@ -31,6 +32,7 @@ void add_write_options(CLI::App& parser, WriteArguments& arguments);
 struct SharedWrite {
   std::string command;
   std::string container;
+  ProcessStart start;
   bool creates_container = false;
   bool takes_over = false;
   uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.

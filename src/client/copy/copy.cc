@@ -139,6 +139,7 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
   }
   if (share.rank == 0) RETURN_IF_ERROR(client.run(copiers.front().prepare_container()));
   return run_tasks(share, plan.task_count, [&](uint32_t thread_index, uint64_t task_index) {
+    report_write_progress(ranks[thread_index]);  // A block can be wholly unwritten.
     return client.run(copiers[thread_index].run_task(task_index));
   });
 }

@@ -5,6 +5,8 @@
 #include <list>
 #include <tuple>
 
+#include "client/api/library_thread.h"
+#include "client/session/sessions.h"
 #include "common/error.h"
 #include "runtime/thread.h"
 
@@ -56,6 +58,10 @@ Result<std::vector<Epoch>> open_thread_ranks(const Container& container, EpochNu
     ranks.emplace_back(options).rank = options.writer_count - extra_rank_count + index;
   }
   return container.open_epochs(epoch, ranks);
+}
+
+void report_write_progress(const Epoch& rank) {
+  rank.get_state().object->get_session()->epoch->has_progress = true;
 }
 
 Result<CommitResult> finish_thread_ranks(std::span<Epoch> ranks, const Status& write_status) {

@@ -33,6 +33,10 @@ Result<std::vector<Epoch>> open_thread_ranks(const Container& container, EpochNu
                                              EpochOptions options, const WorkShare& share,
                                              uint32_t extra_rank_count = 0);
 
+// Keeps stall_timeout and epoch_timeout from aborting the epoch during work that writes nothing.
+// Thread-safe.
+void report_write_progress(const Epoch& rank);
+
 // Commits the ranks if `write_status` is ok. Otherwise aborts the epoch, and returns that error.
 Result<CommitResult> finish_thread_ranks(std::span<Epoch> ranks, const Status& write_status);
 
