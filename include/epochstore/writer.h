@@ -63,10 +63,11 @@ class Epoch {
   // Creates the object, or opens it if it exists with the same specification.
   Result<ArrayWriter> require_array(std::string_view name, const ArraySpec& spec);
   Result<KeyValueWriter> require_key_value(std::string_view name);
+  // Never creates the array. The epoch aborts if it updates one that an earlier epoch deletes.
   Result<ArrayWriter> open_array(std::string_view name);
-  // Removes what earlier epochs and this rank wrote. A declaration by another rank in this epoch,
-  // or a later one by this rank, creates the object anew. Deleting an absent object is not an
-  // error, since an earlier epoch that is still undecided may create it.
+  // Removes what earlier epochs and this rank wrote. The object is created anew if another rank
+  // requires or updates it in this epoch, or this rank requires it later. Deleting an absent object
+  // is not an error, since an earlier epoch that is still undecided may create it.
   Status delete_object(std::string_view name);
   // Returns the objects that exist if this epoch and those it depends on commit, in ascending byte
   // order of their names. Changes by other ranks of this epoch are not included.

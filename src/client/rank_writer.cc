@@ -143,6 +143,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   CO_RETURN_IF_ERROR(splitter);
 
   PartialUpdateGuard guard(*this);
+  declare_object(array);
   array.has_records = true;
   writes_.add_elements(array.name);
   if (const std::string box =

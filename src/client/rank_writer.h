@@ -23,13 +23,14 @@ class LegacyView;
 struct RankSession;
 class RankBuffer;
 
-// An object as one rank has declared it. Deletion ends it; a re-created object is a new one.
+// An object as one rank sees it. Deletion ends it; a re-created object is a new one.
 struct WritableObject {
   std::string name;
   ObjectId id;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
   bool is_deleted = false;
   bool has_records = false;
+  bool is_declared = false;  // The rank has required or updated it, and not only opened it.
 };
 
 // What an epoch must delete or replace so that nothing of earlier epochs remains.
@@ -103,6 +104,8 @@ class RankWriter {
     bool replaces_any_base = false;
     bool expects_no_object = false;
     bool was_deleted = false;
+    bool is_required = false;  // Only then may the declaration create the object.
+    bool is_created = false;   // The rank required it and found none.
   };
   // Aborts the epoch unless it is dismissed, so that part of a call never commits.
   class PartialUpdateGuard {
@@ -128,8 +131,10 @@ class RankWriter {
   // Returns the object as this rank sees it, or null. Declares nothing.
   Task<Result<Object>> find_object(std::string_view name);
   Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
-  Task<Result<Object>> redefine_lost_object(Object object);
-  void declare_object(const Object& object);
+  Task<Status> redefine_lost_object(const Object& object);
+  // Makes later lookups of this rank return `object`.
+  CatalogEntry& add_catalog_entry(const Object& object);
+  void declare_object(WritableObject& object);
   std::vector<Declaration> list_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> update_attribute(std::string_view object_name, Record record);

@@ -68,26 +68,28 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
   co_return state->exists ? make_object(*session_, name, std::move(state->array)) : nullptr;
 }
 
-void RankWriter::declare_object(const Object& object) {
+RankWriter::CatalogEntry& RankWriter::add_catalog_entry(const Object& object) {
   const auto [position, is_new] = catalog_.try_emplace(object->name);
   CatalogEntry& entry = position->second;
   if (is_new) entry.base = object->array;
-  if (!entry.object) {
-    entry.object = object;
-    session_->epoch->catalog.add_user(object->name, object->array);
-  }
+  if (!entry.object) entry.object = object;
   session_->epoch->has_progress.store(true, std::memory_order_relaxed);
+  return entry;
+}
+
+void RankWriter::declare_object(WritableObject& object) {
+  if (std::exchange(object.is_declared, true)) return;
+  session_->epoch->catalog.add_user(object.name, object.array);
 }
 
 // The earlier data may have had any data type and chunk grid, so all of it counts as lost.
-Task<Result<RankWriter::Object>> RankWriter::redefine_lost_object(Object object) {
+Task<Status> RankWriter::redefine_lost_object(const Object& object) {
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(co_await add_tombstones(
       {object->name, object->id}, {.kind = RecordKind::kLostKeys, .object = object->id}));
-  declare_object(object);
-  catalog_.at(object->name).replaces_any_base = true;
+  add_catalog_entry(object).replaces_any_base = true;
   guard.dismiss();
-  co_return object;
+  co_return Status();
 }
 
 Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view name,
@@ -99,20 +101,24 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     completed = *std::move(spec);
   }
   Result<Object> object = co_await find_object(name);
-  if (object.status().code() == ErrorCode::kDataLost) {
-    co_return co_await redefine_lost_object(make_object(*session_, name, std::move(completed)));
-  }
-  CO_RETURN_IF_ERROR(object);
-  if (*object) {
+  const bool exists = object.is_ok() && *object;
+  if (exists) {
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
+  } else if (object.status().code() == ErrorCode::kDataLost) {
+    object = make_object(*session_, name, std::move(completed));
+    CO_RETURN_IF_ERROR(co_await redefine_lost_object(*object));
   } else {
+    CO_RETURN_IF_ERROR(object);
     if (names_with_remains_.contains(name) && !catalog_.contains(name)) {
       CO_RETURN_IF_ERROR(co_await delete_object(name));
       catalog_.find(name)->second.expects_no_object = true;
     }
     *object = make_object(*session_, name, std::move(completed));
   }
-  declare_object(*object);
+  CatalogEntry& entry = add_catalog_entry(*object);
+  entry.is_required = true;
+  entry.is_created |= !exists;
+  declare_object(**object);
   co_return object;
 }
 
@@ -133,7 +139,7 @@ Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
     co_return make_error(ErrorCode::kConflict, "object {} is a key-value object, not an array",
                          quote_text(name));
   }
-  declare_object(*object);
+  add_catalog_entry(*object);
   co_return object;
 }
 
@@ -156,6 +162,7 @@ Task<Status> RankWriter::clear(WritableObject& array) {
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(
       co_await add_tombstones(array, {.kind = RecordKind::kEraseObject, .object = array.id}));
+  declare_object(array);
   writes_.add_elements(array.name);
   guard.dismiss();
   co_return Status();
@@ -181,6 +188,7 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
         array, {.kind = RecordKind::kTruncate, .object = array.id, .region = truncation}));
     guard.dismiss();
   }
+  declare_object(array);
   if (resized.shape != spec.shape) writes_.add_elements(array.name);
   spec.shape = std::move(resized.shape);
   session_->epoch->catalog.update_spec(array.name, array.array);
@@ -206,13 +214,13 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
     buffer_->add_record(group,
                         {.kind = RecordKind::kPut, .object = attributes, .key = kDeletedObjectKey});
   }
-  const auto [position, is_first_use] = catalog_.try_emplace(
-      object->name, CatalogEntry{.base = object->array, .replaces_any_base = !*found});
+  const CatalogEntry first_entry{.base = object->array, .replaces_any_base = !*found};
+  const auto position = catalog_.try_emplace(object->name, first_entry).first;
   writes_.add_deletion(name);
   position->second.object = nullptr;
   position->second.was_deleted = true;
   object->is_deleted = true;
-  session_->epoch->catalog.record_deletion(name, /*was_user=*/!is_first_use);
+  session_->epoch->catalog.record_deletion(name, /*was_user=*/object->is_declared);
   guard.dismiss();
   co_return Status();
 }
@@ -234,7 +242,9 @@ std::vector<Declaration> RankWriter::list_declarations() {
     value.set_replaces_any_base(entry.replaces_any_base);
     value.set_expects_no_object(entry.expects_no_object);
     if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);
-    if (!entry.object) continue;
+    if (!entry.object || !entry.object->is_declared) continue;
+    if (entry.is_created) writes_.add_creation(name, get_epoch());
+    value.set_expects_object(!entry.is_required);
     *value.mutable_spec() = encode_object_spec(entry.object->array);
     if (entry.object->array == entry.base) value.clear_base();
     add_declaration(RecordKind::kPut, value);
@@ -249,7 +259,8 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
     const Result<Object> object = co_await find_object(object_name);
     CO_RETURN_IF_ERROR(object);
     if (!*object) co_return make_missing_object_error(object_name, get_epoch());
-    declare_object(*object);
+    add_catalog_entry(*object);
+    declare_object(**object);
   }
   CO_RETURN_IF_ERROR(
       context_.write_buffer.announce_record(record.key.size() + record.payload.size()));

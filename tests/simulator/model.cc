@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
@@ -95,10 +96,17 @@ Result<std::shared_ptr<const ObjectState>> apply_to_object(
   std::vector<RankUpdates> updates_by_rank;
   // Deletions and shrinks of all ranks apply to earlier epochs before any write of this one does.
   for (const OperationList& operations : operations_by_rank) {
+    const bool has_only_opened = std::ranges::all_of(operations, [&](const Operation& operation) {
+      return operation.object != name || operation.kind == Kind::kOpenArray;
+    });
+    if (has_only_opened) continue;
     RankUpdates& updates = updates_by_rank.emplace_back();
     bool is_first = true;
     for (const Operation& operation : operations) {
       if (operation.object != name) continue;
+      if (is_first && !base && operation.kind == Kind::kOpenArray) {
+        return make_error(ErrorCode::kConflict, "object {} was opened, but does not exist", name);
+      }
       if (std::exchange(is_first, false) && base && operation.kind != Kind::kDeleteObject &&
           !name.empty() && operation.spec != base->spec) {
         return make_error(ErrorCode::kConflict, "object {} was declared as {}, but it is {}", name,
@@ -115,6 +123,7 @@ Result<std::shared_ptr<const ObjectState>> apply_to_object(
   }
 
   std::optional<ObjectSpec> spec;
+  if (base && updates_by_rank.empty()) spec = base->spec;
   for (const RankUpdates& updates : updates_by_rank) {
     if (spec && updates.spec && *spec != *updates.spec) {
       return make_error(ErrorCode::kConflict, "ranks declared object {} as {} and as {}", name,

@@ -32,6 +32,12 @@ void RankWrites::add_deletion(std::string_view object_name) {
   objects_.add_object(WriteSet::hash_object(object_name));
 }
 
+void RankWrites::add_creation(std::string_view object_name, uint64_t epoch) {
+  const uint64_t object = WriteSet::hash_object(object_name);
+  if (objects_.get_objects().contains(object) || keys_.get_objects().contains(object)) return;
+  objects_.add_part(object, WriteSet::hash_creation(epoch));
+}
+
 void RankWrites::add_writes(const RankWrites& other) {
   objects_.add_writes(other.objects_.encode_writes());
   keys_.add_writes(other.keys_.encode_writes());

@@ -17,6 +17,8 @@ class RankWrites {
   void add_key(std::string_view object_name, std::string_view key);
   void add_attribute(std::string_view object_name, std::string_view name);
   void add_deletion(std::string_view object_name);
+  // Follows the other updates, and adds nothing if one of them is of this object.
+  void add_creation(std::string_view object_name, uint64_t epoch);
   void add_writes(const RankWrites& other);
 
   // Sets the write sets, and a fingerprint if the set of objects is worth caching.

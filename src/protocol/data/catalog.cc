@@ -58,6 +58,7 @@ struct CatalogChange {
   ObjectSpec base;
   bool replaces_any_base = false;
   bool expects_no_object = false;
+  bool expects_object = false;
 };
 
 Result<CatalogChange> decode_catalog_change(std::string_view name, const std::string& encoded) {
@@ -68,7 +69,8 @@ Result<CatalogChange> decode_catalog_change(std::string_view name, const std::st
     if (spec.is_ok() && base.is_ok()) {
       CatalogChange change{.base = *base,
                            .replaces_any_base = value.replaces_any_base(),
-                           .expects_no_object = value.expects_no_object()};
+                           .expects_no_object = value.expects_no_object(),
+                           .expects_object = value.expects_object()};
       if (value.has_spec()) change.spec.emplace(*spec);
       return change;
     }
@@ -196,6 +198,11 @@ Status check_catalog_updates(std::string_view name, const std::optional<std::str
     if (committed && change->expects_no_object) {
       return make_error(ErrorCode::kConflict,
                         "rank {} created object {}, but an earlier epoch has since created it",
+                        update.order.rank, quote_text(name));
+    }
+    if (!committed && change->expects_object) {
+      return make_error(ErrorCode::kConflict,
+                        "rank {} opened object {}, but an earlier epoch has since deleted it",
                         update.order.rank, quote_text(name));
     }
     if (committed && !change->replaces_any_base && *committed != change->base) {

@@ -26,6 +26,8 @@ class WriteSet {
   static uint64_t hash_object(std::string_view name);
   static uint64_t hash_key(std::string_view key);
   static uint64_t hash_attribute(std::string_view name);
+  // Each creation is a part of its own, since runs that create the same object do not conflict.
+  static uint64_t hash_creation(uint64_t epoch) { return epoch << 2 | 3; }
 
   WriteSet() = default;
   explicit WriteSet(size_t max_part_count) : max_part_count_(max_part_count) {}

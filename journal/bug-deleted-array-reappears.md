@@ -1,0 +1,19 @@
+# `open_array` brought a deleted array back as zeros
+
+Status: fixed. Found by the model tester `history`.
+
+**How it showed.** One run deleted an array while an overlapping epoch of another only opened it. Both committed, and the array
+existed again, filled with zeros. An epoch with `base_epoch` could also delete an empty object that another run had created since.
+
+**Cause.** `open_array` sent the same declaration as `require_array`, and a declaration was in no write set.
+
+**Fix.** A rank declares an opened array only once it updates it. That declaration has `expects_object`, and the seal aborts the
+epoch if the array is gone. The creation of an object that the rank does not update is a part of its write set. The part includes
+the epoch number, because a constant one would make two runs conflict that create the same table.
+
+**Limit.** `require_array` counts as a creation only if the rank found no array. If an undecided epoch deletes the array after that
+lookup and the rank writes nothing, a third run whose `base_epoch` is exactly that deletion does not see the new, empty array as an update.
+
+**Cost.** One optional field in catalog values. The simulator's model had the same mistake, and now rejects such a commit.
+
+**Test.** `bindings/tests/test_declarations.py`; 9 of its 11 cases fail on 0.4.0, and the other two guard against needless aborts.
