@@ -77,6 +77,13 @@ class DriveSizeTest(CliTestCase):
         self.run_command("cluster", "down")
         for directory in (self.directory / "cluster/data").glob("coordinator-*"):
             shutil.rmtree(directory)
+        # Each server must return with its own capacity, or the groups rightly move.
+        self.set_capacity(8 * MEGABYTE)
+        shutil.copy(self.directory / "cluster/cluster.toml", self.directory / "cluster/small.toml")
+        self.set_capacity(64 * MEGABYTE)
+        for index in range(3):
+            server = self.start_command("server", "--id", index, "--config", "cluster/small.toml")
+            self.assertTrue(any(b"listening on" in line for line in server.stderr))
         self.run_command("cluster", "up", exit_code=None)
         self.run_command("cluster", "rebuild-log")
         self.run_command("cluster", "up")
