@@ -56,3 +56,11 @@ def make_fault_environment(tmp_path_factory):
     library = tmp_path_factory.mktemp("io_faults") / "io_faults.so"
     run_command("cc", "-shared", "-fPIC", Path(__file__).with_name("io_faults.c"), "-o", library)
     return lambda **variables: os.environ | variables | {"LD_PRELOAD": str(library)}
+
+
+@pytest.fixture
+def ocean(output_directory, monkeypatch):
+    """With four servers, any three have groups in common that the fourth lacks."""
+    with start_cluster(output_directory / "cluster", server_count=4) as config_path:
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        yield epochstore.connect(config_path).create_container("ocean", retain_count=8)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, list_pins, run_command, start_cluster, wait_until
+from harness import EXECUTABLE, list_pins, run_command, wait_until
 
 import epochstore
 
@@ -19,14 +19,6 @@ MPIEXEC = Path(sys.executable).with_name("mpiexec")
 
 def make_block(step):
     return np.random.default_rng(step).integers(0, 256, 40_000, np.uint8)
-
-
-@pytest.fixture
-def ocean(output_directory, monkeypatch):
-    """With four servers, any three have groups in common that the fourth lacks."""
-    with start_cluster(output_directory / "cluster", server_count=4) as config_path:
-        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
-        yield epochstore.connect(config_path).create_container("ocean", retain_count=8)
 
 
 def lose_blocks(directory, epochs_by_step):

@@ -30,7 +30,8 @@ Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
                  .object = {object.id_high(), object.id_low()},
                  .fill_value = object.fill_value(),
                  .policy = read.should_spread() ? client::ReplicaPolicy::kSpread
-                                                : client::ReplicaPolicy::kAffinity},
+                                                : client::ReplicaPolicy::kAffinity,
+                 .has_unchecked_names = encoded.view().has_unchecked_names()},
       .unreachable_timeout = Duration(read.unreachable_timeout_ns())};
   request.items.reserve(encoded.items().size());
   for (int index = 0; wire::ReadRequest::Item & item : *encoded.mutable_items()) {

@@ -4,7 +4,10 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/data_access.h"
 #include "cli/loss_survey.h"
+#include "client/api/library_thread.h"
+#include "client/copy/work_share.h"
 
 namespace epochstore::cli {
 namespace {
@@ -152,6 +155,27 @@ Status run_accept(Session& session, const LossArguments& arguments) {
   return run_command(session, arguments, /*should_accept=*/true);
 }
 
+Status run_discard(Session& session, const LossArguments& arguments) {
+  const auto container = open_container(session, arguments.container);
+  RETURN_IF_ERROR(container);
+  const Result<EpochNumber> base_epoch = container->get_committed_epoch();
+  RETURN_IF_ERROR(base_epoch);
+  const Result<EpochNumber> number = container->get_next_epoch();
+  RETURN_IF_ERROR(number);
+  auto epoch = container->open_epoch(
+      *number, {.run_id = fmt::format("discard-{:016x}", session.generate_token()),
+                .base_epoch = *base_epoch,
+                .yields_to_active_run = true});
+  RETURN_IF_ERROR(epoch);
+  const Epoch::State& rank = epoch->get_state();
+  const auto commit = client::finish_thread_ranks(
+      {&*epoch, 1}, rank.client->run(rank.object->discard_lost_names()));
+  RETURN_IF_ERROR(commit);
+  print_result({{"epoch", commit->epoch}}, session.use_json(),
+               fmt::format("committed epoch {}", commit->epoch));
+  return {};
+}
+
 }  // namespace
 
 void add_loss_commands(CommandTable& table) {
@@ -160,7 +184,9 @@ void add_loss_commands(CommandTable& table) {
       group, "show", "Name the objects and epochs of the losses that block commits", run_show);
   const auto accept = table.add_json_command(
       group, "accept", "Go on without the lost data, which then reads as an error", run_accept);
-  for (const auto& command : {show, accept}) {
+  const auto discard = table.add_json_command(
+      group, "discard", "Delete the objects whose names or definitions are lost", run_discard);
+  for (const auto& command : {show, accept, discard}) {
     command.parser.add_option("container", command.options.container, "Container name")->required();
   }
   accept.parser.add_flag("--no-snapshot", accept.options.skip_snapshot,

@@ -3,6 +3,7 @@
 
 #include "cli/data_access.h"
 #include "cli/output.h"
+#include "client/copy/copy.h"
 
 namespace epochstore::cli {
 namespace {
@@ -40,6 +41,8 @@ class Verifier {
             {"data_lost_group_count", groups_with_lost_data_.size()},
             {"problems", problems_}};
   }
+
+  bool has_lost_key_range() const { return has_lost_key_range_; }
 
   Status get_verdict() const {
     if (!mismatched_groups_.empty() || corrupt_replica_count_ != 0) {
@@ -93,6 +96,7 @@ class Verifier {
       }
       const wire::VerifyResponse& response = responses[index]->verify_response();
       ++verified_replica_count_;
+      has_lost_key_range_ |= response.has_lost_key_range();
       verified_bytes_ += response.byte_count();
       if (response.lost_extent_count() != 0 &&
           groups_with_lost_data_.insert(replica.group).second) {
@@ -128,6 +132,7 @@ class Verifier {
   uint64_t verified_bytes_ = 0;
   uint64_t corrupt_replica_count_ = 0;
   uint64_t unverified_replica_count_ = 0;
+  bool has_lost_key_range_ = false;
   Json problems_ = Json::array();
 };
 
@@ -162,7 +167,10 @@ Status run_verify(Session& session, const SnapshotSelector& selector) {
     Verifier verifier(**session.get_admin_client(), response->cluster_map(), view);
     RETURN_IF_ERROR(verifier.verify_groups());
     print_record(verifier.get_report(), session.use_json());
-    return verifier.get_verdict();
+    RETURN_IF_ERROR(verifier.get_verdict());
+    // Servers know no shapes, so they cannot tell whether later epochs have overwritten such a
+    // loss.
+    return verifier.has_lost_key_range() ? client::check_readable(snapshot) : Status();
   });
 }
 

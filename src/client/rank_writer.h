@@ -66,6 +66,9 @@ class RankWriter {
   // After such a loss, returns the names of all retained epochs, whose data the loss has marked as
   // lost even if they were deleted before it.
   Task<Result<std::set<std::string>>> record_replacement();
+  // Deletes the objects and container attributes whose names, definitions or values are lost, and
+  // keeps the others. The epoch's base_epoch must be the highest committed epoch.
+  Task<Status> discard_lost_names();
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
@@ -138,6 +141,7 @@ class RankWriter {
   std::vector<Declaration> list_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> update_attribute(std::string_view object_name, Record record);
+  Task<Status> rewrite_container_attributes();
   Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);
   Task<Status> update_chunks(WritableObject& array, const Selection& selection,
                              const MemoryView* source);

@@ -9,6 +9,7 @@
 #include "client/context.h"
 #include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
+#include "client/read/key_lister.h"
 #include "client/write/rank_buffer.h"
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
@@ -40,6 +41,23 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
   const CatalogVersion version{session.container->id, min_epoch, session.epoch};
   co_return co_await session.catalog_reader.find_object(context, context.dispatcher, cache, version,
                                                         name, rank.writer_count);
+}
+
+// Whether the catalog still has `name`, with or without its definition.
+Task<Result<bool>> is_name_known(Context& context, EpochSession& session, std::string name) {
+  ++session.server_wait_count;
+  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
+  const ReadTarget catalog{.container = session.container->id,
+                           .epoch = session.container->observed_epoch,
+                           .is_lower_bound = true,
+                           .object = kCatalogObject,
+                           .may_omit_lost_keys = true};
+  const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};
+  const ListOptions options{.prefix = name, .limit = 1};
+  const auto page =
+      co_await context.dispatcher.call(list_key_page(context, catalog, groups, options));
+  CO_RETURN_IF_ERROR(page);
+  co_return !page->entries.empty() && page->entries.front().key == name;
 }
 
 RankWriter::Object make_object(const RankSession& rank, std::string_view name,
@@ -84,10 +102,21 @@ void RankWriter::declare_object(WritableObject& object) {
 
 // The earlier data may have had any data type and chunk grid, so all of it counts as lost.
 Task<Status> RankWriter::redefine_lost_object(const Object& object) {
+  const Result<bool> is_known = co_await is_name_known(context_, *session_->epoch, object->name);
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(is_known);
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(co_await add_tombstones(
       {object->name, object->id}, {.kind = RecordKind::kLostKeys, .object = object->id}));
-  add_catalog_entry(object).replaces_any_base = true;
+  // `loss accept` has marked the lost attributes of the known names only.
+  if (!*is_known) {
+    buffer_->add_record(
+        get_catalog_group(object->name, group_count_),
+        {.kind = RecordKind::kLostKeys, .object = get_attribute_object_id(object->name)});
+  }
+  CatalogEntry& entry = add_catalog_entry(object);
+  entry.replaces_any_base = true;
+  entry.expects_no_object = true;
   guard.dismiss();
   co_return Status();
 }

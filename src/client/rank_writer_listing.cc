@@ -8,6 +8,7 @@
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
+#include "client/write/rank_buffer.h"
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
@@ -28,7 +29,11 @@ Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, Ep
                           .is_lower_bound = true,
                           .object = object,
                           .may_omit_lost_keys = may_omit_lost_keys};
-  co_return co_await context.dispatcher.call(list_all_keys(context, target, std::move(groups)));
+  const auto list = [&](const ReadTarget& listed) {
+    return list_all_keys(context, listed, groups);
+  };
+  if (may_omit_lost_keys) co_return co_await context.dispatcher.call(list(target));
+  co_return co_await list_complete_names(context, context.dispatcher, target, list);
 }
 
 // The result may also have names of deleted attributes.
@@ -95,6 +100,30 @@ Task<Result<std::set<std::string>>> list_retained_names(Context& context, EpochS
   co_return names;
 }
 
+// Fails with kDataLost if any epoch has lost names, even before a replacement. Runs on the loop.
+Task<Status> check_for_lost_names(Context& context, const ContainerState& container) {
+  ReadTarget target{.container = container.id,
+                    .epoch = container.observed_epoch,
+                    .is_lower_bound = true,
+                    .object = kCatalogObject,
+                    .min_lost_name_epoch = 1};
+  const ListOptions options{.limit = 1};
+  CO_RETURN_IF_ERROR(co_await list_key_page(context, target, list_all_groups(context), options));
+  target.object = get_attribute_object_id("");
+  const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
+  co_return (co_await list_key_page(context, target, groups, options)).status();
+}
+
+Task<Status> check_value(Context& context, ReadTarget target, GroupId group, std::string key) {
+  bool is_requested = false;
+  const auto source = [&](ReadItem& item) {
+    item = {.group = group, .key = key};
+    return !std::exchange(is_requested, true);
+  };
+  const auto sink = [](uint64_t /*number*/, std::optional<std::string_view> /*bytes*/) {};
+  co_return co_await context.reads.read_items(context.dispatcher, std::move(target), source, sink);
+}
+
 }  // namespace
 
 Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
@@ -146,21 +175,61 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
 Task<Result<std::set<std::string>>> RankWriter::record_replacement() {
   const ContainerState& container = *session_->epoch->container;
   if (container.observed_epoch == 0) co_return std::set<std::string>();
-  const ReadTarget catalog{.container = container.id,
-                           .epoch = container.observed_epoch,
-                           .is_lower_bound = true,
-                           .object = kCatalogObject,
-                           .min_lost_name_epoch = 1};
-  const ListOptions options{.limit = 1};
-  const auto page = co_await context_.dispatcher.call(
-      list_key_page(context_, catalog, list_all_groups(context_), options));
-  if (page.is_ok()) co_return std::set<std::string>();
-  if (page.status().code() != ErrorCode::kDataLost) co_return page.status();
+  const Status status =
+      co_await context_.dispatcher.call(check_for_lost_names(context_, container));
+  if (status.is_ok()) co_return std::set<std::string>();
+  if (status.code() != ErrorCode::kDataLost) co_return status;
   WritableObject object{.id = get_replacement_object_id()};
   std::string value;
   append_varint(value, get_epoch());
   CO_RETURN_IF_ERROR(co_await put(object, kReplacementKey, value));
   co_return co_await context_.dispatcher.call(list_retained_names(context_, *session_->epoch));
+}
+
+// The replacement also ends a loss of an earlier epoch that is found later. So that such a loss
+// hides no name, this epoch has a record of each name that it keeps.
+Task<Status> RankWriter::discard_lost_names() {
+  const Result<ContainerContents> contents = co_await list_committed_contents();
+  CO_RETURN_IF_ERROR(contents);
+  auto deleted_names = co_await record_replacement();
+  CO_RETURN_IF_ERROR(deleted_names);
+  deleted_names->insert(contents->lost_object_names.begin(), contents->lost_object_names.end());
+  for (const ObjectInfo& object : contents->objects) {
+    deleted_names->erase(object.name);
+    CO_RETURN_IF_ERROR(co_await require_object(object.name, object.array));
+  }
+  for (const std::string& name : *deleted_names) CO_RETURN_IF_ERROR(co_await delete_object(name));
+  co_return co_await rewrite_container_attributes();
+}
+
+Task<Status> RankWriter::rewrite_container_attributes() {
+  EpochSession& session = *session_->epoch;
+  const ReadTarget target{.container = session.container->id,
+                          .epoch = session.container->observed_epoch,
+                          .is_lower_bound = true,
+                          .object = get_attribute_object_id("")};
+  const GroupId group = get_catalog_group("", group_count_);
+  const auto records =
+      co_await list_committed_keys(context_, session, target.epoch, target.object,
+                                   std::vector{group}, /*may_omit_lost_keys=*/true);
+  CO_RETURN_IF_ERROR(records);
+  for (const KeyValuePair& listed : *records) {
+    // The listing does not distinguish a lost value from an empty one.
+    const Status status = co_await check_value(context_, target, group, listed.key);
+    Record record{.kind = RecordKind::kPut, .object = target.object, .key = listed.key};
+    if (status.is_ok()) {
+      record.payload = listed.value;
+    } else if (status.code() != ErrorCode::kDataLost) {
+      co_return status;
+    } else if (session.container->is_upgraded() && !listed.key.starts_with(kMigratedKeyPrefix)) {
+      record.payload = kDeletedAttributeValue;
+    } else {
+      record.kind = RecordKind::kDeleteKey;
+    }
+    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    buffer_->add_record(group, record);
+  }
+  co_return Status();
 }
 
 }  // namespace epochstore::client

@@ -8,6 +8,7 @@
 #include "client/legacy/legacy_view.h"
 #include "client/legacy/migrated_attributes.h"
 #include "client/read/key_lister.h"
+#include "client/read/lost_names.h"
 #include "client/session/validation.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
@@ -104,6 +105,25 @@ ReadTarget SnapshotReader::make_target(const ObjectId& object) const {
   return {.container = container_->id, .epoch = epoch_, .object = object};
 }
 
+template <typename Read>
+std::invoke_result_t<Read, ReadTarget> SnapshotReader::read_object(std::string_view name,
+                                                                   ObjectId id, Read read) const {
+  ReadTarget target = make_target(id);
+  // A LegacyView makes its own requests, so the name is always checked for it.
+  if (!legacy_view_) {
+    target.has_unchecked_names = true;
+    auto result = co_await read(target);
+    if (result.status().code() != ErrorCode::kDataLost) co_return result;
+    target.has_unchecked_names = false;
+  }
+  auto result = co_await read(target);
+  CO_RETURN_IF_ERROR(result);
+  // A name that is known now was known to every loss that the read has met.
+  CO_RETURN_IF_ERROR(
+      co_await read_object_state(context_, context_.dispatcher, {container_->id, epoch_}, name));
+  co_return result;
+}
+
 Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) const {
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_name("object name", name));
@@ -112,7 +132,8 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
         context_, context_.dispatcher, container_->catalog, {container_->id, epoch_}, name);
     CO_RETURN_IF_ERROR(state);
     if (state->exists)
-      co_return ReadableObject{container_->get_data_id(name), std::move(state->array)};
+      co_return ReadableObject{container_->get_data_id(name), std::move(state->array),
+                               std::string(name)};
   }
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);
@@ -132,24 +153,31 @@ Task<Result<ReadableObject>> SnapshotReader::open_key_value(std::string_view nam
                        quote_text(name));
 }
 
-Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ObjectId object,
-                                                           ListOptions options) const {
+Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target, ListOptions options,
+                                                           bool may_omit_lost_names) const {
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_size("prefix", options.prefix, kMaxKeyBytes));
   CO_RETURN_IF_ERROR(validate_size("start_key", options.start_key, kMaxKeyBytes));
   if (options.limit == 0) co_return make_error(ErrorCode::kInvalidArgument, "limit is 0");
   if (epoch_ == 0) co_return Page<KeyValuePair>();
-  if (legacy_view_ && object != kCatalogObject) {
+  if (legacy_view_ && target.object != kCatalogObject) {
     co_return co_await context_.dispatcher.call(
-        legacy_view_->list_keys(object, std::move(options)));
+        legacy_view_->list_keys(target.object, std::move(options)));
   }
-  co_return co_await context_.dispatcher.call(
-      list_key_page(context_, make_target(object), list_all_groups(context_), std::move(options)));
+  const auto list = [&](const ReadTarget& listed) {
+    return list_key_page(context_, listed, list_all_groups(context_), options);
+  };
+  if (target.object != kCatalogObject || may_omit_lost_names) {
+    co_return co_await context_.dispatcher.call(list(target));
+  }
+  co_return co_await list_complete_names(context_, context_.dispatcher, target, list);
 }
 
-Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options) const {
+Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
+                                                            bool may_omit_lost_names) const {
   options.include_values = true;
-  auto entries = co_await list_page(kCatalogObject, std::move(options));
+  auto entries =
+      co_await list_page(make_target(kCatalogObject), std::move(options), may_omit_lost_names);
   CO_RETURN_IF_ERROR(entries);
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
   for (KeyValuePair& entry : entries->entries) {
@@ -161,7 +189,7 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options)
 }
 
 Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes(
-    std::string_view object_name) const {
+    ReadTarget target, std::string_view object_name, bool may_omit_lost_names) const {
   std::map<std::string, std::string> values;
   if (epoch_ == 0) co_return values;
   if (legacy_view_) {
@@ -173,16 +201,29 @@ Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes
     co_return values;
   }
   const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
-  auto records = co_await context_.dispatcher.call(list_all_keys(
-      context_, make_target(get_attribute_object_id(object_name)), std::vector{group}));
+  const auto list = [&](const ReadTarget& listed) {
+    return list_all_keys(context_, listed, std::vector{group});
+  };
+  Result<std::vector<KeyValuePair>> records = std::vector<KeyValuePair>();
+  if (!object_name.empty() || may_omit_lost_names) {
+    records = co_await context_.dispatcher.call(list(target));
+  } else {
+    records = co_await list_complete_names(context_, context_.dispatcher, target, list);
+  }
   CO_RETURN_IF_ERROR(records);
   co_return resolve_migrated_attributes(*std::move(records));
 }
 
-Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name) const {
+Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name,
+                                                        bool may_omit_lost_names) const {
   CO_RETURN_IF_ERROR(check_held());
   if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
-  const auto values = co_await read_attributes(object_name);
+  const ObjectId id = get_attribute_object_id(object_name);
+  const auto read = [&](const ReadTarget& target) {
+    return read_attributes(target, object_name, may_omit_lost_names);
+  };
+  const auto values =
+      co_await (object_name.empty() ? read(make_target(id)) : read_object(object_name, id, read));
   CO_RETURN_IF_ERROR(values);
   Attributes attributes;
   for (const auto& [name, value] : *values) {
@@ -195,23 +236,29 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
 
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,
                                   const MutableMemoryView& destination) const {
-  co_return (co_await read_pieces(array, selection, destination, /*should_always_fill=*/true))
-      .status();
+  const auto read = [&](const ReadTarget& target) {
+    return read_pieces(target, array.array.value(), selection, destination,
+                       /*should_always_fill=*/true);
+  };
+  co_return (co_await read_object(array.name, array.id, read)).status();
 }
 
 Task<Result<bool>> SnapshotReader::read_if_written(const ReadableObject& array,
                                                    const Selection& selection,
                                                    const MutableMemoryView& destination) const {
-  return read_pieces(array, selection, destination, /*should_always_fill=*/false);
+  return read_object(array.name, array.id, [&](const ReadTarget& target) {
+    return read_pieces(target, array.array.value(), selection, destination,
+                       /*should_always_fill=*/false);
+  });
 }
 
 // Returns whether it has filled `destination`.
-Task<Result<bool>> SnapshotReader::read_pieces(const ReadableObject& array,
+Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const ArraySpec& spec,
                                                const Selection& selection,
                                                const MutableMemoryView& destination,
                                                bool should_always_fill) const {
   CO_RETURN_IF_ERROR(check_held());
-  const ArraySpec& spec = array.array.value();
+  const ObjectId object = target.object;
   const auto splitter = split_selection(spec, selection, MemoryLayout(destination));
   CO_RETURN_IF_ERROR(splitter);
 
@@ -220,7 +267,7 @@ Task<Result<bool>> SnapshotReader::read_pieces(const ReadableObject& array,
   const auto source = [&](ReadItem& item) {
     ChunkPiece piece;
     if (!(*splitter)->get_next_piece(piece)) return false;
-    item.group = get_group(array.id, piece.key, context_.monitor.get_group_count());
+    item.group = get_group(object, piece.key, context_.monitor.get_group_count());
     item.key = std::exchange(piece.key, {});
     item.region = std::exchange(piece.region, {});
     item.byte_count = piece.byte_count;
@@ -240,7 +287,6 @@ Task<Result<bool>> SnapshotReader::read_pieces(const ReadableObject& array,
     should_fill |= bytes.has_value();
     if (should_fill) store_piece(pieces.extract(number).mapped(), bytes);
   };
-  ReadTarget target = make_target(array.id);
   target.fill_value = spec.fill_value;
   // Such a read shares no record with a neighbour's, and every rank may be making it.
   const auto* slab = std::get_if<Hyperslab>(&selection);
@@ -263,33 +309,42 @@ Task<Status> SnapshotReader::run_reads(std::vector<Task<Status>> reads) const {
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
     const ReadableObject& object, std::span<const std::string> keys) const {
+  return read_object(object.name, object.id,
+                     [this, keys](const ReadTarget& target) { return read_values(target, keys); });
+}
+
+Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
+    ReadTarget target, std::span<const std::string> keys) const {
   CO_RETURN_IF_ERROR(check_held());
+  const ObjectId object = target.object;
   for (const std::string& key : keys) CO_RETURN_IF_ERROR(validate_key(key));
   size_t key_index = 0;
   const auto source = [&](ReadItem& item) {
     if (key_index == keys.size()) return false;
     item.key = keys[key_index++];
-    item.group = get_group(object.id, item.key, context_.monitor.get_group_count());
+    item.group = get_group(object, item.key, context_.monitor.get_group_count());
     return true;
   };
   Values values(keys.size());
   const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
     values[number] = bytes;
   };
-  ReadTarget target = make_target(object.id);
   if (keys.size() <= kMaxSpreadKeyCount) target.policy = ReplicaPolicy::kSpread;
   CO_RETURN_IF_ERROR(
       co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
   if (legacy_view_) {
-    CO_RETURN_IF_ERROR(co_await context_.dispatcher.call(
-        legacy_view_->remove_attributes(object.id, keys, values)));
+    CO_RETURN_IF_ERROR(
+        co_await context_.dispatcher.call(legacy_view_->remove_attributes(object, keys, values)));
   }
   co_return values;
 }
 
 Task<Result<Page<KeyValuePair>>> SnapshotReader::list_keys(const ReadableObject& object,
                                                            ListOptions options) const {
-  return list_page(object.id, std::move(options));
+  return read_object(object.name, object.id,
+                     [this, options = std::move(options)](const ReadTarget& target) {
+                       return list_page(target, options);
+                     });
 }
 
 }  // namespace epochstore::client

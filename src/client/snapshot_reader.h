@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include "client/read/catalog_reader.h"
@@ -26,6 +27,7 @@ struct ReadTarget;
 struct ReadableObject {
   ObjectId id;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
+  std::string name;
 };
 
 // See Snapshot, ArrayReader and KeyValueReader. Thread-safe; any number of tasks may run at once.
@@ -46,8 +48,12 @@ class SnapshotReader {
 
   Task<Result<ReadableObject>> open_array(std::string_view name) const;
   Task<Result<ReadableObject>> open_key_value(std::string_view name) const;
-  Task<Result<Page<ObjectInfo>>> list_objects(ListOptions options) const;
-  Task<Result<Attributes>> get_attributes(std::string_view object_name) const;
+  // With `may_omit_lost_names`, these two omit the objects and container attributes that only an
+  // earlier, lost epoch names, instead of failing with kDataLost.
+  Task<Result<Page<ObjectInfo>>> list_objects(ListOptions options,
+                                              bool may_omit_lost_names = false) const;
+  Task<Result<Attributes>> get_attributes(std::string_view object_name,
+                                          bool may_omit_lost_names = false) const;
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;
@@ -68,13 +74,21 @@ class SnapshotReader {
   Status check_held() const;
   ReadTarget make_target(const ObjectId& object) const;
   Task<Result<ReadableObject>> open_object(std::string_view name) const;
-  Task<Result<bool>> read_pieces(const ReadableObject& array, const Selection& selection,
-                                 const MutableMemoryView& destination,
+  // Runs the task `read(target)` for the data or the attributes `id` of the object `name`, which
+  // may have been opened before a loss; see wire::ReadView.has_unchecked_names.
+  template <typename Read>
+  std::invoke_result_t<Read, ReadTarget> read_object(std::string_view name, ObjectId id,
+                                                     Read read) const;
+  Task<Result<bool>> read_pieces(ReadTarget target, const ArraySpec& spec,
+                                 const Selection& selection, const MutableMemoryView& destination,
                                  bool should_always_fill) const;
-  Task<Result<Page<KeyValuePair>>> list_page(ObjectId object, ListOptions options) const;
+  Task<Result<Values>> read_values(ReadTarget target, std::span<const std::string> keys) const;
+  Task<Result<Page<KeyValuePair>>> list_page(ReadTarget target, ListOptions options,
+                                             bool may_omit_lost_names = false) const;
   // Returns the encoded values by attribute name.
-  Task<Result<std::map<std::string, std::string>>> read_attributes(
-      std::string_view object_name) const;
+  Task<Result<std::map<std::string, std::string>>> read_attributes(ReadTarget target,
+                                                                   std::string_view object_name,
+                                                                   bool may_omit_lost_names) const;
 
   Context& context_;
   std::shared_ptr<const ContainerState> container_;

@@ -106,6 +106,8 @@ class View {
   // Reads no payload. 0 for an absent key.
   virtual Task<Result<size_t>> get_value_size(ObjectId object, std::string key) = 0;
   virtual Task<Result<KeyPage>> list_keys(ListQuery query) = 0;
+  // Whether the group has lost a key range, which can have held data of unknown objects.
+  virtual Task<Result<bool>> has_lost_key_range() = 0;
   // Reads everything visible. Replicas with equal views return equal summaries.
   virtual Task<Result<ViewSummary>> compute_summary() = 0;
 };

@@ -12,12 +12,6 @@
 namespace epochstore::client {
 namespace {
 
-Task<Status> read_part(const SnapshotSource& source, const CopyTask& task, Block& block) {
-  if (!task.object.array) return source.read_pairs(task, ignore_pairs);
-  block.select_block(*task.object.array, task.object.block_shape, task.part_index);
-  return source.read_block(task, block);
-}
-
 // All methods are collective.
 class RunStarter {
  public:
@@ -106,6 +100,10 @@ class RunStarter {
   Result<Source> open_source(EpochNumber epoch) const {
     const Result<Snapshot> snapshot = container_.borrow_snapshot(epoch);
     Result<CopyPlan> plan = snapshot.is_ok() ? plan_copy(*snapshot) : snapshot.status();
+    // A candidate with lost names has a full checkpoint after their loss, so the job needs none.
+    if (snapshot.is_ok() && plan.status().code() == ErrorCode::kDataLost) {
+      plan = plan_copy(*snapshot, /*may_omit_lost_names=*/true);
+    }
     RETURN_IF_ERROR(share_error(communicator_, plan.status()));
     return Source{*snapshot, *std::move(plan)};
   }
@@ -117,7 +115,7 @@ class RunStarter {
     std::vector<Block> blocks(share_.thread_count);
     const auto run_task = [&](uint32_t thread_index, uint64_t task_index) {
       Status status = core_->client->run(
-          read_part(reader, source->plan.get_task(task_index), blocks[thread_index]));
+          reader.read_part(source->plan.get_task(task_index), blocks[thread_index]));
       if (!status.is_ok()) failed_task_index_ = task_index;
       return status;
     };

@@ -67,12 +67,34 @@ Task<Status> SnapshotSource::read_pairs(const CopyTask& task, PairVisitor visit)
                        remaining_count);
 }
 
+Task<Status> SnapshotSource::read_part(const CopyTask& task, Block& block) const {
+  if (!task.object.array) return read_pairs(task, ignore_pairs);
+  block.select_block(*task.object.array, task.object.block_shape, task.part_index);
+  return read_block(task, block);
+}
+
+Status check_readable(const Snapshot& snapshot) {
+  const Result<CopyPlan> plan = plan_copy(snapshot);
+  RETURN_IF_ERROR(plan);
+  const SnapshotSource source(snapshot);
+  const WorkShare share;
+  std::vector<Block> blocks(share.thread_count);
+  return run_tasks(share, plan->task_count, [&](uint32_t thread_index, uint64_t task_index) {
+    const CopyTask task = plan->get_task(task_index);
+    const Client::State& client = *snapshot.get_state().client;
+    return add_object_name(client.run(source.read_part(task, blocks[thread_index])),
+                           task.object.name);
+  });
+}
+
 Task<Status> RankCopier::prepare_container() {
   for (const std::string& name : previous_.attribute_names) {
     if (plan_.attributes.contains(name)) continue;
     CO_RETURN_IF_ERROR(co_await rank_.delete_attribute("", name));
   }
-  auto names = co_await rank_.record_replacement();
+  // The names that are lost in the source must not become absent.
+  Result<std::set<std::string>> names = std::set<std::string>();
+  if (!plan_.may_omit_lost_names) names = co_await rank_.record_replacement();
   CO_RETURN_IF_ERROR(names);
   names->insert(previous_.lost_object_names.begin(), previous_.lost_object_names.end());
   for (const ObjectInfo& object : previous_.objects) names->insert(object.name);

@@ -35,10 +35,15 @@ class SnapshotSource : public CopySource {
   Task<Status> read_block(const CopyTask& task, Block& block) const override;
   Task<Status> read_block(const CopyTask& task, Block& block, std::string_view placeholder) const;
   Task<Status> read_pairs(const CopyTask& task, PairVisitor visit) const override;
+  // Reads the task's data only to check that it is readable. `block` is the buffer.
+  Task<Status> read_part(const CopyTask& task, Block& block) const;
 
  private:
   const SnapshotReader& snapshot_;
 };
+
+// Reads all objects and attributes, as a copy would.
+Status check_readable(const Snapshot& snapshot);
 
 // Writes one rank's part of `plan`. `previous` is the result of list_committed_contents().
 class RankCopier {

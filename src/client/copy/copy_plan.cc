@@ -99,11 +99,11 @@ CopyTask CopyPlan::get_task(uint64_t index) const {
           index - object->first_task_index};
 }
 
-Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot) {
+Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool may_omit_lost_names) {
   std::vector<PlannedObject> objects;
   for (std::optional<std::string> start_key = ""; start_key;) {
-    auto page =
-        co_await snapshot.list_objects({.start_key = *start_key, .limit = kListingPageSize});
+    auto page = co_await snapshot.list_objects({.start_key = *start_key, .limit = kListingPageSize},
+                                               may_omit_lost_names);
     CO_RETURN_IF_ERROR(page);
     for (ObjectInfo& info : page->entries) objects.push_back({std::move(info)});
     start_key = std::move(page->next_start_key);
@@ -112,15 +112,16 @@ Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot) {
   reads.reserve(objects.size());
   for (PlannedObject& object : objects) reads.push_back(describe_object(snapshot, object));
   CO_RETURN_IF_ERROR(co_await snapshot.run_reads(std::move(reads)));
-  auto attributes = co_await snapshot.get_attributes("");
+  auto attributes = co_await snapshot.get_attributes("", may_omit_lost_names);
   CO_RETURN_IF_ERROR(attributes);
-  CopyPlan plan{.attributes = *std::move(attributes)};
+  CopyPlan plan{.attributes = *std::move(attributes), .may_omit_lost_names = may_omit_lost_names};
   for (PlannedObject& object : objects) CO_RETURN_IF_ERROR(plan.add_object(std::move(object)));
   co_return plan;
 }
 
-Result<CopyPlan> plan_copy(const Snapshot& snapshot) {
-  return snapshot.get_state().client->run(plan_copy(*snapshot.get_state().object));
+Result<CopyPlan> plan_copy(const Snapshot& snapshot, bool may_omit_lost_names) {
+  return snapshot.get_state().client->run(
+      plan_copy(*snapshot.get_state().object, may_omit_lost_names));
 }
 
 }  // namespace epochstore::client

@@ -41,10 +41,11 @@ struct CopyPlan {
   Attributes attributes;  // Of the container.
   std::vector<PlannedObject> objects;
   uint64_t task_count = 0;
+  bool may_omit_lost_names = false;  // See SnapshotReader::list_objects().
 };
 
-Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot);
-Result<CopyPlan> plan_copy(const Snapshot& snapshot);
+Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool may_omit_lost_names = false);
+Result<CopyPlan> plan_copy(const Snapshot& snapshot, bool may_omit_lost_names = false);
 
 // Prefixes the message of an error with the object's name.
 Status add_object_name(const Status& status, std::string_view name);

@@ -39,6 +39,16 @@ Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersio
   co_return page.is_ok() ? std::make_shared<Page<KeyValuePair>>(*std::move(page)) : nullptr;
 }
 
+Task<Result<ObjectState>> read_object_state(ClusterContext& context, Dispatcher& dispatcher,
+                                            CatalogVersion version, std::string_view name) {
+  const ReadTarget target = make_catalog_target(version);
+  const auto value = co_await context.reads.get_value(dispatcher, target, std::string(name));
+  if (value.is_ok()) co_return decode_object_state(name, *value);
+  if (value.status().code() != ErrorCode::kDataLost) co_return value.status();
+  co_return co_await resolve_lost_name(context, dispatcher, target, std::string(name),
+                                       value.status());
+}
+
 struct CatalogLister::Request {
   CatalogVersion version;
   CatalogListing listing;
@@ -108,13 +118,7 @@ Task<Result<ObjectState>> CatalogReader::find_object(ClusterContext& context,
   }
   if (auto state = find_listed_object(listing, name)) co_return *std::move(state);
 
-  const auto value =
-      co_await context.reads.get_value(dispatcher, make_catalog_target(version), std::string(name));
-  Result<ObjectState> state = value.is_ok() ? decode_object_state(name, *value) : value.status();
-  if (value.status().code() == ErrorCode::kDataLost) {
-    state = co_await resolve_lost_name(context, dispatcher, make_catalog_target(version),
-                                       std::string(name), value.status());
-  }
+  Result<ObjectState> state = co_await read_object_state(context, dispatcher, version, name);
   if (state.is_ok()) cache.add_object(name, version.epoch, *state);
   co_return state;
 }

@@ -17,6 +17,10 @@ struct ClusterContext;
 // Asks the servers for the first page of a catalog. Returns null if that fails. Runs on the loop.
 Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version);
 
+// Asks the servers for one name, whatever is cached. Runs on the caller's side.
+Task<Result<ObjectState>> read_object_state(ClusterContext& context, Dispatcher& dispatcher,
+                                            CatalogVersion version, std::string_view name);
+
 // Lists catalogs, once for all callers that ask for the same version. Used on the loop only.
 class CatalogLister {
  public:

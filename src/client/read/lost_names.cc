@@ -7,16 +7,24 @@
 
 namespace epochstore::client {
 
-Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher& dispatcher,
-                                            ReadTarget catalog, std::string name, Status error) {
-  ReadTarget replacement = catalog;
-  replacement.object = get_replacement_object_id();
-  const auto value = co_await context.reads.get_value(dispatcher, std::move(replacement),
-                                                      std::string(kReplacementKey));
+Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispatcher& dispatcher,
+                                                 ReadTarget target) {
+  target.object = get_replacement_object_id();
+  const auto value =
+      co_await context.reads.get_value(dispatcher, target, std::string(kReplacementKey));
   CO_RETURN_IF_ERROR(value);
   const EpochNumber epoch = ByteReader(value->value_or("")).read_varint();
   // A writer's view is a lower bound, so another server may not have a replacement above it yet.
-  if (epoch == 0 || epoch > catalog.epoch) co_return error;
+  co_return epoch <= target.epoch ? epoch : 0;
+}
+
+Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher& dispatcher,
+                                            ReadTarget catalog, std::string name, Status error) {
+  const Result<EpochNumber> replacement =
+      co_await read_replacement_epoch(context, dispatcher, catalog);
+  CO_RETURN_IF_ERROR(replacement);
+  const EpochNumber epoch = *replacement;
+  if (epoch == 0) co_return error;
 
   catalog.min_lost_name_epoch = epoch;
   const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};

@@ -23,16 +23,19 @@ struct ReadTarget {
   // See wire::ListRequest for these two.
   bool may_omit_lost_keys = false;
   EpochNumber min_lost_name_epoch = 0;
+  bool has_unchecked_names = false;
 
   bool has_same_view(const ReadTarget& other) const {
     return container == other.container && epoch == other.epoch &&
-           is_lower_bound == other.is_lower_bound;
+           is_lower_bound == other.is_lower_bound &&
+           has_unchecked_names == other.has_unchecked_names;
   }
   wire::ReadView encode_view() const {
     wire::ReadView view;
     view.set_container(container.value);
     view.set_epoch(epoch);
     view.set_is_lower_bound(is_lower_bound);
+    view.set_has_unchecked_names(has_unchecked_names);
     return view;
   }
 };

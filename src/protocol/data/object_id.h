@@ -12,6 +12,9 @@ using ObjectId = Hash128;
 // The catalog is a key-value object from object names to CatalogValue.
 inline constexpr ObjectId kCatalogObject{0, 1};
 
+// Has a kLostKeys record for each loss of a key range in its group, and no other records.
+inline constexpr ObjectId kGroupLossObject{0, 2};
+
 // Holds an object's chunks or keys. Ids are collision-resistant, also between these two functions.
 ObjectId get_object_id(std::string_view name);
 

@@ -129,6 +129,15 @@ Task<Result<RegionData>> read_large_value(storage::View& view, ObjectId object, 
   co_return value;
 }
 
+// Fails if the absence of data in `view` proves nothing; see ReadView.has_unchecked_names.
+Task<Status> check_absence(const wire::ReadView& request, storage::View& view) {
+  if (!request.has_unchecked_names()) co_return Status();
+  const Result<bool> has_loss = co_await view.has_lost_key_range();
+  if (!has_loss.is_ok()) co_return convert_store_error(has_loss.status());
+  if (!*has_loss) co_return Status();
+  co_return Status(ErrorCode::kDataLost, "the group has lost data of unknown objects");
+}
+
 struct OmittedValue {
   uint32_t group = 0;
   size_t byte_count = 0;
@@ -279,6 +288,12 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
     begin = end;
   }
   co_await wait_for_all(std::move(reads));
+  for (int index = first_index; Result<RegionData> & result : results) {
+    const uint32_t group = request.items(index++).group();
+    if (result.is_ok() || result.status().code() != ErrorCode::kNotFound) continue;
+    const Status status = co_await check_absence(request.view(), **scope.views.at(group));
+    if (!status.is_ok()) result = status;
+  }
 }
 
 Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
@@ -388,6 +403,7 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
   std::vector<Task<Result<storage::KeyPage>>> listings;
   for (const auto& [group, view] : scope->views) {
     CO_RETURN_IF_ERROR(view);
+    CO_RETURN_IF_ERROR(co_await check_absence(request.view(), **view));
     listings.push_back((*view)->list_keys(query));
   }
   const auto work_permit = co_await memory_.reserve_work(scope->reservation, cost.work_bytes);
@@ -416,8 +432,11 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
   CO_RETURN_IF_ERROR(view);
   const Result<storage::ViewSummary> summary = co_await (*view)->compute_summary();
   if (!summary.is_ok()) co_return convert_store_error(summary.status());
+  const Result<bool> has_loss = co_await (*view)->has_lost_key_range();
+  if (!has_loss.is_ok()) co_return convert_store_error(has_loss.status());
   Reply reply;
   wire::VerifyResponse& response = *reply.message.mutable_verify_response();
+  response.set_has_lost_key_range(*has_loss);
   *response.mutable_view_digest() = encode_digest(summary->digest);
   response.set_byte_count(summary->byte_count);
   response.set_lost_extent_count(summary->lost_extent_count);

@@ -82,6 +82,15 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<KeyPage>> list_keys(ListQuery query) override {
     return source_.watch_for_damage(read_page(std::move(query)));
   }
+  Task<Result<bool>> has_lost_key_range() override {
+    if (!has_lost_key_range_) {
+      const Result<ObjectRangeTombstones> losses =
+          co_await source_.watch_for_damage(find_object_range_tombstones(kGroupLossObject));
+      CO_RETURN_IF_ERROR(losses);
+      has_lost_key_range_ = !losses->is_empty();
+    }
+    co_return has_lost_key_range_ == true;
+  }
   Task<Result<ViewSummary>> compute_summary() override {
     return source_.watch_for_damage(compute_view_summary());
   }
@@ -523,6 +532,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   SearchScope listing_scope_ = make_scope({0, epoch_});
   boost::unordered_flat_map<uint64_t /*hash of the sort key*/, uint8_t> chunk_read_counts_;
   bool has_object_range_tombstones_ = false;
+  std::optional<bool> has_lost_key_range_;
   Hash128 segment_ids_hash_;  // Of the segments that can contribute to the view.
   uint64_t last_segment_id_ = 0;
 };

@@ -13,6 +13,11 @@ constexpr uint32_t kMinRememberedPayloadBytes = 512;
 
 // Whether `range_tombstone` removes all of `entry`, a version of `key`.
 bool is_removed_by(const Entry& entry, const Entry& range_tombstone, std::string_view key) {
+  // A rank's kLostKeys stands for data of earlier epochs, which any rank's deletion erases.
+  if (entry.kind == RecordKind::kLostKeys && entry.region.empty() &&
+      range_tombstone.kind == RecordKind::kEraseObject) {
+    return entry.order.epoch <= range_tombstone.order.epoch;
+  }
   if (!is_erased_by(entry.order, range_tombstone.order)) return false;
   if (range_tombstone.kind == RecordKind::kEraseKey) {
     return is_key_update(entry) && is_within_epoch_limit(range_tombstone.region, entry.order.epoch);

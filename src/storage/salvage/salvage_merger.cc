@@ -79,6 +79,7 @@ SalvageMerger::SalvageMerger(GroupId group, std::vector<PartReader> readers,
   EPOCHSTORE_CHECK(!readers.empty());
   for (PartReader& reader : readers) sources_.push_back({std::move(reader)});
   objects_.insert(get_object(make_sort_key(group, kCatalogObject)));
+  objects_.insert(get_object(make_sort_key(group, kGroupLossObject)));
 }
 
 Task<Status> SalvageMerger::load_records(Source& source) {
@@ -257,21 +258,27 @@ void SalvageMerger::add_lost_keys(const std::string& object) {
     const std::string_view key = sort_key.substr(kObjectPrefixBytes);
     return key.size() <= kMaxKeyBytes ? std::optional(key) : std::nullopt;
   };
+  const auto add_loss = [&](EpochNumber epoch, const std::string& keys) {
+    part_.add_record(
+        prefix,
+        {.kind = RecordKind::kLostKeys, .order = {epoch, 0, kLostKeysSequence}, .region = keys});
+  };
   for (const auto& [epoch, gaps] : common_gaps_) {
+    if (get_sort_key_object(prefix) == kGroupLossObject) {
+      add_loss(gaps.last_epoch, encode_key_range("", std::nullopt));
+      continue;
+    }
     for (const SortKeyRange& range : gaps.ranges) {
       if (object < get_object(range.first) || object > get_object(range.last)) continue;
-      const std::string keys =
-          encode_key_range(get_key(range.first).value_or(""), get_key(range.last));
-      part_.add_record(prefix, {.kind = RecordKind::kLostKeys,
-                                .order = {gaps.last_epoch, 0, kLostKeysSequence},
-                                .region = keys});
+      add_loss(gaps.last_epoch,
+               encode_key_range(get_key(range.first).value_or(""), get_key(range.last)));
     }
   }
 }
 
-// Listings of a permanent object ignore the kLostKeys records of earlier epochs. So that they omit
-// no name that is known to have existed, such a name gets a kLostValue of its own. `name_epoch_`
-// is the epoch at which the current key was last such a name, or 0.
+// Listings of a permanent object can ignore the kLostKeys records of earlier epochs. So that they
+// omit no name that is known to have existed, such a name gets a kLostValue of its own.
+// `name_epoch_` is the epoch at which the current key was last such a name, or 0.
 void SalvageMerger::finish_known_name(std::string_view next_sort_key, EpochNumber next_epoch) {
   const bool is_same_key = next_sort_key == sort_key_;
   for (auto gap = common_gaps_.upper_bound(name_epoch_);

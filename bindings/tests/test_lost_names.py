@@ -1,0 +1,156 @@
+"""Reads and writes after the loss of a whole epoch, which may have created unknown names."""
+
+import subprocess
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, make_python_command, run_command
+from test_losses import lose_epoch
+
+import epochstore
+
+
+def get_exit_code(*arguments):
+    return subprocess.run([EXECUTABLE, *map(str, arguments)], capture_output=True).returncode
+
+
+def lose_creation(container, directory):
+    """Loses epoch 2, which creates `field`, `table` and a container attribute."""
+    container.open_epoch(1).commit()
+    with lose_epoch(directory, 2), container.open_epoch(2) as epoch:
+        create_objects(epoch)
+    return epochstore.connect().open_container("ocean")
+
+
+def create_objects(epoch):
+    field = epoch.require_array("field", (8,), np.int8, chunk_shape=(1,))
+    field[...] = 7
+    field.attrs["scale_factor"] = 0.5
+    epoch.require_key_value("table")["key"] = b"value"
+    epoch.attrs["title"] = "lost"
+
+
+@pytest.mark.parametrize("agent", ["off", "on"])
+def test_open_handles_report_the_loss(ocean, output_directory, monkeypatch, agent):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", agent)
+    ocean.open_epoch(1).commit()
+    with lose_epoch(output_directory, 2):
+        with ocean.open_epoch(2) as epoch:
+            create_objects(epoch)
+        snapshot = epochstore.connect().open_container("ocean").acquire_snapshot()
+        for _ in range(3):  # The snapshot then has a copy of the catalog.
+            field, table = snapshot.open_array("field"), snapshot.open_key_value("table")
+    for read in [
+        lambda: field[...],
+        lambda: table.get("key"),
+        lambda: list(table),
+        lambda: dict(field.attrs),
+        lambda: snapshot.open_array("field")[...],
+    ]:
+        with pytest.raises(epochstore.DataLostError):
+            read()
+
+
+def test_attributes_stay_lost_when_the_name_is_declared_again(ocean, output_directory):
+    ocean = lose_creation(ocean, output_directory)
+    with ocean.open_epoch(3) as epoch:
+        epoch.require_array("field", (8,), np.int8)[...] = 3
+    with ocean.acquire_snapshot() as snapshot:
+        assert snapshot.open_array("field")[...].tolist() == [3] * 8
+        with pytest.raises(epochstore.DataLostError):
+            dict(snapshot.open_array("field").attrs)
+
+
+def test_declaration_does_not_mark_an_overlapping_commit_as_lost(ocean, output_directory):
+    ocean = lose_creation(ocean, output_directory)
+    first, second = (ocean.open_epoch(number, independent=True) for number in (3, 4))
+    first.require_key_value("results")["first"] = b"1"
+    second.require_key_value("results")["second"] = b"2"
+    first.commit()
+    with pytest.raises(epochstore.EpochAbortedError, match="has since created it"):
+        second.commit()
+    with ocean.open_epoch(5, independent=True) as epoch:
+        epoch.require_key_value("results")["second"] = b"2"
+    with ocean.acquire_snapshot() as snapshot:
+        results = snapshot.open_key_value("results")
+        assert [results["first"], results["second"]] == [b"1", b"2"]
+
+
+@pytest.mark.parametrize("deleting_rank", [0, 1])
+def test_deletion_by_one_rank_ends_the_loss(ocean, output_directory, deleting_rank):
+    ocean = lose_creation(ocean, output_directory)
+    ranks = [ocean.open_epoch(3, run_id="job", rank=rank, writer_count=2) for rank in range(2)]
+    ranks[deleting_rank].delete_object("table")
+    for index, rank in enumerate(ranks):
+        rank.require_key_value("table")[f"rank{index}"] = b""
+    for future in [rank.commit_async() for rank in ranks]:
+        future.result()
+    with ocean.acquire_snapshot() as snapshot:
+        table = snapshot.open_key_value("table")
+        assert (list(table), table.get("key"), dict(table.attrs)) == (["rank0", "rank1"], None, {})
+
+
+def test_listings_and_copies_fail_until_the_lost_names_are_discarded(ocean, output_directory):
+    ocean = lose_creation(ocean, output_directory)
+    run_command(EXECUTABLE, "put", "ocean", "log", "step", "3", "--replace", "--epoch", 3)
+    epochstore.connect().create_container("clone")
+    with ocean.acquire_snapshot() as snapshot:
+        for read in [lambda: list(snapshot.list_objects()), lambda: dict(snapshot.attrs)]:
+            with pytest.raises(epochstore.DataLostError, match="loss discard"):
+                read()
+    commands = [
+        ("verify", "ocean"),
+        ("export", "ocean", output_directory / "archive"),
+        ("container", "rollback", "ocean", "--target", "clone"),
+    ]
+    assert [get_exit_code(*command) for command in commands] == [6, 6, 6]
+
+    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    assert [get_exit_code(*command) for command in commands] == [0, 0, 0]
+    with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+        epoch.require_key_value("table")
+    with ocean.acquire_snapshot() as snapshot:
+        assert [entry.name for entry in snapshot.list_objects()] == ["log", "table"]
+        assert dict(snapshot.open_key_value("log").items()) == {"step": b"3"}
+        assert (list(snapshot.open_key_value("table")), dict(snapshot.attrs)) == ([], {})
+
+
+def test_discard_keeps_what_is_readable_and_deletes_lost_definitions(ocean, output_directory):
+    with ocean.open_epoch(1) as epoch:
+        create_objects(epoch)
+    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+        create_objects(epoch)
+    source = """
+        with container.open_epoch(3) as epoch:
+            epoch.require_array("field", (8,), "int8", chunk_shape=(1,))[:4] = 3
+            epoch.attrs["step"] = 3
+    """
+    run_command(*make_python_command(ocean, source))
+    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    with ocean.acquire_snapshot() as snapshot:
+        assert [entry.name for entry in snapshot.list_objects()] == ["field"]
+        assert dict(snapshot.attrs) == {"step": 3}
+        assert snapshot.open_array("field")[:4].tolist() == [3] * 4
+        with pytest.raises(epochstore.DataLostError):
+            snapshot.open_array("field")[4]
+    assert get_exit_code("verify", "ocean") == 6
+
+
+def test_new_file_tree_has_no_lost_data(ocean, output_directory):
+    tree = output_directory / "tree"
+    tree.mkdir()
+    for index in range(8):
+        (tree / str(index)).write_bytes(np.random.default_rng(index).bytes(4 << 20))
+    put_files = (EXECUTABLE, "put-files", "ocean", tree)
+    run_command(*put_files)
+    with lose_epoch(output_directory, 2):
+        run_command(*put_files)
+    run_command(*put_files)
+    with ocean.acquire_snapshot() as snapshot:
+        assert len(list(snapshot.open_key_value("_epochstore/file_blocks"))) == 32
+    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "verify", "ocean")
+    run_command(EXECUTABLE, "export", "ocean", output_directory / "archive")
+    run_command(EXECUTABLE, "container", "rollback", "ocean", "--target", "clone")
+    run_command(EXECUTABLE, "get-files", "clone", output_directory / "restored")
+    run_command("diff", "-r", tree, output_directory / "restored")
