@@ -12,6 +12,9 @@ std::string make_sharing_key(const wire::Message& request,
     case wire::Message::kGetClusterMap:
       common.mutable_get_cluster_map();
       break;
+    case wire::Message::kGetLogPosition:
+      common.mutable_get_log_position();
+      break;
     case wire::Message::kFinishEpoch:
       *common.mutable_finish_epoch() = request.finish_epoch();
       common.mutable_finish_epoch()->clear_ranks();

@@ -71,7 +71,6 @@ Status run_create(Session& session, const ContainerArguments& arguments) {
   auto& body = *request.mutable_create_container();
   body.set_name(arguments.name);
   *body.mutable_settings() = *settings;
-  body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
   print_result(describe_container(response->container_info()), session.use_json(),
@@ -116,7 +115,6 @@ Status run_set(Session& session, const ContainerArguments& arguments) {
   auto& body = *request.mutable_update_container();
   body.set_container(container->id());
   *body.mutable_settings() = *settings;
-  body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
   print_record(describe_container(response->container_info()), session.use_json());
@@ -129,7 +127,6 @@ Status run_delete(Session& session, const ContainerArguments& arguments) {
   wire::Message request;
   request.mutable_delete_container()->set_container(container->id());
   request.mutable_delete_container()->set_force(arguments.force);
-  request.mutable_delete_container()->set_token(session.generate_token());
   RETURN_IF_ERROR(session.call_leader(std::move(request)));
   print_result({{"name", arguments.name}}, session.use_json(),
                fmt::format("deleted container {}", escape_text(arguments.name)));

@@ -55,7 +55,6 @@ Status issue_credential(Session& session, const IssueOptions& options) {
   body.set_can_write(options.access == "read-write");
   body.set_label(options.label);
   body.set_key_id(compute_key_id((*admin)->get_config().credentials.secret));
-  body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
   const wire::CredentialInfo& credential = response->credential_info();

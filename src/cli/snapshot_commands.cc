@@ -95,7 +95,6 @@ Status run_create(Session& session, const SnapshotArguments& arguments) {
   body.set_container(container->id());
   body.set_name(arguments.name);
   if (arguments.epoch) body.set_epoch(*arguments.epoch);
-  body.set_token(session.generate_token());
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
   print_result(describe_pin(arguments.container, response->pin_info()), session.use_json(),
@@ -111,7 +110,6 @@ Status run_delete(Session& session, const SnapshotArguments& arguments) {
   auto& body = *request.mutable_delete_named_snapshot();
   body.set_container(container->id());
   body.set_name(arguments.name);
-  body.set_token(session.generate_token());
   RETURN_IF_ERROR(session.call_leader(std::move(request)));
   print_result({{"name", arguments.name}}, session.use_json(),
                fmt::format("deleted snapshot {}", escape_text(arguments.name)));

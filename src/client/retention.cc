@@ -15,7 +15,6 @@ Task<Response> update_settings(Context& context, ContainerId container,
   wire::Message request;
   request.mutable_update_container()->set_container(container.value);
   *request.mutable_update_container()->mutable_settings() = std::move(settings);
-  request.mutable_update_container()->set_token(context.runtime.generate_random());
   co_return co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
 }
 

@@ -105,7 +105,7 @@ AdminClient::AdminClient(Config config, std::unique_ptr<SystemRuntime> runtime)
 
 Result<wire::Message> AdminClient::call_leader(wire::Message request, Duration timeout) {
   std::optional<Result<wire::Message>> result;
-  const auto call = leader_.call(std::move(request), std::nullopt, [&](Response response) {
+  const auto call = sequencer_.call(std::move(request), std::nullopt, [&](Response response) {
     result = take_message(std::move(response));
     runtime_->stop();
   });
@@ -118,7 +118,7 @@ Result<wire::Message> AdminClient::call_leader(wire::Message request, Duration t
   while (!result) {
     if (Status status = runtime_->run(); !status.is_ok()) result = std::move(status);
   }
-  leader_.cancel_call(call);
+  sequencer_.cancel_call(call);
   return *std::move(result);
 }
 

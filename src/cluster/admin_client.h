@@ -8,6 +8,7 @@
 #include "cluster/cluster_health.h"
 #include "cluster/node.h"
 #include "config/config.h"
+#include "protocol/rpc/call_sequencer.h"
 #include "protocol/rpc/leader_channel.h"
 #include "runtime/system_runtime.h"
 
@@ -56,6 +57,7 @@ class AdminClient {
   std::unique_ptr<SystemRuntime> runtime_;
   ClusterDefinition cluster_;
   LeaderChannel leader_;
+  CallSequencer sequencer_{*runtime_, leader_};
 };
 
 }  // namespace epochstore::cluster

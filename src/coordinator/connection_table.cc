@@ -133,7 +133,12 @@ size_t ConnectionTable::get_queued_bytes(ConnectionId id) const {
 
 void ConnectionTable::send_responses(std::span<const Requester> requesters,
                                      const Result<wire::Message>& response) {
-  const std::string encoded = encode_response(response);
+  std::string encoded = encode_response(response);
+  if (handlers_.get_log_position && response.is_ok()) {
+    wire::Message suffix;
+    *suffix.mutable_log_position() = handlers_.get_log_position();
+    suffix.AppendToString(&encoded);  // A parser merges concatenated messages.
+  }
   for (const Requester& requester : requesters) {
     if (requester.request_id != 0)
       send_encoded(requester.connection, requester.request_id, encoded);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -31,6 +32,7 @@ class ConnectionTable {
     Callback<Requester, wire::Message> on_message;
     Callback<Requester, wire::Message> on_relayed_message;
     Callback<ConnectionId> on_close;
+    std::function<wire::LogPosition()> get_log_position;  // May be empty.
   };
 
   ConnectionTable(Runtime& runtime, const Settings& settings, Handlers handlers)

@@ -40,7 +40,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                             if (leader_) leader_->handle_close(connection);
                             gateway_.handle_close(connection);
                             announcer_.handle_close(connection);
-                          }}),
+                          },
+                      .get_log_position = [this] { return state_.get_position(); }}),
         gateway_(runtime, options_.cluster.settings, connections_,
                  [this](uint32_t index) { return connect_coordinator(index); }) {}
 

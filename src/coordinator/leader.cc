@@ -68,6 +68,8 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
     receive_relayed_batch(requester, request.relay_requests());
   } else if (request.has_heartbeat()) {
     answer_heartbeat(requester, request.heartbeat());
+  } else if (request.has_get_log_position()) {
+    context_.connections.send_response(requester, make_empty_response());
   } else if (request.has_claim_declarations()) {
     wire::Message response;
     response.mutable_claim_declarations_response()->set_is_redundant(
@@ -169,7 +171,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
       std::move(command), [this, requester, id, writing_client](Reply reply) {
-        if (reply.is_ok()) {
+        if (reply.is_ok() && !reply->has_call_forgotten()) {
           if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
           std::optional<Duration> lease_timeout;
           if (reply->has_join_epoch_response()) {
@@ -216,6 +218,10 @@ void Leader::register_server(const Requester& requester,
   stored::RegisterServer& registration = *command.mutable_register_server();
   *registration.mutable_request() = request;
   registration.set_allow_takeover(!monitor_.has_reported_incarnation(ServerId(request.server())));
+  if (request.server() < context_.get_membership().get_server_count()) {
+    registration.set_judged_incarnation(
+        context_.get_membership().get_process(ServerId(request.server())).incarnation());
+  }
   context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
     verifier_.record_registration(request, reply.status());
     if (reply.is_ok()) {

@@ -36,13 +36,24 @@ class ClientFaultsTest : public testing::Test {
           *server_nodes_.emplace_back(&simulation_.add_node(fmt::format("server-{}", index)));
       cluster_.initial_servers.push_back({node.get_name() + ":1", node.get_name()});
     }
-    coordinator_ = *run(coordinator::Coordinator::start(
-        coordinator_node_, coordinator_node_.get_disk(), {cluster_, 0, "coordinator:1"}));
+    start_coordinator();
     servers_.resize(server_count);
     for (uint32_t index = 0; index < server_count; ++index) start_server(index);
     simulation_.run_for(3s);
     core_.emplace(client_node_, cluster_, CoreOptions{kWriteBufferBytes, unreachable_timeout});
     container_ = *run(core_->create_container("test"));
+  }
+
+  void restart_coordinator() {
+    coordinator_node_.crash(simulation::CrashKind::kPowerLoss);
+    coordinator_.reset();
+    coordinator_node_.restart();
+    start_coordinator();
+  }
+
+  void start_coordinator() {
+    coordinator_ = *run(coordinator::Coordinator::start(
+        coordinator_node_, coordinator_node_.get_disk(), {cluster_, 0, "coordinator:1"}));
   }
 
   void start_server(uint32_t index) {

@@ -4,7 +4,7 @@ namespace epochstore::simulation {
 
 Task<Response> Administrator::call_leader(wire::Message request) {
   Completion<Response> completion;
-  leader_.call(std::move(request), std::nullopt, completion.make_callback());
+  sequencer_.call(std::move(request), std::nullopt, completion.make_callback());
   co_return co_await completion;
 }
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "protocol/rpc/call_sequencer.h"
 #include "protocol/rpc/leader_channel.h"
 #include "simulator/simulated_cluster.h"
 
@@ -44,6 +45,7 @@ class Administrator {
   const ClusterDefinition& definition_;
   SimulatedCluster& cluster_;
   LeaderChannel leader_;
+  CallSequencer sequencer_{runtime_, leader_};
   std::string health_problem_;
 };
 

@@ -32,9 +32,9 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
 Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCase expected,
                                     std::optional<Duration> unreachable_timeout) {
   Completion<Response> completion;
-  const CoordinatorTransport::CallId id =
-      transport_->call(std::move(request), unreachable_timeout, completion.make_callback());
-  absl::Cleanup cancel_call = [&] { transport_->cancel_call(id); };
+  const CallSequencer::CallId id =
+      sequencer_.call(std::move(request), unreachable_timeout, completion.make_callback());
+  absl::Cleanup cancel_call = [&] { sequencer_.cancel_call(id); };
   Response response = co_await completion;
   std::move(cancel_call).Cancel();
   if (response.is_ok()) expand_map_delta(map_, response->message);

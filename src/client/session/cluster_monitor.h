@@ -8,6 +8,7 @@
 
 #include "client/session/coordinator_transport.h"
 #include "client/session/core_options.h"
+#include "protocol/rpc/call_sequencer.h"
 
 namespace epochstore::client {
 
@@ -62,6 +63,7 @@ class ClusterMonitor {
   const CoreOptions& options_;
   Handlers handlers_;
   const std::unique_ptr<CoordinatorTransport> transport_;
+  CallSequencer sequencer_{runtime_, *transport_};
 
   wire::ClusterMap map_;
   mutable std::unordered_map<uint32_t, wire::GroupEntry> unpacked_groups_;  // Those in use.

@@ -20,6 +20,7 @@ namespace {
 constexpr uint64_t kSkippedIdCount = 100'000;
 // Each rebuilt log starts its revisions and indexes at the next multiple of this.
 constexpr uint64_t kIndexesPerLog = 100'000'000'000;
+constexpr uint64_t kCallsPerIndex = 10'000;  // Above the number of requests in a log entry.
 
 // Inventories that have a record, by descending revision.
 using Inventories = std::vector<const wire::Inventory*>;
@@ -258,6 +259,9 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   revision.set_log_id(lineage.log_id());
   revision.set_number(log.log_index);
   revision.set_leadership(leadership);
+  // The lost log may have applied any call that began under it.
+  snapshot.mutable_calls()->set_call_count(log.log_index * kCallsPerIndex);
+  snapshot.mutable_calls()->set_min_call_count(snapshot.calls().call_count());
   for (stored::Container& container : *snapshot.mutable_containers()) {
     fence_earlier_launches(revision, container);
   }

@@ -70,6 +70,8 @@ class Container {
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
 
+  // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
+  Status check_rebuild_id(uint64_t rebuild_id) const;
   Status check_join(const wire::JoinEpochRequest& request) const;
   Result<wire::JoinEpochResponse> join_epoch(const wire::JoinEpochRequest& request,
                                              ApplyContext& context);
@@ -126,8 +128,6 @@ class Container {
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.
   void record_writes(const OpenEpoch& epoch, wire::EpochInfo& info, ApplyContext& context);
-  // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
-  Status check_rebuild_id(uint64_t rebuild_id) const;
   // See wire::TakeOverResponse.
   std::vector<EpochNumber> list_restart_candidates(const ApplyContext& context) const;
   // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.

@@ -67,7 +67,10 @@ Status Membership::register_server(const stored::RegisterServer& command) {
   }
   stored::ServerProcess& process = processes_[ServerId(request.server())];
   if (process.incarnation() != 0 && process.start_nonce() == request.start_nonce()) return {};
-  if (request.previous_incarnation() != 0 && !command.allow_takeover()) {
+  const bool allows_takeover =
+      command.allow_takeover() ||
+      (command.has_judged_incarnation() && command.judged_incarnation() != process.incarnation());
+  if (request.previous_incarnation() != 0 && !allows_takeover) {
     return make_error(ErrorCode::kConflict,
                       "incarnation {} of server {} was replaced by incarnation {} with pid {}",
                       request.previous_incarnation(), request.server(), process.incarnation(),

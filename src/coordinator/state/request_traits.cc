@@ -27,7 +27,10 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kGetClusterMap:
     case Message::kListContainers:
     case Message::kHeartbeat:
+    case Message::kGetLogPosition:
       return describe_read(kReadOnly);
+    case Message::kEndCalls:
+      return describe_write(kReadOnly);
     case Message::kGetContainer:
       if (request.get_container().container() == 0) return describe_read(kReadOnly);
       return describe_read(kReadOnly, request.get_container().container());

@@ -99,6 +99,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   state.uptime_ms_ = saved.uptime_ms();
   state.next_credential_ = saved.next_credential();
   state.route_fence_.restore_entries(saved);
+  state.calls_ = CallTable(saved.calls());
   for (const auto& result : saved.token_results()) {
     state.token_results_.insert_entry(result.key(), result.response());
   }
@@ -119,6 +120,7 @@ std::string StateMachine::save_snapshot() const {
   saved.set_uptime_ms(uptime_ms_);
   saved.set_next_credential(next_credential_);
   route_fence_.save_entries(saved);
+  *saved.mutable_calls() = calls_.save_state();
   for (const uint64_t key : token_results_.get_keys()) {
     stored::TokenResult& result = *saved.add_token_results();
     result.set_key(key);
@@ -257,6 +259,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
   RETURN_IF_ERROR(
       route_fence_.admit_request(context.principal.credential_id, request.message().route()));
+  if (std::optional<Reply> reply = admit_call(request.message(), context)) return *std::move(reply);
   const RequestTraits traits = *get_request_traits(request.message());
   if (traits.token != 0) {
     if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
@@ -265,7 +268,43 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
                                  : apply_cluster_request(request.message(), context);
   if (traits.token != 0 && reply.is_ok())
     token_results_.insert_entry(get_token_key(request), *reply);
+  // The epoch itself records a successful join, and its response can be large.
+  if (request.message().call().has_position() &&
+      !(reply.is_ok() && reply->has_join_epoch_response())) {
+    calls_.record_result(request.message().call().sequence(), reply);
+  }
   return reply;
+}
+
+wire::LogPosition StateMachine::get_position() const {
+  wire::LogPosition position;
+  position.set_log_id(get_revision().log_id());
+  position.set_call_count(calls_.get_call_count());
+  return position;
+}
+
+std::optional<Reply> StateMachine::admit_call(const Message& request, const ApplyContext& context) {
+  if (!request.has_call()) return std::nullopt;
+  const wire::LogPosition& position = request.call().position();
+  // A restored log that lacks only joins is served, and wire::EpochOrigin covers those.
+  const bool is_of_other_log =
+      (position.log_id() != 0 && position.log_id() != get_revision().log_id()) ||
+      (position.call_count() > calls_.get_call_count() && !request.has_join_epoch());
+  std::optional<Reply> reply =
+      calls_.admit_call(context.principal.credential_id, request.call(), uptime_ms_);
+  if (reply || !request.call().has_position()) return reply;
+  if (!is_of_other_log && !calls_.may_have_forgotten(position)) return std::nullopt;
+  // A rebuild has undone a join or a takeover, so their outcome is known.
+  const bool is_join = request.has_join_epoch();
+  if (const Container* container =
+          find_or_null(containers_, is_join ? request.join_epoch().container()
+                                            : request.take_over().container())) {
+    RETURN_IF_ERROR(container->check_rebuild_id(is_join ? request.join_epoch().rebuild_id()
+                                                        : request.take_over().rebuild_id()));
+  }
+  Message response;
+  response.mutable_call_forgotten();
+  return response;
 }
 
 Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& context) {
@@ -280,6 +319,8 @@ Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& 
       reply.mutable_add_server_response()->set_server(server->value);
       return reply;
     }
+    case Message::kEndCalls:
+      return make_reply(Status());
     case Message::kSetServerState:
       return make_reply(membership_.set_server_state(request.set_server_state()));
     case Message::kSetPlacement:

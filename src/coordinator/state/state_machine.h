@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bounded_map.h"
+#include "coordinator/state/call_table.h"
 #include "coordinator/state/container.h"
 #include "coordinator/state/lineage.h"
 #include "coordinator/state/membership.h"
@@ -19,8 +20,6 @@ inline constexpr uint32_t kFormatVersion = 5;
 constexpr bool is_readable_format(uint32_t version) {
   return version >= 1 && version <= kFormatVersion;
 }
-
-using Reply = Result<wire::Message>;
 
 stored::Command make_request_command(const Principal& principal, wire::Message request);
 
@@ -58,6 +57,7 @@ class StateMachine {
   // Null if the epoch is not undecided.
   const OpenEpoch* find_open_epoch(EpochId id) const;
   const wire::LogRevision& get_revision() const { return lineage_.get_revision(); }
+  wire::LogPosition get_position() const;
   uint64_t get_min_credential() const { return min_credential_; }
   uint64_t get_next_credential() const { return next_credential_; }
   uint64_t get_next_container() const { return next_container_; }
@@ -67,6 +67,8 @@ class StateMachine {
   static constexpr size_t kTokenResultCount = 4096;
 
   Reply apply_request(const stored::Request& request, ApplyContext& context);
+  // Returns the reply to a request whose call must not apply.
+  std::optional<Reply> admit_call(const wire::Message& request, const ApplyContext& context);
   Reply apply_cluster_request(const wire::Message& request, ApplyContext& context);
   Reply apply_container_request(const wire::Message& request, ApplyContext& context);
   Status apply_leader_command(const stored::Command& command, ApplyContext& context);
@@ -94,6 +96,7 @@ class StateMachine {
   uint64_t uptime_ms_ = 0;
   BoundedMap<wire::Message, kTokenResultCount> token_results_;
   RouteFence route_fence_;
+  CallTable calls_;
 };
 
 }  // namespace epochstore::coordinator
