@@ -1,6 +1,7 @@
 // Preloaded into a command under test. Environment variables select what it does:
 //   SYNC_LOG_PATH       appends the path of each successful fsync() to this file
 //   FAILING_SYNC_PATH   fsync() fails with EIO for a path that contains this text
+//   FULL_DISK_PATH      write() to such a path fails with ENOSPC once remaining_write_count is 0
 //   SLOW_READ_PATH      pread() takes 100 ms for a path that contains this text
 //   SLOW_STAT_PATH      likewise for lstat()
 //   STOPPING_STAT_PATH  raises SIGSTOP in the first lstat() of such a path
@@ -51,6 +52,18 @@ int fsync(int descriptor) {
   const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600);
   dprintf(log, "%s\n", path);
   return close(log);
+}
+
+int remaining_write_count = 0;  // A test sets it through ctypes.
+
+ssize_t write(int descriptor, const void* buffer, size_t size) {
+  char path[PATH_MAX];
+  read_descriptor_path(descriptor, path);
+  if (is_selected(path, "FULL_DISK_PATH") && remaining_write_count-- <= 0) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return syscall(SYS_write, descriptor, buffer, size);
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {

@@ -34,7 +34,6 @@ ATOMIC_DTYPES: dict[int, np.dtype[Any]] = dict(
 )
 # The HDF5 name of a variable starts with this if a dimension that it does not define has its name.
 NON_COORDINATE_PREFIX = "_nc4_non_coord_"
-_MAX_HDF5_DIMENSION_COUNT = 32
 # The fields of a complex number, as h5py and xarray name them.
 COMPLEX_FIELD_NAMES = ("r", "i")
 
@@ -89,31 +88,16 @@ def create_file(path: str, file_format: int) -> int:
     return file_id.value
 
 
-def query_stored_shape(path: str, variable_path: str, dimension_count: int) -> tuple[int, ...]:
-    """Returns the shape of a variable's HDF5 dataset, which the NetCDF API does not expose."""
-    with NETCDF4_PYTHON_LOCK, contextlib.ExitStack() as stack:
-
-        def open_handle(function: str, close_function: str, *arguments: Any) -> ctypes.c_int64:
-            open_object = _library[function]
-            open_object.restype = ctypes.c_int64
-            handle = ctypes.c_int64(open_object(*arguments))
-            if handle.value < 0:
-                raise _LibraryError(_NC_EHDFERR)
-            stack.callback(_library[close_function], handle)
-            return handle
-
-        defaults = ctypes.c_int64(0)
-        file = open_handle("H5Fopen", "H5Fclose", os.fsencode(path), 0, defaults)
-        group, _, base_name = variable_path.rpartition("/")
-        name = f"{group}/{NON_COORDINATE_PREFIX}{base_name}".encode()
-        if _library.H5Lexists(file, name, defaults) <= 0:
-            name = variable_path.encode()
-        dataset = open_handle("H5Dopen2", "H5Dclose", file, name, defaults)
-        space = open_handle("H5Dget_space", "H5Sclose", dataset)
-        lengths = (ctypes.c_uint64 * _MAX_HDF5_DIMENSION_COUNT)()
-        if _library.H5Sget_simple_extent_dims(space, lengths, None) != dimension_count:
-            raise _LibraryError(_NC_EHDFERR)
-        return tuple(lengths[:dimension_count])
+def call_hdf5(function: str, *arguments: Any, result_type: Any = ctypes.c_int) -> int:
+    """Like call(), for a function of the HDF5 library. Returns its result."""
+    converted = [_convert_argument(argument) for argument in arguments]
+    hdf5_function = _library[function]
+    hdf5_function.restype = result_type
+    with NETCDF4_PYTHON_LOCK:
+        result: int = hdf5_function(*converted)
+    if result < 0:
+        raise _LibraryError(_NC_EHDFERR)
+    return result
 
 
 def _convert_argument(argument: Any) -> Any:

@@ -4,12 +4,15 @@ import contextlib
 import ctypes
 import dataclasses
 import os
+import shutil
+import tempfile
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _hdf5
 from . import _libnetcdf as nc
 from ._conversion import decode_key, describe_attribute
 from ._netcdf_classic import check_classic_file_size
@@ -34,12 +37,34 @@ _STRING_BYTES = 256
 @contextlib.contextmanager
 def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
     """The variables of the result are readable inside the `with` block."""
-    with nc.translate_errors(f"cannot read the NetCDF file {path!r}"):
-        file_id = nc.query_int("nc_open", os.fsencode(path), 0)
-        try:
-            yield _SchemaReader(path, file_id, slab_bytes).read_schema()
-        finally:
-            nc.call("nc_close", file_id)
+    with (
+        nc.translate_errors(f"cannot read the NetCDF file {path!r}"),
+        contextlib.ExitStack() as stack,
+    ):
+        source_path = path
+        if _is_open_hdf5_file(path):
+            source_path = stack.enter_context(
+                tempfile.NamedTemporaryFile(prefix="epochstore-")
+            ).name
+            shutil.copyfile(path, source_path)
+        file_id = nc.query_int("nc_open", os.fsencode(source_path), 0)
+        stack.callback(nc.call, "nc_close", file_id)
+        hdf5_file = None
+        if nc.query_int("nc_inq_format", file_id) in nc.HDF5_FORMATS:
+            hdf5_file = stack.enter_context(_hdf5.open_file(os.fsencode(source_path)))
+        yield _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
+
+
+def _is_open_hdf5_file(path: str) -> bool:
+    """All opens of an inode in a process share HDF5's cache, even if the file was rewritten."""
+    with open(path, "rb") as file:
+        if file.read(3) == b"CDF":
+            return False
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # It was closed meanwhile.
+            if os.path.samestat(os.fstat(int(descriptor)), os.stat(path)):
+                return True
+    return False
 
 
 @dataclasses.dataclass
@@ -85,9 +110,12 @@ class _VariableData:
 
 
 class _SchemaReader:
-    def __init__(self, path: str, file_id: int, slab_bytes: int) -> None:
+    def __init__(
+        self, path: str, file_id: int, hdf5_file: _hdf5.Handle | None, slab_bytes: int
+    ) -> None:
         self._path = path
         self._file_id = file_id
+        self._hdf5_file = hdf5_file
         self._slab_bytes = slab_bytes
         self._file_format = nc.query_int("nc_inq_format", file_id)
         self._schema = Schema()
@@ -147,6 +175,8 @@ class _SchemaReader:
 
     def _read_group(self, group: str, group_id: int) -> None:
         attributes, layouts = self._read_attributes(group, (group_id, nc.NC_GLOBAL))
+        if self._hdf5_file is not None:
+            _hdf5.check_group(self._hdf5_file, group, _list_member_names(group_id), attributes)
         if group not in self._schema.groups:
             del attributes[nc.KEY_VALUE_ATTRIBUTE]
             pairs = _list_pairs(_open_key_value_columns(group, group_id), self._slab_bytes)
@@ -180,11 +210,12 @@ class _SchemaReader:
         is_string = type_id == nc.NC_STRING
         dtype = np.dtype("S") if is_string else self._get_dtype(f"variable {name!r}", type_id)
         data = _VariableData(name, ids, shape, dtype, is_string)
-        if self._file_format in nc.HDF5_FORMATS:
+        if self._hdf5_file is not None:
             with nc.translate_errors(f"cannot read variable {name!r}"):
+                _hdf5.check_variable(self._hdf5_file, name, is_string, attributes)
                 data.fill_value = _read_fill_value(data, attributes.get("_FillValue"))
                 if any(self._schema.dimensions[item]["is_unlimited"] for item, _ in dimensions[1:]):
-                    data.stored_shape = nc.query_stored_shape(self._path, name, len(shape))
+                    data.stored_shape = _hdf5.query_stored_shape(self._hdf5_file, name)
         if is_string:
             layout["is_string"] = True
             attributes.setdefault("_Encoding", "utf-8")
@@ -242,6 +273,20 @@ def _list_groups(group: str, group_id: int) -> Iterator[tuple[str, int]]:
         yield from _list_groups(child, child_id)
 
 
+def _list_member_names(group_id: int) -> set[str]:
+    """Returns the names of the group's variables, dimensions, subgroups and types."""
+    names = {
+        nc.query_name("nc_inq_grpname", item) for item in nc.query_ids("nc_inq_grps", group_id)
+    }
+    for variable_id in nc.query_ids("nc_inq_varids", group_id):
+        names.add(nc.query_name("nc_inq_varname", group_id, variable_id))
+    for dimension_id in nc.query_ids("nc_inq_dimids", group_id, 0):
+        names.add(nc.query_name("nc_inq_dimname", group_id, dimension_id))
+    for type_id in nc.query_ids("nc_inq_typeids", group_id):
+        names.add(_read_user_type("", group_id, type_id)[0])
+    return names
+
+
 def _list_attribute_names(ids: tuple[int, int]) -> list[str]:
     count = nc.query_int("nc_inq_varnatts", *ids)
     return [nc.query_name("nc_inq_attname", *ids, index) for index in range(count)]
@@ -278,7 +323,9 @@ def _read_user_type(group: str, group_id: int, type_id: int) -> tuple[str, UserT
             for index in range(count)
         ]
         for dtype, field_dtype in ("complex64", "f4"), ("complex128", "f8"):
-            if fields == [(field_name, field_dtype) for field_name in nc.COMPLEX_FIELD_NAMES]:
+            # A larger type has padding, or arrays as fields.
+            has_size = nc.query_size("nc_inq_compound_size", *ids) == np.dtype(dtype).itemsize
+            if has_size and fields == [(field, field_dtype) for field in nc.COMPLEX_FIELD_NAMES]:
                 return name, {"name": name, "dtype": dtype}
     return name, None
 

@@ -84,7 +84,8 @@ class _FileWriter:
                 name: self._define_key_value_object(name, source)
                 for name, source in schema.key_value_objects.items()
             }
-            nc.call("nc_enddef", self._file_id)
+            with nc.translate_errors("cannot define the NetCDF file"):
+                nc.call("nc_enddef", self._file_id)
 
     def write_values_and_close(self, slab_bytes: int) -> None:
         with self._close_on_failure():
@@ -97,6 +98,8 @@ class _FileWriter:
             for name, column_ids in self._key_value_ids.items():
                 with nc.translate_errors(f"cannot export object {name!r}"):
                     _write_pairs(column_ids, self._schema.key_value_objects[name].pairs, slab_bytes)
+            # For a classic file, nc_close() discards the error of its last write.
+            nc.call("nc_sync", self._file_id)
         nc.call("nc_close", self._file_id)
 
     def _rename_pending_fill_value(self, name: str, ids: tuple[int, int]) -> None:

@@ -7,7 +7,7 @@ from typing import Any, TypeAlias
 from . import _core
 from ._conversion import check_limit, check_name, encode_attribute, encode_dtype
 from ._schema import Schema, Slab, Variable, list_slabs
-from .writer import ArrayWriter, Epoch
+from .writer import ArrayWriter, AttributeWriter, Epoch
 
 # The number of slabs' worth of Dask blocks that is fetched from other processes at once.
 _DASK_BATCH_SLAB_COUNT = 8
@@ -86,7 +86,8 @@ def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWrite
         dimension_names=variable.dimensions,
     )
     epoch._dataset_dimensions.update(variable.dimensions)
-    array.attrs.update(variable.encode_attributes())
+    # Unlike array.attrs, this accepts a _FillValue that is not one element of the array's dtype.
+    AttributeWriter(epoch, name).update(variable.encode_attributes())
     return array
 
 

@@ -18,7 +18,7 @@ from ._cf_encoding import encode_dataset
 from ._schema import Schema, read_snapshot_schema
 from ._schema_writer import write_schema
 from .client import Container
-from .errors import InvalidArgumentError
+from .errors import ConflictError, InvalidArgumentError
 from .reader import Snapshot
 from .writer import CommitResult, Epoch
 
@@ -80,8 +80,21 @@ def import_netcdf(epoch: Epoch, path: str | os.PathLike[str]) -> None:
     """
     from ._netcdf_reader import open_netcdf  # write_dataset() works without the netCDF4 package.
 
-    with open_netcdf(_resolve_path(path), _SLAB_BYTES) as schema:
-        write_schema(epoch, schema, _SLAB_BYTES)
+    path = _resolve_path(path)
+    version = _read_file_version(path)
+
+    def check_unchanged(_writes: object) -> None:
+        if _read_file_version(path) != version:
+            raise ConflictError(f"the NetCDF file {path!r} changed during the import")
+
+    with open_netcdf(path, _SLAB_BYTES) as schema:
+        write_schema(epoch, schema, _SLAB_BYTES, check_unchanged)
+
+
+def _read_file_version(path: str) -> tuple[int, ...]:
+    with open(path, "rb") as file:  # Opening makes NFS refresh its cached attributes.
+        status = os.fstat(file.fileno())
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def export_netcdf(
@@ -116,7 +129,13 @@ def _replace_file(path: str) -> Iterator[str]:
     output_directory = os.path.dirname(path)
     with tempfile.TemporaryDirectory(prefix=".epochstore-", dir=output_directory) as directory:
         temporary_path = os.path.join(directory, "incomplete")
-        yield temporary_path
+        try:
+            yield temporary_path
+        except BaseException:
+            # After a failed nc_close(), the library's descriptor would keep the space allocated.
+            with contextlib.suppress(OSError):
+                os.truncate(temporary_path, 0)
+            raise
         _sync_path(temporary_path)
         if os.path.exists(path):
             shutil.copymode(path, temporary_path)

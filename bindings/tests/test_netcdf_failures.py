@@ -1,0 +1,163 @@
+"""NetCDF conversions with a full disk, a file that changes, or types that the library misreads."""
+
+import os
+import shutil
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import scipy.io
+import xarray
+from harness import make_python_command, run_command
+from numpy.testing import assert_array_equal
+
+import epochstore
+from epochstore import _netcdf_reader, _netcdf_writer
+from epochstore.dataset import export_netcdf, import_netcdf, write_dataset
+
+
+def commit_file(container, path):
+    with container.open_epoch(container.get_next_epoch()) as epoch:
+        import_netcdf(epoch, path)
+
+
+def write_classic_file(path):
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("time", None)
+        file.createDimension("x", 3000)
+        file.createVariable("sst", "f8", ("time", "x"))[:] = np.full((4, 3000), 280.0)
+        file.createVariable("depth", "f8", ("x",))[:] = np.arange(1.0, 3001)
+    return path
+
+
+def test_failure_of_any_write_leaves_the_existing_file(
+    container, output_directory, make_fault_environment
+):
+    path = write_classic_file(output_directory / "ocean.nc")
+    commit_file(container, path)
+    source = f"""
+        import ctypes, itertools, pathlib
+        from epochstore.dataset import export_netcdf
+        path = pathlib.Path({str(path)!r})
+        expected = path.read_bytes()
+        for write_count in itertools.count():
+            ctypes.c_int.in_dll(ctypes.CDLL(None), "remaining_write_count").value = write_count
+            try:
+                export_netcdf(container.acquire_snapshot(), path)
+                break
+            except OSError:
+                assert path.read_bytes() == expected
+        assert write_count > 0 and path.read_bytes() == expected
+    """
+    environment = make_fault_environment(FULL_DISK_PATH=str(output_directory))
+    run_command(*make_python_command(container, source), env=environment)
+
+
+def test_failed_export_frees_its_space(container, output_directory):
+    dataset = xarray.Dataset({"sst": ("x", np.ones(2 << 20))})
+    dataset.encoding["unlimited_dims"] = {"x"}
+    write_dataset(container, dataset)
+    source = f"""
+        import os, pathlib, pytest, resource
+        from epochstore.dataset import export_netcdf
+        snapshot = container.acquire_snapshot()
+        snapshot.open_array("sst")[:]
+        resource.setrlimit(resource.RLIMIT_FSIZE, (8 << 20, 8 << 20))
+        with pytest.raises(epochstore.IoError):
+            export_netcdf(snapshot, {str(output_directory / "ocean.nc")!r})
+        for link in pathlib.Path("/proc/self/fd").iterdir():
+            if {str(output_directory)!r} in os.path.realpath(link):
+                assert link.stat().st_size == 0
+    """
+    run_command(*make_python_command(container, source))
+
+
+def test_variable_above_the_classic_limit_selects_netcdf4(container, output_directory, monkeypatch):
+    path = write_classic_file(output_directory / "ocean.nc")
+    with container.open_epoch(1) as epoch:
+        import_netcdf(epoch, path)
+        epoch.require_array("temperature", (270, 1000, 1000))
+    monkeypatch.setattr(_netcdf_writer, "list_slabs", lambda *_: [])  # Saves 2 GB of values.
+    export_netcdf(container.acquire_snapshot(), path)
+    with netCDF4.Dataset(path) as file:
+        assert (file.file_format, file["temperature"].shape) == ("NETCDF4", (270, 1000, 1000))
+
+
+def test_file_that_is_truncated_during_the_import_aborts_the_epoch(
+    container, output_directory, monkeypatch
+):
+    path = write_classic_file(output_directory / "ocean.nc")
+    monkeypatch.setattr(_netcdf_reader, "check_classic_file_size", lambda _: os.truncate(path, 0))
+    with (
+        pytest.raises(epochstore.EpochAbortedError),
+        container.open_epoch(1) as epoch,
+        pytest.raises(epochstore.ConflictError, match="changed during the import"),
+    ):
+        import_netcdf(epoch, path)
+
+
+def test_file_that_was_rewritten_while_xarray_has_it_open(container, output_directory):
+    paths = output_directory / "a.nc", output_directory / "b.nc"
+    for path, value in zip(paths, [10, 20], strict=True):
+        xarray.Dataset({"sst": ("x", [value], {"version": value})}).to_netcdf(
+            path, engine="netcdf4"
+        )
+    with xarray.open_dataset(paths[0], engine="netcdf4"):
+        shutil.copyfile(paths[1], paths[0])
+        commit_file(container, paths[0])
+    xarray.testing.assert_identical(xarray.load_dataset(container), xarray.load_dataset(paths[1]))
+
+
+def check_import_is_refused(container, path, name):
+    """Uses another process, which a wrong import can crash."""
+    source = f"""
+        import pytest
+        from epochstore.dataset import import_netcdf
+        with container.open_epoch(1) as epoch:
+            with pytest.raises(epochstore.InvalidArgumentError, match={name!r}):
+                import_netcdf(epoch, {str(path)!r})
+    """
+    run_command(*make_python_command(container, source))
+
+
+def test_compound_of_arrays_is_not_a_complex_number(container, output_directory):
+    path = output_directory / "spectrum.nc"
+    with netCDF4.Dataset(path, "w") as file:
+        dtype = np.dtype([("r", "f4", 8), ("i", "f4", 8)])
+        file.createDimension("x", 1000)
+        variable = file.createVariable("waves", file.createCompoundType(dtype, "pair"), ("x",))
+        variable[:] = np.ones(1000, dtype)
+    check_import_is_refused(container, path, "waves")
+
+
+@pytest.mark.parametrize(
+    ("dtype", "attribute_owner"), [("f2", None), ("f2", "/"), ("f2", "depth"), ("?", "depth")]
+)
+def test_hdf5_type_that_netcdf_lacks_is_refused(
+    container, output_directory, dtype, attribute_owner
+):
+    path = output_directory / "ocean.nc"
+    with h5py.File(path, "w") as file:
+        file["depth"] = [1.0, 2.0]
+        (file[attribute_owner].attrs if attribute_owner else file)["sst"] = np.ones(8, dtype)
+    check_import_is_refused(container, path, "sst")
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("fill_value", [np.float64("nan"), np.float64(1e37), np.int16([-1, -2])])
+def test_fill_value_that_is_no_element_beside_a_missing_value(
+    container, output_directory, fill_value
+):
+    path = output_directory / "packed.nc"
+    with scipy.io.netcdf_file(path, "w") as file:
+        file.createDimension("x", 2)
+        variable = file.createVariable("sst", "i2", ("x",))
+        variable[:] = [1, -32767]
+        variable._FillValue = fill_value
+        variable.missing_value = np.int16(-32767)
+    commit_file(container, path)
+    assert_array_equal(xarray.load_dataset(container)["sst"], [1, np.nan])
+    assert_array_equal(
+        container.acquire_snapshot().open_array("sst").attrs["_FillValue"], fill_value
+    )
