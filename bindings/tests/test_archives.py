@@ -210,6 +210,14 @@ def test_damaged_archive_is_not_imported(container, output_directory):
     run_cli("import", container.name, output_directory)
 
 
+def test_deeply_nested_manifest_is_refused(container, output_directory):
+    (output_directory / "_epochstore").mkdir()
+    manifest = '{"format_version": 1, "snapshot": ' + "[" * 500_000 + "]" * 500_000 + "}"
+    (output_directory / "_epochstore/manifest.json").write_text(manifest)
+    for command in "import", "export":
+        assert "nested" in run_cli(command, container.name, output_directory, exit_code=6)
+
+
 def read_data_files(archive):
     paths = [path for path in archive.rglob("*") if path.is_file() and path.parent.name != "logs"]
     return {path: path.read_bytes() for path in paths}

@@ -46,3 +46,13 @@ def test_text_is_escaped_and_reserved_attributes_are_omitted(container):
         output = run_command(EXECUTABLE, "ls", container.name, *arguments)
         assert "\x1b" not in output
         assert (output.count("\n"), output.count("ü")) == (2, character_count)
+
+
+def test_bytes_that_are_not_utf8_are_escaped(container):
+    with container.open_epoch(1) as epoch:
+        epoch.attrs.update({"code": b"sEM=", "units": b"\xb0C"})
+    assert list_entries(container, "--attributes") == [
+        {"name": "code", "dtype": "bytes", "value": "sEM="},
+        {"name": "units", "dtype": "bytes", "value": "\ufffdC", "value_hex": "b043"},
+    ]
+    assert run_command(EXECUTABLE, "ls", container.name, "--attributes").count("sEM=") == 1

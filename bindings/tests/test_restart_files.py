@@ -337,6 +337,30 @@ def test_directories_keep_setgid_and_files_gain_no_privileges(container, output_
         }
 
 
+def test_read_only_and_existing_directories_get_their_modes(container, output_directory):
+    source, target = output_directory / "source", output_directory / "target"
+    modes = {
+        "private": 0o700,
+        "group/plain": 0o750,
+        "group": 0o3770,
+        "input/grid": 0o500,
+        "input": 0o555,
+    }
+    for name, mode in modes.items():
+        (source / name).mkdir(parents=True, exist_ok=True)
+        for file_name in "ab":
+            (source / name / file_name).write_text(file_name)
+        (source / name).chmod(mode)
+    (target / "private").mkdir(parents=True)
+    run_cli("put-files", container.name, source)
+    # Without its capabilities, root is subject to the modes.
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    command = ["get-files", container.name, target, "--shared", "--epoch", 1, "--rank-count", 2]
+    for rank in 0, 1:
+        run_command(*prefix, EXECUTABLE, *command, "--rank", rank)
+    assert read_tree(target) == read_tree(source)
+
+
 @contextlib.contextmanager
 def suspend_download(container, root):
     """Yields a get-files into `root / "target"` that is stopped with a temporary file there."""

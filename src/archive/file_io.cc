@@ -80,6 +80,17 @@ Status rewrite_file(const fs::path& path) {
   }
 }
 
+bool set_mode(int descriptor, uint32_t mode) {
+  return ::chmod(fmt::format("/proc/self/fd/{}", descriptor).c_str(), mode) == 0;
+}
+
+void grant_owner_access(int descriptor) {
+  struct stat status{};
+  if (::fstat(descriptor, &status) == 0 && (status.st_mode & S_IRWXU) != S_IRWXU) {
+    set_mode(descriptor, (status.st_mode & ALLPERMS) | S_IRWXU);
+  }
+}
+
 Result<size_t> read_at(int descriptor, uint64_t offset, std::span<char> buffer,
                        const fs::path& path) {
   size_t size = 0;

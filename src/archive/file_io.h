@@ -28,6 +28,10 @@ void evict_cached_pages(const std::filesystem::path& path);
 // pages as clean, so neither a read nor another fsync() shows that the disk lacks them.
 Status rewrite_file(const std::filesystem::path& path);
 
+// Unlike fchmod(), these accept an O_PATH descriptor. The first returns false with errno set.
+bool set_mode(int descriptor, uint32_t mode);
+void grant_owner_access(int descriptor);
+
 // `path` is only for error messages in the following.
 
 // Returns less than the size of `buffer` only at the end of the file.

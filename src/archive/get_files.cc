@@ -89,34 +89,50 @@ Status write_sparse(int descriptor, uint64_t offset, std::string_view bytes, con
   return {};
 }
 
+ScopedDescriptor open_directory(int parent, const char* name) {
+  return ScopedDescriptor(::openat(parent, name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+}
+
 // Writes the files under temporary names, and then renames them. It follows no symbolic link below
 // the output directory, so neither a stored link nor one that was there before leads out of it.
 class TreeWriter {
  public:
   TreeWriter(fs::path directory, ScopedDescriptor root, const FileTree& tree,
-             const TemporaryFiles& temporary_files)
+             const TemporaryFiles& temporary_files, uint32_t process_count)
       : directory_(std::move(directory)),
         root_(std::move(root)),
         tree_(tree),
-        temporary_files_(temporary_files) {}
+        temporary_files_(temporary_files),
+        process_count_(process_count) {}
 
-  // The owner keeps access, since other processes may still be writing there. An inherited setgid
-  // bit stays, so that the files get the group of the output directory.
   Status create_directory(const FileEntry& entry) const {
     const auto create = [&](int parent, const char* name, auto /*temporary*/) {
       const uint32_t mode = get_permission_bits(entry.mode) | S_IRWXU;
-      const bool is_new = ::mkdirat(parent, name, mode) == 0;
-      if (!is_new && errno != EEXIST) return false;
-      const ScopedDescriptor directory(::openat(
-          parent, name, (is_new ? O_RDONLY : O_PATH) | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-      struct stat status{};
-      if (!directory.is_open() || ::fstat(directory.get(), &status) != 0) return false;
-      const uint32_t final_mode = mode | (status.st_mode & S_ISGID);
-      // Linux clears setgid in every chmod by a user outside the directory's group.
-      return !is_new || final_mode == get_permission_bits(status.st_mode) ||
-             ::fchmod(directory.get(), final_mode) == 0;
+      return (::mkdirat(parent, name, mode) == 0 || errno == EEXIST) &&
+             open_directory(parent, name).is_open();
     };
     return run_in_parent(entry, "create, without following a symbolic link, directory", create);
+  }
+
+  // An inherited setgid bit stays, so that files get the group of the output directory.
+  Status set_directory_mode(const FileEntry& entry, uint32_t added_bits) const {
+    return run_in_parent(entry, "set the mode of", [&](int parent, const char* name, auto) {
+      const ScopedDescriptor directory = open_directory(parent, name);
+      struct stat status{};
+      struct stat root_status{};
+      if (!directory.is_open() || ::fstat(directory.get(), &status) != 0 ||
+          ::fstat(root_.get(), &root_status) != 0) {
+        return false;
+      }
+      const uint32_t mode = get_permission_bits(entry.mode) | added_bits |
+                            (status.st_mode & root_status.st_mode & S_ISGID);
+      // Linux clears setgid in every chmod by a user outside the directory's group.
+      if (mode == get_permission_bits(status.st_mode) || set_mode(directory.get(), mode))
+        return true;
+      // Another user's directory keeps its mode, unless that would expose the files.
+      constexpr uint32_t kReadBits = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+      return errno == EPERM && (status.st_mode & ~mode & kReadBits) == 0;
+    });
   }
 
   Result<ScopedDescriptor> open_temporary_file(const FileEntry& entry, int flags) const {
@@ -177,29 +193,46 @@ class TreeWriter {
   }
 
  private:
+  using Operation = std::function<bool(int, const char*, const char*)>;
+
   // `operation` gets the entry's parent directory, its name and its temporary name. It returns
-  // false with errno set.
+  // false with errno set. A directory can deny its owner access, after an earlier get_files(), and
+  // again whenever another process finishes.
   Status run_in_parent(const FileEntry& entry, std::string_view verb,
-                       const std::function<bool(int, const char*, const char*)>& operation) const {
+                       const Operation& operation) const {
+    for (uint32_t attempt = 0;; ++attempt) {
+      int error_number = 0;
+      Status status =
+          try_in_parent(entry, verb, operation, /*should_grant_access=*/attempt > 0, error_number);
+      if (error_number != EACCES || attempt == process_count_) return status;
+    }
+  }
+
+  Status try_in_parent(const FileEntry& entry, std::string_view verb, const Operation& operation,
+                       bool should_grant_access, int& error_number) const {
     ScopedDescriptor subdirectory;
     int parent = root_.get();
     size_t start = 0;
     for (size_t end = entry.path.find('/'); end != std::string::npos;
          end = entry.path.find('/', start)) {
       const std::string name = entry.path.substr(start, end - start);
-      parent = ::openat(parent, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-      if (const int error_number = errno; parent < 0) {
+      ScopedDescriptor child = open_directory(parent, name.c_str());
+      if (!child.is_open()) {
+        error_number = errno;
         return make_system_error(error_number,
                                  fmt::format("open directory {} without following a symbolic link",
                                              (directory_ / entry.path.substr(0, end)).native()));
       }
-      subdirectory = ScopedDescriptor(parent);
+      subdirectory = std::move(child);
+      parent = subdirectory.get();
+      if (should_grant_access) grant_owner_access(parent);
       start = end + 1;
     }
     const std::string temporary =
-        temporary_files_.get_name(static_cast<size_t>(&entry - tree_.data()));
+        S_ISDIR(entry.mode) ? ""
+                            : temporary_files_.get_name(static_cast<size_t>(&entry - tree_.data()));
     if (operation(parent, &entry.path[start], temporary.c_str())) return {};
-    const int error_number = errno;
+    error_number = errno;
     return make_system_error(error_number,
                              fmt::format("{} {}", verb, (directory_ / entry.path).native()));
   }
@@ -208,6 +241,7 @@ class TreeWriter {
   const ScopedDescriptor root_;
   const FileTree& tree_;
   const TemporaryFiles& temporary_files_;
+  const uint32_t process_count_;
 };
 
 // A tree without content has no block object, and no task that would open it.
@@ -242,9 +276,13 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   RETURN_IF_ERROR(root);
   const auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
   RETURN_IF_ERROR(temporary_files);
-  const TreeWriter writer(directory, *std::move(root), *tree, *temporary_files);
+  const TreeWriter writer(directory, *std::move(root), *tree, *temporary_files, share.rank_count);
+  FileTree directories;
   for (const FileEntry& entry : *tree) {
-    if (S_ISDIR(entry.mode)) RETURN_IF_ERROR(writer.create_directory(entry));
+    if (!S_ISDIR(entry.mode)) continue;
+    RETURN_IF_ERROR(writer.create_directory(entry));
+    RETURN_IF_ERROR(writer.set_directory_mode(entry, /*added_bits=*/S_IRWXU));
+    directories.push_back(entry);
   }
   std::erase_if(*tree, [](const FileEntry& entry) { return S_ISDIR(entry.mode); });
 
@@ -271,6 +309,9 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
   RETURN_IF_ERROR(visit_files(&TreeWriter::rename_temporary_file));
   std::move(remove_files).Cancel();
+  for (auto entry = directories.rbegin(); entry != directories.rend(); ++entry) {
+    RETURN_IF_ERROR(writer.set_directory_mode(*entry, /*added_bits=*/0));
+  }
   return compute_totals(*tree);
 }
 

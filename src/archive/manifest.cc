@@ -15,6 +15,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr uint64_t kFormatVersion = 1;
+constexpr int kMaxDepth = 32;
 constexpr size_t kMaxManifestBytes = size_t{16} << 30;
 
 std::string encode_hex(std::string_view bytes) {
@@ -95,8 +96,18 @@ client::PlannedObject decode_object(const Json& encoded) {
   return object;
 }
 
+// Json::dump() and copies recurse without a limit.
+void check_depth(const Json& value, int depth) {
+  if (!value.is_structured()) return;
+  if (depth > kMaxDepth) {
+    throw std::invalid_argument(fmt::format("values are nested more than {} deep", kMaxDepth));
+  }
+  for (const Json& item : value) check_depth(item, depth + 1);
+}
+
 Result<Manifest> decode_manifest(const std::string& text) try {
   const Json encoded = Json::parse(text);
+  check_depth(encoded, 1);
   if (const uint64_t version = encoded.at("format_version"); version != kFormatVersion) {
     return make_error(ErrorCode::kVersionMismatch,
                       "format_version is {}, but this release reads {}", version, kFormatVersion);

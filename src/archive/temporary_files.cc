@@ -45,6 +45,15 @@ bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
   return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_other_rank);
 }
 
+// Returns false with errno set. Another process may have restored the directory as read-only.
+bool remove_file(const fs::path& path) {
+  if (::unlink(path.c_str()) == 0) return true;
+  if (errno != EACCES) return errno == ENOENT;
+  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  if (parent.is_ok()) grant_owner_access(parent->get());
+  return ::unlink(path.c_str()) == 0 || errno == ENOENT;
+}
+
 // Removes the temporary files of the sorted `lock_names`. It follows no symbolic link, and skips
 // directories that it cannot list.
 Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
@@ -60,7 +69,7 @@ Status remove_temporary_files(const fs::path& directory, std::span<const std::st
         pending.push_back(path);
       } else if (name.size() > kLockNameLength &&
                  std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength)) &&
-                 ::unlink(path.c_str()) != 0 && errno != ENOENT) {
+                 !remove_file(path)) {
         return make_system_error(errno, "remove " + path.native());
       }
     }

@@ -18,6 +18,12 @@ std::string truncate_text(std::string text) {
   return text.substr(0, size) + "...";
 }
 
+// The output functions escape bytes that are not UTF-8.
+Json convert_value(const Attribute& attribute) {
+  if (attribute.data_type == DataType::kBytes && attribute.is_scalar) return attribute.bytes;
+  return archive::convert_attribute_to_json(attribute);
+}
+
 }  // namespace
 
 Result<Attributes> read_user_attributes(const Snapshot& snapshot, std::string_view object_name) {
@@ -31,7 +37,7 @@ Result<Attributes> read_user_attributes(const Snapshot& snapshot, std::string_vi
 Json describe_attribute(const std::string& name, const Attribute& attribute) {
   return {{"name", name},
           {"dtype", attribute.data_type ? get_data_type_name(*attribute.data_type) : "text"},
-          {"value", Json(archive::convert_attribute_to_json(attribute))}};
+          {"value", convert_value(attribute)}};
 }
 
 Json summarize_attributes(const Attributes& attributes) {
@@ -41,7 +47,7 @@ Json summarize_attributes(const Attributes& attributes) {
       summary.push_back("...");
       break;
     }
-    const Json value = archive::convert_attribute_to_json(attribute);
+    const Json value = convert_value(attribute);
     summary.push_back(
         name + "=" +
         truncate_text(value.is_string() ? value.get<std::string>() : format_json(value)));

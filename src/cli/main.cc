@@ -44,6 +44,28 @@ int get_exit_code(ErrorCode code) {
   }
 }
 
+// CLI11 takes the argument "++" for the end of a subcommand. It is therefore parsed with a trailing
+// NUL, which no argument can have.
+constexpr std::string_view kEscapedTerminator("++\0", 3);
+
+void unescape_terminator(CLI::App& parser) {
+  for (CLI::Option* option : parser.get_options()) {
+    option->transform(
+        [](const std::string& text) { return text == kEscapedTerminator ? "++" : text; });
+  }
+  for (CLI::App* subcommand : parser.get_subcommands({})) unescape_terminator(*subcommand);
+}
+
+void parse_arguments(CLI::App& root, int argument_count, char** arguments) {
+  unescape_terminator(root);
+  std::vector<std::string> reversed_arguments;
+  for (int index = argument_count - 1; index > 0; --index) {
+    const std::string_view argument = arguments[index];
+    reversed_arguments.emplace_back(argument == "++" ? kEscapedTerminator : argument);
+  }
+  root.parse(reversed_arguments);
+}
+
 Status run_command_line(int argument_count, char** arguments) {
   CLI::App root("EpochStore: a sharded object store with atomic, numbered epochs", "epochstore");
   root.require_subcommand(1);
@@ -68,7 +90,7 @@ Status run_command_line(int argument_count, char** arguments) {
   add_key_commands(table);
   add_metrics_command(table);
   try {
-    root.parse(argument_count, arguments);
+    parse_arguments(root, argument_count, arguments);
   } catch (const CLI::Success& request) {
     root.exit(request);
     return {};

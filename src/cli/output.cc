@@ -25,15 +25,29 @@ bool is_valid_utf8(const Json& text) {
   }
 }
 
+bool has_invalid_utf8(const Json& value) {
+  if (value.is_array()) return std::any_of(value.begin(), value.end(), has_invalid_utf8);
+  return value.is_string() && !is_valid_utf8(value);
+}
+
+Json encode_strings_as_hex(Json value) {
+  if (value.is_array()) {
+    for (Json& item : value) item = encode_strings_as_hex(std::move(item));
+  }
+  if (!value.is_string()) return value;
+  const auto& text = value.get_ref<const std::string&>();
+  const std::span bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
 void add_hex_fields(Json& value) {
   if (!value.is_structured()) return;
   Json hex_fields = Json::object();
   for (const auto& item : value.items()) {
     add_hex_fields(item.value());
-    if (!value.is_object() || !item.value().is_string() || is_valid_utf8(item.value())) continue;
-    const auto& text = item.value().get_ref<const std::string&>();
-    const std::span bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
-    hex_fields[item.key() + "_hex"] = fmt::format("{:02x}", fmt::join(bytes, ""));
+    if (value.is_object() && has_invalid_utf8(item.value())) {
+      hex_fields[item.key() + "_hex"] = encode_strings_as_hex(item.value());
+    }
   }
   if (!hex_fields.empty()) value.update(hex_fields);
 }

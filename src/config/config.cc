@@ -82,11 +82,17 @@ Status parse_nodes(const toml::array* tables, bool are_servers, const fs::path& 
   return {};
 }
 
-Status parse_settings(const toml::table& table, Settings& settings) {
+// Release 0.2.0 copied these server settings into the credential files that it issued. Those
+// outlive an upgrade, and the operator cannot edit them.
+bool is_removed_setting(std::string_view name) {
+  return name == "recycle_segments" || name == "spare_segment_retention_ms";
+}
+
+Status parse_settings(const toml::table& table, bool is_credential_file, Settings& settings) {
   TableReader reader(table);
   for (const auto& [key, node] : table) {
     const auto* value = reader.find_value<int64_t>(key.str(), "an integer", kRequired);
-    if (value == nullptr) continue;
+    if (value == nullptr || (is_credential_file && is_removed_setting(key.str()))) continue;
     if (const Status status = set_setting(settings, key.str(), value->get()); !status.is_ok()) {
       reader.report_error(key.str(), status.message());
     }
@@ -127,7 +133,10 @@ Status parse_document(const toml::table& document, Config& config) {
   RETURN_IF_ERROR(parse_nodes(coordinators, false, directory, config.coordinators));
   RETURN_IF_ERROR(parse_nodes(servers, true, directory, config.servers));
   if (config.coordinators.empty()) return {ErrorCode::kInvalidArgument, "coordinators is empty"};
-  if (settings != nullptr) RETURN_IF_ERROR(parse_settings(*settings, config.settings));
+  if (settings != nullptr) {
+    RETURN_IF_ERROR(
+        parse_settings(*settings, /*is_credential_file=*/credential != nullptr, config.settings));
+  }
   if (config.key_file.empty() == (credential == nullptr)) {
     return {ErrorCode::kInvalidArgument, "expected exactly one of key_file and [credential]"};
   }

@@ -1,5 +1,6 @@
 #include "config/config.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
@@ -145,6 +146,25 @@ TEST_F(ConfigTest, CredentialFileIsSelfContainedAndPrivate) {
   EXPECT_EQ(make_credential_loader(other)().status().code(), ErrorCode::kConflict);
   fs::permissions(client.path, fs::perms(0644));
   EXPECT_EQ(load_config(client.path).status().code(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ConfigTest, OnlyCredentialFilesMayHaveRemovedSettings) {
+  const Config client{.path = config_.path,
+                      .credentials = derive_credentials(config_.credentials,
+                                                        {Access::kReadOnly, ContainerId(4), 9}),
+                      .coordinators = {{.address = "a:7400"}}};
+  for (const std::string name : {"recycle_segments", "spare_segment_retention_ms", "misspelled"}) {
+    EXPECT_THAT(load_edited("rebuild_delay_ms", name).status().message(),
+                HasSubstr("unknown setting"));
+    ASSERT_TRUE(save_config(client).is_ok());
+    const std::string text = *read_whole_file(client.path, 1 << 20);
+    const std::string without_settings =
+        std::regex_replace(text, std::regex(R"(\[settings\])"), "");
+    ASSERT_TRUE(replace_file(client.path,
+                             fmt::format("{}\n[settings]\n{} = 1\n", without_settings, name), 0600)
+                    .is_ok());
+    EXPECT_EQ(load_config(client.path).is_ok(), name != "misspelled") << name;
+  }
 }
 
 TEST(SettingTableTest, CoversEveryFieldOnce) {

@@ -65,6 +65,12 @@ class DataTest(CliTestCase):
         self.run_command("snapshot", "delete", "ocean", "first")
         self.assertEqual(self.run_json("snapshot", "list"), [])
 
+    def test_arguments_that_are_special_to_the_parser_are_stored_as_given(self):
+        for text in "++", "{}", "[a,b]", "[]", "%%", "put", "ls", '"a"', "a=b":
+            self.run_command("put", "ocean", text, text, text, stdin=b"standard input")
+            self.assertEqual(self.run_json("ls", "ocean", text), [{"key": text}])
+            self.assertEqual(self.run_command("get", "ocean", text, text), text.encode())
+
     def test_arrays(self):
         array = encode_integers((2, 3), range(6))
         self.run_command("put", "ocean", "array", stdin=array)
