@@ -1,0 +1,172 @@
+"""Open bugs of the operator's commands. Each reason names the bug's journal file."""
+
+import os
+import re
+import subprocess
+import sys
+import tomllib
+
+import numpy as np
+import pytest
+from copy_support import write_epoch
+from harness import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS
+
+SRUN = """#!/bin/bash
+while [[ $1 == --* ]]; do shift 2; done
+export SLURM_NTASKS=$SLURM_JOB_NUM_NODES
+for ((rank = 0; rank < SLURM_NTASKS; ++rank)); do
+  directory=$PWD/node-$rank$directory SLURM_PROCID=$rank "$@" & pids+=($!)
+done
+for pid in "${pids[@]}"; do wait "$pid" || exit_code=1; done
+exit "${exit_code:-0}"
+"""
+MODEL = """#!/bin/bash
+for ((tile = SLURM_PROCID; tile < 6; tile += SLURM_NTASKS)); do
+  echo "$SLURM_JOB_ID" > "$directory/tile-$tile"
+done
+"""
+
+
+def mark_known_issue(slug):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{slug}.md")
+
+
+def run_script(directory, source, *launcher):
+    """Returns the last line of standard output. A failure raises CalledProcessError."""
+    environment = dict(os.environ, PATH=f"{directory}:{EXECUTABLE.parent}:{os.environ['PATH']}")
+    output = subprocess.check_output(
+        [*launcher, "bash", "-ec", source],
+        cwd=directory,
+        env=environment,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    return output.splitlines()[-1]
+
+
+def run_isolated_script(directory, source):
+    """Runs `source` in private network and PID namespaces, whose processes end with it."""
+    launcher = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
+    if subprocess.run([*launcher, "ip", "link"], capture_output=True).returncode != 0:
+        pytest.skip("the test needs root, namespaces and iproute2")
+    prelude = "ip link set lo up; export EPOCHSTORE_CONFIG=$PWD/site/cluster.toml\n"
+    return run_script(directory, prelude + source, *launcher)
+
+
+@mark_known_issue("copy-of-partly-written-array-exceeds-quota")
+def test_clone_of_partly_written_array_fits_the_quota_of_its_source(
+    client, container, output_directory
+):
+    quota_bytes = 3_300_000
+    container.set_quota(quota_bytes)
+    generator = np.random.default_rng(1)
+    with write_epoch(container) as epoch:
+        array = epoch.require_array("categories", (1000, 1000, 8), "uint8")
+        for level in (0, 1, 3):
+            array[:, :, level] = generator.integers(256, size=(1000, 1000))
+    target = client.create_container(f"{container.name}-clone", quota_bytes=quota_bytes)
+    command = f"epochstore container rollback {container.name} --target {target.name}"
+    assert run_script(output_directory, f"{command} 2>&1 || true") == "committed epoch 1"
+
+
+@mark_known_issue("format-places-groups-on-removed-servers")
+def test_cluster_is_formatted_without_its_removed_servers(output_directory):
+    source = """
+        epochstore cluster up --directory site --coordinators 1 --group-count 16
+        for id in 0 1 2; do epochstore node add --no-wait; epochstore node remove $id; done
+        epochstore cluster down
+        rm -r site/data
+        epochstore cluster up --timeout-seconds 8 2>&1 || true
+    """
+    assert "the cluster is healthy" in run_isolated_script(output_directory, source)
+
+
+@mark_known_issue("slurm-guide-stores-stale-restart-files")
+def test_slurm_restart_file_script_allows_another_node_count(container, output_directory):
+    guide = (REPOSITORY / "docs/guides/slurm.md").read_text()
+    job = re.findall(r"```bash\n(.*?)```", guide, re.DOTALL)[-1].replace("restarts", container.name)
+    for name, program in {"srun": SRUN, "model": MODEL, "job": job}.items():
+        (output_directory / name).write_text(program)
+        (output_directory / name).chmod(0o755)
+    source = f"""
+        mkdir initial
+        for tile in 0 1 2 3 4 5; do echo 0 > initial/tile-$tile; done
+        epochstore put-files {container.name} initial
+        SLURM_JOB_ID=1 SLURM_JOB_NUM_NODES=2 ./job
+        SLURM_JOB_ID=2 SLURM_JOB_NUM_NODES=3 ./job 2>&1 || true
+    """
+    assert "committed epoch" in run_script(output_directory, source)
+
+
+@mark_known_issue("replaced-coordinator-returns-with-new-config")
+def test_replaced_coordinator_exits_with_the_newest_config(output_directory):
+    source = """
+        epochstore cluster up --directory site --group-count 16
+        epochstore coordinator replace 2 --address 192.0.2.1:7400 --listen-address 0.0.0.0:7400
+        flock site/data/coordinator-2 true  # Waits until the replaced coordinator has exited.
+        timeout 8 epochstore coordinator --id 2 || echo $?
+    """
+    timeout_exit_code = "124"
+    assert run_isolated_script(output_directory, source) != timeout_exit_code
+
+
+@mark_known_issue("node-add-formats-for-root")
+def test_added_data_directory_belongs_to_the_service_user(output_directory):
+    source = """
+        printf '127.0.0.%s\n' 1 2 3 > hosts.txt
+        epochstore cluster init --directory site --hosts hosts.txt --data-directory $PWD/nvme0
+        export EPOCHSTORE_CONFIG=$PWD/etc/cluster.toml
+        install -D -m 644 site/cluster.toml etc/cluster.toml
+        install -m 600 -o 65534 site/cluster.key etc/
+        epochstore node format --all
+        for id in 0 1 2; do epochstore coordinator --id $id & epochstore server --id $id & done
+        until epochstore cluster status --check; do sleep 0.1; done
+        epochstore node add --directory site --address 127.0.0.1:7402 --data-directory nvme1/added
+        install -m 644 site/cluster.toml etc/
+        epochstore node format --all
+        stat --format %u nvme1/added
+    """
+    assert run_isolated_script(output_directory, source) == "65534"
+
+
+@mark_known_issue("remote-data-directory-resolved-locally")
+def test_data_directory_of_another_host_ignores_local_symbolic_links(output_directory):
+    expected = f"{output_directory}/nvme0/epochstore/server-3"
+    source = f"""
+        epochstore cluster up --directory site --coordinators 1 --group-count 16
+        mkdir local-drive
+        ln -s local-drive nvme0
+        epochstore node add --address 192.0.2.1:7401 --data-directory {expected}
+    """
+    run_isolated_script(output_directory, source)
+    config = tomllib.loads((output_directory / "site/cluster.toml").read_text())
+    assert config["servers"][3]["data_directory"] == expected
+
+
+AGENT_JOB = r"""
+import os, re, signal, subprocess, time
+import epochstore
+
+def list_agent_pids():
+    return re.findall(r'"epochstore-agen",pid=(\d+)', subprocess.getoutput("ss -xlp"))
+
+container = epochstore.connect().create_container("ocean")
+for number in range(1, 11):
+    with container.open_epoch(number) as epoch:
+        epoch.attrs["number"] = number
+    if number == 1:
+        subprocess.check_call("epochstore coordinator replace 2 --address 127.0.0.2:7400".split())
+        os.kill(int(list_agent_pids()[0]), signal.SIGKILL)
+    time.sleep(0.5)
+print(len(list_agent_pids()))
+"""
+
+
+@mark_known_issue("agent-cannot-restart-after-coordinator-replace")
+def test_job_starts_another_agent_after_a_coordinator_replacement(output_directory):
+    (output_directory / "job.py").write_text(AGENT_JOB)
+    source = f"""
+        epochstore cluster up --directory site --group-count 16
+        EPOCHSTORE_AGENT=on {sys.executable} job.py
+    """
+    assert run_isolated_script(output_directory, source) == "1"
