@@ -224,5 +224,18 @@ def test_unpickled_copy_refuses_a_recreated_container(client, container):
     )
     for data, use_copy in zip(pickles, first_uses, strict=True):
         copy = pickle.loads(data)
-        with pytest.raises(epochstore.NotFoundError, match="now belongs to another container"):
+        is_container = isinstance(copy, epochstore.Container)
+        expected = epochstore.NotFoundError if is_container else epochstore.SnapshotReleasedError
+        with pytest.raises(expected, match="now belongs to another container"):
             use_copy(copy)
+
+
+def test_deleted_container_is_not_an_absent_key_or_object(client, container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table")["key"] = b"value"
+        epoch.require_array("array", 1)
+    snapshot = epochstore.connect().open_container(container.name).borrow_snapshot(1)
+    table = snapshot.open_key_value("table")
+    client.delete_container(container.name)
+    with pytest.raises(epochstore.SnapshotReleasedError):
+        wait_until(lambda: "key" not in table)

@@ -17,6 +17,9 @@ namespace {
 using Writers = std::vector<std::unique_ptr<RankWriter>>;
 using SnapshotPointer = std::shared_ptr<SnapshotReader>;
 
+// By how much wait_for_epoch() may exceed its timeout.
+constexpr Duration kFinalQueryTimeout = std::chrono::seconds(2);
+
 Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
   if (epoch > kMaxEpoch) {
     return make_error(ErrorCode::kLimitExceeded, "epoch {} exceeds the limit of {}", epoch,
@@ -195,7 +198,16 @@ Task<Result<EpochNumber>> wait_for_commit(Context& context, ContainerState& cont
   if (!timeout || container.observed_epoch >= epoch) co_return container.observed_epoch.load();
 
   // A timeout shorter than a round trip still finds an epoch that has committed.
-  const auto info = co_await fetch_container_info(context, container);
+  Completion<Result<wire::ContainerInfo>> query;
+  const auto query_timer =
+      context.runtime.start_timer(kFinalQueryTimeout, [&, on_result = query.make_callback()] {
+        on_result(
+            make_error(ErrorCode::kTimeout,
+                       "no commit of epoch {} was seen within {} ms: no coordinator leader answers",
+                       epoch, timeout->count()));
+      });
+  context.tasks.spawn(fetch_container_info(context, container), query.make_callback());
+  const auto info = co_await query;
   CO_RETURN_IF_ERROR(info);
   if (info->highest_committed_epoch() >= epoch) co_return info->highest_committed_epoch();
   co_return make_error(ErrorCode::kTimeout,

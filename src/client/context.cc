@@ -18,6 +18,6 @@ Context::Context(Runtime& event_loop, ClusterDefinition cluster_definition,
                      transport.send_batches(std::move(batches));
                    }),
       epochs(runtime, options, monitor, write_buffer, cleanup),
-      cleanup(runtime) {}
+      cleanup(runtime, dispatcher) {}
 
 }  // namespace epochstore::client

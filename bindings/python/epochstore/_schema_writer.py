@@ -27,7 +27,8 @@ def write_schema(
     `write_dask_arrays` is called last. By default, this process writes all blocks.
     """
     _check_schema(schema)
-    with epoch._abort_on_failure("writing a dataset"):
+
+    def write_objects() -> None:
         dask_writes = []
         for name, variable in schema.variables.items():
             array, data = _declare_variable(epoch, name, variable), variable.data
@@ -46,6 +47,8 @@ def write_schema(
             write_dask_arrays(dask_writes)
         elif dask_writes:
             _write_dask_arrays(dask_writes, slab_bytes * _DASK_BATCH_SLAB_COUNT)
+
+    epoch._run_operation("writing a dataset", write_objects)
 
 
 def replace_array(epoch: Epoch, name: str, **spec: Any) -> ArrayWriter:

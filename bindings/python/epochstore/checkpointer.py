@@ -32,9 +32,7 @@ class Checkpoint(Epoch):
         """The job must write its whole state, not only what has changed."""
 
     def _finish_block(self) -> None:
-        with self._lock:
-            self._is_finished = True
-            self._handle.commit_async()
+        self._finish_rank(self._handle.commit_async)
 
 
 class Checkpointer:

@@ -198,7 +198,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
     def __init__(self, container: "Container", source: _core.Snapshot | int) -> None:
         self._container = container
         if isinstance(source, int):
-            super().__init__(partial(container._borrow_handle, source))
+            super().__init__(partial(_reopen_snapshot, container, source))
             self.epoch = source
             container._client._record_unpickled_snapshot(container._identity, source)
         else:
@@ -301,6 +301,13 @@ class Snapshot(HandleOwner[_core.Snapshot]):
 
     def _reset_after_fork(self) -> None:
         """A snapshot has no Python-level lock."""
+
+
+def _reopen_snapshot(container: "Container", epoch: int) -> _core.Snapshot:
+    try:
+        return container._borrow_handle(epoch)
+    except NotFoundError as error:  # From a read, this would mean that the item is absent.
+        raise SnapshotReleasedError(f"epoch {epoch} is not retained: {error}") from None
 
 
 def _raise_released_error(epoch: int) -> NoReturn:

@@ -3,10 +3,12 @@
 import contextlib
 import itertools
 import threading
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Future
+from functools import partial
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -27,12 +29,14 @@ from ._conversion import (
     encode_shape,
 )
 from ._dimensions import check_dimension_lengths
-from ._indexing import parse_index
+from ._indexing import list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
 from .errors import Error, InvalidArgumentError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
+
+_Result = TypeVar("_Result")
 
 
 class AttributeWriter:
@@ -44,13 +48,10 @@ class AttributeWriter:
         self._fill_value = fill_value
 
     def __setitem__(self, name: str, value: object) -> None:
-        encoded = self._encode_attribute(name, value)
-        with self._epoch._lock:
-            self._epoch._handle.set_attribute(self._object_name, name, *encoded)
+        self.update({name: value})
 
     def __delitem__(self, name: str) -> None:
-        with self._epoch._lock:
-            self._epoch._handle.delete_attribute(self._object_name, name)
+        self._epoch._apply_update(self._epoch._handle.delete_attribute, self._object_name, name)
 
     def update(self, attributes: Mapping[str, object]) -> None:
         """Sets all of `attributes`, or none if one is refused."""
@@ -103,25 +104,24 @@ class ArrayWriter(ArrayDescription):
         return self._shape
 
     def __setitem__(self, key: Any, value: ArrayLike) -> None:
-        index = parse_index(key, self.shape)
         values = cast_values(self._subject, value, self.dtype, self.fill_value)
-        if values.shape != index.shape:
-            values = _broadcast_values(values, index.shape)
         with self._epoch._lock:
-            if isinstance(index, _core.BasicIndex):
-                return self._handle.write(index, values)
-            self._epoch._apply_updates(
-                "an assignment", self._handle.write, index.list_parts(values)
-            )
+            shape = self.shape
+            index = parse_index(key, shape)
+            if values.shape != index.shape:
+                values = _broadcast_values(values, index.shape)
+            self._apply_parts("an assignment", self._handle.write, list_parts(index, values), shape)
 
     def punch(self, key: Any = ...) -> None:
         """Resets the elements that the index expression `key` selects to the fill value."""
-        index = parse_index(key, self.shape)
         with self._epoch._lock:
-            if isinstance(index, _core.BasicIndex):
-                return self._handle.punch(index)
-            parts = index.list_parts(np.broadcast_to(np.False_, index.shape))
-            self._epoch._apply_updates("punch()", self._handle.punch, (part[:1] for part in parts))
+            shape = self.shape
+            index = parse_index(key, shape)
+            parts: Iterable[tuple[Any, ...]] = [(index,)]
+            if not isinstance(index, _core.BasicIndex):
+                values = np.broadcast_to(np.False_, index.shape)
+                parts = (part[:1] for part in index.list_parts(values))
+            self._apply_parts("punch()", self._handle.punch, parts, shape)
 
     def clear(self) -> None:
         """Declares that this epoch replaces the array's elements.
@@ -129,14 +129,31 @@ class ArrayWriter(ArrayDescription):
         Those that no rank writes in it read as the fill value. The call erases this rank's earlier
         writes, but not other ranks', so it needs no barrier, and one rank's call suffices.
         """
-        with self._epoch._lock:
-            self._handle.clear()
+        self._epoch._apply_update(self._handle.clear)
 
     def resize(self, shape: ShapeLike) -> None:
         """Every rank that uses the array in this epoch must end with the same shape."""
         with self._epoch._lock:
-            self._handle.resize(encode_shape("shape", shape))
-            self._epoch._resize_count += 1
+            try:
+                self._epoch._apply_update(self._handle.resize, encode_shape("shape", shape))
+            finally:
+                self._epoch._resize_count += 1
+
+    def _apply_parts(
+        self,
+        operation: str,
+        update: Callable[..., None],
+        parts: Iterable[tuple[Any, ...]],
+        shape: tuple[int, ...],
+    ) -> None:
+        """The selections of `parts` refer to `shape`."""
+
+        def check_shape(part: tuple[Any, ...]) -> tuple[Any, ...]:
+            if self.shape != shape:  # The lock does not exclude a signal handler.
+                raise InvalidArgumentError(f"{self._subject} was resized during {operation}")
+            return part
+
+        self._epoch._apply_updates(operation, update, map(check_shape, parts))
 
 
 def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
@@ -162,10 +179,7 @@ class KeyValueWriter:
         self.attrs = AttributeWriter(epoch, name)
 
     def __setitem__(self, key: str, value: "ReadableBuffer") -> None:
-        if isinstance(value, np.ndarray):
-            check_pair(self.name, key, value)
-        with self._epoch._lock:
-            self._handle.put(encode_key(key), value)
+        self._epoch._apply_update(self._handle.put, *self._encode_pair(key, value))
 
     def __delitem__(self, key: str) -> None:
         self.delete_keys((key,))
@@ -178,15 +192,26 @@ class KeyValueWriter:
         An iterator cannot be checked in advance: a failure after its first pair aborts the epoch.
         """
         items = pairs.items() if isinstance(pairs, Mapping) else pairs
+        # An iterator may wait for threads that write to the epoch, so it runs without the lock.
+        lock: contextlib.AbstractContextManager[Any] = contextlib.nullcontext()
         if isinstance(items, Collection):
+            lock = self._epoch._lock
             for key, value in items:
                 check_pair(self.name, key, value)
-        self._epoch._apply_updates(f"update() of object {self.name!r}", self.__setitem__, items)
+        with lock:
+            self._epoch._apply_updates(
+                f"update() of object {self.name!r}",
+                self._handle.put,
+                itertools.starmap(self._encode_pair, items),
+            )
 
     def delete_keys(self, keys: Iterable[str]) -> None:
-        encoded_keys = encode_keys(keys)
-        with self._epoch._lock:
-            self._handle.delete_keys(encoded_keys)
+        self._epoch._apply_update(self._handle.delete_keys, encode_keys(keys))
+
+    def _encode_pair(self, key: str, value: "ReadableBuffer") -> "tuple[bytes, ReadableBuffer]":
+        if isinstance(value, np.ndarray):
+            check_pair(self.name, key, value)
+        return encode_key(key), value
 
 
 class Epoch:
@@ -204,6 +229,9 @@ class Epoch:
         self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
         self._is_aborted = False
         self._is_finished = False
+        # The running operations: a lock that each holds until it ends, and its thread.
+        self._operations: dict[threading.Lock, int] = {}
+        self._abort_reason: str | None = None  # Set if an operation was applied in part.
         register_handle(self)
 
     @property
@@ -234,7 +262,8 @@ class Epoch:
         if fill_value is not None:
             fill_value = cast_scalar(f"fill_value of array {name!r}", fill_value, native_dtype)
         with self._lock:
-            handle = self._handle.require_array(
+            handle = self._apply_update(
+                self._handle.require_array,
                 name,
                 data_type,
                 native_dtype.itemsize,
@@ -249,16 +278,17 @@ class Epoch:
     def open_array(self, name: str) -> ArrayWriter:
         """Opens an existing array with its stored specification."""
         with self._lock:
-            return ArrayWriter(self, name, self._handle.open_array(name))
+            return ArrayWriter(self, name, self._apply_update(self._handle.open_array, name))
 
     def require_key_value(self, name: str) -> KeyValueWriter:
         with self._lock:
-            return KeyValueWriter(self, name, self._handle.require_key_value(name))
+            return KeyValueWriter(
+                self, name, self._apply_update(self._handle.require_key_value, name)
+            )
 
     def delete_object(self, name: str) -> None:
         """Removes what earlier epochs and this rank wrote to the object."""
-        with self._lock:
-            self._handle.delete_object(name)
+        self._apply_update(self._handle.delete_object, name)
 
     def commit(self) -> CommitResult:
         """Finishes this rank and waits for the decision on the whole epoch.
@@ -266,16 +296,12 @@ class Epoch:
         EpochAbortedError is definite. After TimeoutError or KeyboardInterrupt the outcome is
         unknown, and another call waits for it again.
         """
-        with self._lock:
-            self._finish_updates()
-            result = self._handle.commit()
+        result = self._finish_rank(self._handle.commit)
         return CommitResult(result.epoch, result.min_copy_count)
 
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
-        with self._lock:
-            self._finish_updates()
-            return CommitFuture(self._handle.commit_async())
+        return CommitFuture(self._finish_rank(self._handle.commit_async))
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""
@@ -295,44 +321,79 @@ class Epoch:
         if exception_type is not None:
             self._abort_quietly(f"{exception_type.__name__} was raised")
         elif not self._is_aborted:
-            with self._lock, self._abort_on_failure("commit()"):
-                self._finish_updates()
-            self._finish_block()
+            try:
+                self._finish_block()
+            except BaseException as error:
+                if not self._is_finished:
+                    self._abort_quietly(f"commit() failed with {type(error).__name__}")
+                raise
 
     def __repr__(self) -> str:
         return f"<epochstore.Epoch {self.number}>"
 
+    def _finish_rank(self, commit: Callable[[], _Result]) -> _Result:
+        """Returns `commit()`, which it calls once no operation is running."""
+        while True:
+            with self._lock:
+                operations = self._operations.copy()
+                if not operations:
+                    self._finish_updates()
+                    return commit()
+            if threading.get_ident() in operations.values():
+                raise InvalidArgumentError(
+                    f"epoch {self.number} cannot commit during one of its updates, such as from a "
+                    "signal handler"
+                )
+            with next(iter(operations)):
+                pass
+
     def _finish_updates(self) -> None:
+        if self._abort_reason is not None and not self._is_finished:
+            self._handle.abort(self._abort_reason, None)  # A signal can prevent the first attempt.
         # One rank of several cannot know which of the other arrays its peers replace.
         if not self._is_finished and self._dataset_dimensions and self._writer_count == 1:
             arrays = (ArrayDescription(*entry) for entry in self._handle.list_arrays())
             check_dimension_lengths(arrays, self._dataset_dimensions)
         self._is_finished = True
 
-    @contextlib.contextmanager
-    def _abort_on_failure(self, operation: str) -> Iterator[None]:
-        """Aborts the epoch if the block raises, so that part of `operation` never commits."""
-        try:
-            yield
-        except BaseException as error:
-            # After commit() the block has changed nothing, and the commit must go on.
-            if not self._is_finished:
-                was_aborted = self._is_aborted
-                self._abort_quietly(f"{operation} failed with {type(error).__name__}")
-                # The caller may catch `error`; leaving the `with` block then reports the abort.
-                self._is_aborted = was_aborted
-            raise
+    def _run_operation(
+        self, operation: str, function: Callable[[], object], has_changes: object = True
+    ) -> None:
+        """Calls `function`, whose updates commit whole or not at all.
+
+        A commit waits for it. If it raises while `has_changes` is true, the epoch aborts.
+        """
+        with (operation_lock := threading.Lock()):
+            try:
+                with self._lock:
+                    self._operations[operation_lock] = threading.get_ident()
+                function()
+            except BaseException as error:
+                # After commit() the function has changed nothing, and the commit must go on.
+                if has_changes and not self._is_finished:
+                    self._abort_reason = f"{operation} failed with {error.__class__.__name__}"
+                    was_aborted = self._is_aborted
+                    self._abort_quietly(self._abort_reason)
+                    # The caller may catch `error`; leaving the `with` block then reports the abort.
+                    self._is_aborted = was_aborted
+                raise
+            finally:
+                self._operations.pop(operation_lock, None)
 
     def _apply_updates(
-        self, operation: str, update: Callable[..., None], arguments: Iterable[tuple[Any, ...]]
-    ) -> None:
-        """Calls `update` with each of `arguments`. A failure after the first aborts the epoch."""
-        iterator = iter(arguments)
-        for first_arguments in itertools.islice(iterator, 1):
-            update(*first_arguments)
-        with self._abort_on_failure(operation):
-            for next_arguments in iterator:
-                update(*next_arguments)
+        self, operation: str, update: Callable[..., _Result], arguments: Iterable[tuple[Any, ...]]
+    ) -> Sequence[_Result]:
+        """Calls the native `update` with each of `arguments`. Returns at most the last result."""
+        # Python raises a signal's exception right after a native call. extend() stores each result
+        # before that can happen, so `results` is empty only if nothing has changed.
+        results: deque[_Result] = deque((), 1)
+        apply_all = partial(results.extend, itertools.starmap(update, arguments))
+        self._run_operation(operation, apply_all, has_changes=results)
+        return results
+
+    def _apply_update(self, update: Callable[..., _Result], *arguments: Any) -> _Result:
+        with self._lock:
+            return self._apply_updates("an update", update, (arguments,))[0]
 
     def _finish_block(self) -> None:
         self.commit()
@@ -354,3 +415,4 @@ class Epoch:
     def _reset_after_fork(self) -> None:
         # Another thread of the parent may have held the lock.
         self._lock = threading.RLock()
+        self._operations = {}

@@ -52,6 +52,14 @@ struct Checkpointer::State {
   Status take_over(bool force);
   Status check_running() const;
   Result<Checkpoint> join_next_epoch(bool incremental);
+  // Begins a call. A signal handler's call may run inside a wait for a checkpoint, as if it had
+  // preceded that call, but not between the collective operations of a step.
+  Result<std::unique_lock<std::recursive_timed_mutex>> acquire_lock();
+  auto begin_collective_step() {
+    is_in_collective_step = true;
+    return absl::Cleanup([this] { is_in_collective_step = false; });
+  }
+  Status wait_for_decision();
 
   const std::shared_ptr<Container::State> core;
   const Container container{core};
@@ -59,11 +67,15 @@ struct Checkpointer::State {
   EpochOptions options;
   bool is_owner = false;                // Only on rank 0.
   std::optional<Snapshot> restart_pin;  // Only on rank 0.
+  std::recursive_timed_mutex mutex;
+  bool is_in_collective_step = false;
 
   // The remaining fields agree on all ranks.
   EpochNumber restart_epoch = 0;
   bool is_restart_finished = false;
   bool is_run_finished = false;
+  bool is_ownership_released = false;
+  bool has_unreported_abort = false;
   std::shared_ptr<Epoch::State> undecided_epoch;
   CheckpointOutcome last_outcome;
 };
@@ -81,6 +93,38 @@ Status Checkpointer::State::take_over(bool force) {
 Status Checkpointer::State::check_running() const {
   if (is_run_finished) return {ErrorCode::kInvalidArgument, "finish_run() was already called"};
   return core->client->check_process();
+}
+
+Result<std::unique_lock<std::recursive_timed_mutex>> Checkpointer::State::acquire_lock() {
+  auto lock = core->client->acquire_lock(mutex);
+  if (!lock.is_ok() || !is_in_collective_step) return lock;
+  return Status(ErrorCode::kInvalidArgument,
+                "the checkpointer was called during one of its collective steps, such as from a "
+                "signal handler");
+}
+
+Status Checkpointer::State::wait_for_decision() {
+  while (const std::shared_ptr<Epoch::State> epoch = undecided_epoch) {
+    RETURN_IF_ERROR(check_running());
+    {
+      const auto lock = core->client->acquire_lock(epoch->mutex);
+      RETURN_IF_ERROR(lock);
+      epoch->object->abandon();
+      epoch->object->finish();
+    }
+    Status own_status = epoch->wait_for_outcome().status();
+    if (own_status.code() == ErrorCode::kInterrupted) return own_status;
+    if (epoch != undecided_epoch) continue;  // A signal handler's call has completed this step.
+    const auto step = begin_collective_step();
+    // A rank that cannot reach the coordinators learns the decision from one that can.
+    const Status status = reduce_status(communicator, own_status,
+                                        own_status.is_ok() || client::is_abort(own_status) ? 1 : 0);
+    if (!status.is_ok() && status.code() != ErrorCode::kEpochAborted) return status;
+    last_outcome = {epoch->object->get_epoch(), !status.is_ok(), status.message()};
+    has_unreported_abort = last_outcome.is_aborted;
+    undecided_epoch.reset();
+  }
+  return {};
 }
 
 // Rank 0 asks for the number each time, since another run can write while this one seems dead.
@@ -125,6 +169,8 @@ Result<Checkpointer> Container::start_checkpointer(Communicator communicator,
 EpochNumber Checkpointer::get_restart_epoch() const { return state_->restart_epoch; }
 
 Result<Snapshot> Checkpointer::open_restart() const {
+  const auto lock = state_->acquire_lock();
+  RETURN_IF_ERROR(lock);
   if (state_->is_restart_finished && state_->restart_epoch != 0) {
     return make_error(ErrorCode::kSnapshotReleased, "the restart from epoch {} has finished",
                       state_->restart_epoch);
@@ -133,7 +179,10 @@ Result<Snapshot> Checkpointer::open_restart() const {
 }
 
 Status Checkpointer::finish_restart() {
+  const auto lock = state_->acquire_lock();
+  RETURN_IF_ERROR(lock);
   if (state_->is_restart_finished) return {};
+  const auto step = state_->begin_collective_step();
   RETURN_IF_ERROR(share_error(state_->communicator, {}));  // All ranks have read.
   state_->is_restart_finished = true;
   std::optional<Snapshot> pin = std::exchange(state_->restart_pin, {});
@@ -141,15 +190,15 @@ Status Checkpointer::finish_restart() {
 }
 
 Result<Checkpoint> Checkpointer::open_checkpoint(bool incremental) {
-  RETURN_IF_ERROR(state_->check_running());
+  const auto lock = state_->acquire_lock();
+  RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(finish_restart());
-  if (state_->undecided_epoch) {
-    const Result<CheckpointOutcome> outcome = wait_for_checkpoint();
-    RETURN_IF_ERROR(outcome);
-    if (outcome->is_aborted && state_->communicator.rank == 0) {
-      print_warning(outcome->abort_reason + "; the next checkpoint is a full one");
-    }
+  RETURN_IF_ERROR(state_->wait_for_decision());
+  RETURN_IF_ERROR(state_->check_running());
+  if (std::exchange(state_->has_unreported_abort, false) && state_->communicator.rank == 0) {
+    print_warning(state_->last_outcome.abort_reason + "; the next checkpoint is a full one");
   }
+  const auto step = state_->begin_collective_step();
   for (int attempt = 1;; ++attempt) {
     Result<Checkpoint> checkpoint = state_->join_next_epoch(incremental);
     if (attempt == kMaxJoinAttemptCount || !is_retryable_join(checkpoint.status())) {
@@ -159,35 +208,35 @@ Result<Checkpoint> Checkpointer::open_checkpoint(bool incremental) {
 }
 
 Result<CheckpointOutcome> Checkpointer::wait_for_checkpoint() {
-  if (!state_->undecided_epoch) return state_->last_outcome;
-  RETURN_IF_ERROR(state_->check_running());
-  client::RankWriter& writer = *state_->undecided_epoch->object;
-  writer.abandon();
-  const Status own_status = Epoch(state_->undecided_epoch).commit().status();
-  // A rank that cannot reach the coordinators learns the decision from one that can.
-  const Status status = reduce_status(state_->communicator, own_status,
-                                      own_status.is_ok() || client::is_abort(own_status) ? 1 : 0);
-  if (!status.is_ok() && status.code() != ErrorCode::kEpochAborted) return status;
-  state_->last_outcome = {writer.get_epoch(), !status.is_ok(), status.message()};
-  state_->undecided_epoch.reset();
+  const auto lock = state_->acquire_lock();
+  RETURN_IF_ERROR(lock);
+  RETURN_IF_ERROR(state_->wait_for_decision());
+  state_->has_unreported_abort = false;
   return state_->last_outcome;
 }
 
 Status Checkpointer::finish_run() {
-  if (state_->is_run_finished) return {};
+  const auto lock = state_->acquire_lock();
+  RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(finish_restart());
-  const bool was_reported = !state_->undecided_epoch;
-  const Result<CheckpointOutcome> outcome = wait_for_checkpoint();
-  RETURN_IF_ERROR(outcome);
+  RETURN_IF_ERROR(state_->wait_for_decision());
   state_->is_run_finished = true;
-  Status status;
-  if (std::exchange(state_->is_owner, false)) {
-    status = state_->container.release_ownership(state_->options.run_id,
-                                                 state_->options.owner_generation);
+  if (!state_->is_ownership_released) {
+    const auto step = state_->begin_collective_step();
+    Status status;
+    if (state_->is_owner) {
+      status = state_->container.release_ownership(state_->options.run_id,
+                                                   state_->options.owner_generation);
+      state_->is_owner = !status.is_ok();
+    }
+    RETURN_IF_ERROR(share_error(state_->communicator, status));
+    state_->is_ownership_released = true;
   }
-  RETURN_IF_ERROR(share_error(state_->communicator, status));
-  if (was_reported || !outcome->is_aborted) return {};
-  return {ErrorCode::kEpochAborted, outcome->abort_reason};
+  if (!state_->has_unreported_abort) return {};
+  RETURN_IF_ERROR(
+      state_->core->client->check_interrupt());  // See Epoch::State::wait_for_outcome().
+  state_->has_unreported_abort = false;
+  return {ErrorCode::kEpochAborted, state_->last_outcome.abort_reason};
 }
 
 }  // namespace epochstore

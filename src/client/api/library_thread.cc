@@ -36,6 +36,8 @@ Status validate_options(const ClientOptions& options) {
   return client::validate_timeout("connect_timeout", options.connect_timeout);
 }
 
+Status make_interrupt_error() { return {ErrorCode::kInterrupted, "the call was interrupted"}; }
+
 // A task on the loop for which another thread waits.
 class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
  public:
@@ -43,7 +45,7 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
   void start(Task<> task) { scope_.emplace().spawn(run_task(shared_from_this(), std::move(task))); }
   void cancel() {
     scope_.reset();
-    set_result({ErrorCode::kInterrupted, "the call was interrupted"});
+    set_result(make_interrupt_error());
   }
 
   // Returns nothing if the task still runs at `deadline`.
@@ -91,6 +93,7 @@ class Client::State::Loop : public client::Dispatcher {
 
   client::ClientCore& get_core() { return core_; }
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
+  bool should_interrupt() const { return options_.should_interrupt && options_.should_interrupt(); }
 
   void run_until_shutdown() {
     thread_id_ = std::this_thread::get_id();
@@ -184,6 +187,8 @@ Client::State::~State() {
 
 client::ClientCore& Client::State::get_core() const { return loop_->get_core(); }
 
+client::Dispatcher& Client::State::get_dispatcher() const { return *loop_; }
+
 Task<Result<Metrics::Values>> Client::State::get_metrics() const {
   return get_core().get_metrics();
 }
@@ -200,6 +205,20 @@ Status Client::State::check_blocking_call() const {
   RETURN_IF_ERROR(check_process());
   if (!loop_->is_current_thread()) return {};
   return {ErrorCode::kInvalidArgument, "a blocking call was made from a future's callback"};
+}
+
+Status Client::State::check_interrupt() const {
+  return loop_->should_interrupt() ? make_interrupt_error() : Status();
+}
+
+Result<std::unique_lock<std::recursive_timed_mutex>> Client::State::acquire_lock(
+    std::recursive_timed_mutex& mutex) const {
+  RETURN_IF_ERROR(check_process());
+  std::unique_lock lock(mutex, std::try_to_lock);
+  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + kInterruptPollInterval)) {
+    RETURN_IF_ERROR(check_interrupt());
+  }
+  return lock;
 }
 
 void Client::State::spawn(Task<> task) const { loop_->spawn(std::move(task)); }

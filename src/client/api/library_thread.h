@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "client/client_core.h"
@@ -36,6 +39,7 @@ struct Client::State {
   ~State();
 
   client::ClientCore& get_core() const;
+  client::Dispatcher& get_dispatcher() const;
   const ClusterId& get_cluster_id() const { return cluster_id_; }
   Task<Result<Metrics::Values>> get_metrics() const;
 
@@ -44,6 +48,11 @@ struct Client::State {
   Status check_process() const;
   // Also fails on the library thread.
   Status check_blocking_call() const;
+  // Fails with kInterrupted if ClientOptions::should_interrupt returns true.
+  Status check_interrupt() const;
+  // Waits for `mutex` as a blocking call does, so it can be interrupted.
+  Result<std::unique_lock<std::recursive_timed_mutex>> acquire_lock(
+      std::recursive_timed_mutex& mutex) const;
 
   // Runs `task` on the calling thread, which blocks wherever the task waits for the loop.
   template <typename T>
@@ -118,6 +127,24 @@ struct OwnedByClient {
 struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>> {
   using OwnedByClient::OwnedByClient;
 
+  // Runs a task of the RankWriter, which allows only one at a time.
+  template <typename T>
+  T run_update(Task<T> task) {
+    const auto lock = client->acquire_lock(mutex);
+    RETURN_IF_ERROR(lock);
+    RETURN_IF_ERROR(check_no_update());
+    is_updating = true;
+    const absl::Cleanup end_update = [this] { is_updating = false; };
+    return client->run(std::move(task));
+  }
+  Status check_no_update() const;
+  // Requires that the rank has finished or aborted.
+  Result<CommitResult> wait_for_outcome();
+
+  // Guards `object` and the fields below. It is recursive because should_interrupt can run a signal
+  // handler, which can call the epoch again.
+  std::recursive_timed_mutex mutex;
+  bool is_updating = false;
   std::shared_ptr<client::CommitWatch> commit_watch;  // Set by commit_async().
 };
 

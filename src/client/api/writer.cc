@@ -12,13 +12,13 @@ struct ObjectHandle {
   client::RankWriter::Object object;
 
   client::RankWriter& get_rank() const { return *epoch->object; }
-  Status run(Task<Status> task) const { return epoch->client->run(std::move(task)); }
+  Status run(Task<Status> task) const { return epoch->run_update(std::move(task)); }
 };
 
 template <typename Writer>
 Result<Writer> open_writer(const std::shared_ptr<Epoch::State>& epoch,
                            Task<Result<client::RankWriter::Object>> task) {
-  Result<client::RankWriter::Object> object = epoch->client->run(std::move(task));
+  Result<client::RankWriter::Object> object = epoch->run_update(std::move(task));
   RETURN_IF_ERROR(object);
   return Writer(std::make_shared<typename Writer::State>(ObjectHandle{epoch, *std::move(object)}));
 }
@@ -26,6 +26,15 @@ Result<Writer> open_writer(const std::shared_ptr<Epoch::State>& epoch,
 Task<Result<CommitResult>> wait_for_decision([[maybe_unused]] std::shared_ptr<Client::State> owner,
                                              std::shared_ptr<client::RankSession> session) {
   co_return co_await client::EpochTracker::wait_for_decision(std::move(session));
+}
+
+// Returns the epoch's lock.
+Result<std::unique_lock<std::recursive_timed_mutex>> finish_rank(Epoch::State& epoch) {
+  auto lock = epoch.client->acquire_lock(epoch.mutex);
+  RETURN_IF_ERROR(lock);
+  RETURN_IF_ERROR(epoch.check_no_update());
+  epoch.object->finish();
+  return lock;
 }
 
 }  // namespace
@@ -66,6 +75,28 @@ Status KeyValueWriter::delete_keys(std::span<const std::string> keys) {
   return state_->run(state_->get_rank().delete_keys(*state_->object, keys));
 }
 
+Status Epoch::State::check_no_update() const {
+  if (!is_updating) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "epoch {} was called during one of its updates, such as from a signal handler",
+                    object->get_epoch());
+}
+
+Result<CommitResult> Epoch::State::wait_for_outcome() {
+  const std::shared_ptr<client::RankSession>& session = object->get_session();
+  Result<CommitResult> outcome =
+      client->run(client->get_dispatcher().call(client::EpochTracker::wait_for_decision(session)));
+  // Python would raise the exception of a signal since the last poll in place of the abort.
+  if (client::is_abort(outcome.status())) RETURN_IF_ERROR(client->check_interrupt());
+  if (outcome.status().code() == ErrorCode::kInterrupted) return outcome;
+  RETURN_IF_ERROR(client->check_blocking_call());
+  const auto lock = client->acquire_lock(mutex);
+  RETURN_IF_ERROR(lock);
+  session->observe_outcome(outcome);
+  if (commit_watch) commit_watch->observe_outcome(outcome);
+  return outcome;
+}
+
 Epoch::Epoch(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
 Epoch::Epoch(Epoch&&) noexcept = default;
@@ -77,7 +108,9 @@ Epoch& Epoch::operator=(Epoch&& other) noexcept {
 
 // Writers can outlive the handle, and must not keep the epoch open.
 Epoch::~Epoch() {
-  if (state_ && !state_->client->is_forked()) state_->object->abandon();
+  if (!state_ || state_->client->is_forked()) return;
+  const std::scoped_lock lock(state_->mutex);
+  state_->object->abandon();
 }
 
 EpochNumber Epoch::get_number() const { return state_->object->get_epoch(); }
@@ -95,41 +128,46 @@ Result<ArrayWriter> Epoch::open_array(std::string_view name) {
 }
 
 Status Epoch::delete_object(std::string_view name) {
-  return state_->client->run(state_->object->delete_object(name));
+  return state_->run_update(state_->object->delete_object(name));
 }
 
 Result<std::vector<ObjectInfo>> Epoch::list_objects() {
-  return state_->client->run(state_->object->list_objects());
+  return state_->run_update(state_->object->list_objects());
 }
 
 Status Epoch::set_attribute(std::string_view object_name, std::string_view name,
                             const Attribute& value) {
-  return state_->client->run(state_->object->set_attribute(object_name, name, value));
+  return state_->run_update(state_->object->set_attribute(object_name, name, value));
 }
 
 Status Epoch::delete_attribute(std::string_view object_name, std::string_view name) {
-  return state_->client->run(state_->object->delete_attribute(object_name, name));
+  return state_->run_update(state_->object->delete_attribute(object_name, name));
 }
 
 Result<CommitResult> Epoch::commit() {
-  Result<CommitResult> outcome = state_->client->run(state_->object->commit());
-  if (state_->commit_watch) state_->commit_watch->observe_outcome(outcome);
-  return outcome;
+  RETURN_IF_ERROR(state_->client->check_blocking_call());
+  RETURN_IF_ERROR(finish_rank(*state_));
+  return state_->wait_for_outcome();
 }
 
 Future<Result<CommitResult>> Epoch::commit_async() {
   const std::shared_ptr<client::RankSession>& session = state_->object->get_session();
   Future<Result<CommitResult>> future;
-  if (!state_->client->is_forked()) {
-    state_->object->finish();
+  if (const auto lock = finish_rank(*state_); lock.is_ok()) {
     auto& watch = state_->commit_watch;
     if (!watch) watch = std::make_shared<client::CommitWatch>(state_->client, session);
     future = client::CommitWatch::make_future(watch);
+  } else {
+    future.set_value(lock.status());
+    return future;
   }
   return state_->client->run_async(wait_for_decision(state_->client, session), std::move(future));
 }
 
 Status Epoch::abort(std::string_view reason) {
+  const auto lock = state_->client->acquire_lock(state_->mutex);
+  RETURN_IF_ERROR(lock);
+  // This is safe during a suspended update, which then finds the epoch closed.
   return state_->client->run(state_->object->abort(reason));
 }
 

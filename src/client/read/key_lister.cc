@@ -7,6 +7,7 @@
 #include <queue>
 
 #include "client/cluster_context.h"
+#include "client/read/read_error.h"
 #include "common/coding.h"
 #include "common/hash.h"
 #include "epochstore/limits.h"
@@ -114,7 +115,7 @@ class KeyLister {
       }
       round_ = {.start_time = context_.runtime.get_time(), .request_count = requests.size()};
       for (const Status& status : co_await wait_for_all(std::move(requests))) {
-        if (is_final_read_error(status.code())) co_return status;
+        if (is_final_read_error(status.code())) co_return convert_request_error(target_, status);
         if (!status.is_ok()) last_error_ = status;
       }
     }

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "client/read/read_error.h"
 #include "common/error.h"
 #include "common/hash.h"
 #include "protocol/data/placement.h"
@@ -314,7 +315,9 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     runtime_.get_metrics().increment("client_read_failovers_total");
     for (const ItemPointer& item : request.items) {
       item->last_error = error;
-      if (item->is_pending() && is_final_read_error(error.code())) item->call->fail_items(error);
+      if (item->is_pending() && is_final_read_error(error.code())) {
+        item->call->fail_items(convert_request_error(item->get_target(), error));
+      }
       unassigned_items_.push_back(item);
     }
   } else if (response->message.read_response().is_declined()) {

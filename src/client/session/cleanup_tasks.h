@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/session/dispatcher.h"
 #include "common/task.h"
 #include "runtime/runtime.h"
 
@@ -8,7 +9,8 @@ namespace epochstore::client {
 // Background tasks that a client should complete before it shuts down. Used on the loop only.
 class CleanupTasks {
  public:
-  explicit CleanupTasks(Runtime& runtime) : runtime_(runtime) {}
+  CleanupTasks(Runtime& runtime, Dispatcher& dispatcher)
+      : runtime_(runtime), dispatcher_(dispatcher) {}
 
   void spawn(Task<> task) { tasks_.spawn(run_counted(std::move(task))); }
 
@@ -20,8 +22,10 @@ class CleanupTasks {
       on_change_.notify_all();
     });
     while (true) {
-      // A handle that was just destroyed has only posted its cleanup.
-      co_await runtime_.sleep_for({});
+      // A handle that was just destroyed has only posted its cleanup, and a timer can precede that.
+      Completion<bool> barrier;
+      dispatcher_.post([on_run = barrier.make_callback()] { on_run(true); });
+      co_await barrier;
       if (running_count_ == 0 || has_expired) co_return running_count_ == 0;
       co_await on_change_.wait();
     }
@@ -39,6 +43,7 @@ class CleanupTasks {
   }
 
   Runtime& runtime_;
+  Dispatcher& dispatcher_;
   size_t running_count_ = 0;
   Notifier on_change_;
   TaskScope tasks_;

@@ -392,19 +392,28 @@ void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
 
 Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
                                       wire::Message request) {
+  std::optional<Time> unavailable_deadline;
   while (!session->outcome) {
-    const Response response =
-        co_await monitor_.call(request, wire::Message::kEpochInfo, std::nullopt);
+    const Time request_time = runtime_.get_time();
+    // Heartbeats do not reveal a leader that holds all other requests, so this has a timeout too.
+    const Response response = co_await monitor_.call(request, wire::Message::kEpochInfo);
     if (session->outcome) co_return;
-    // A refused connection says nothing about the epoch, which may have committed.
     const ErrorCode code = response.status().code();
-    if (code == ErrorCode::kPermissionDenied || code == ErrorCode::kVersionMismatch) {
-      report_unknown_outcome(*session, response.status());
-      co_await runtime_.sleep_for(kRefusalRetryDelay);
-    } else {
+    if (response.is_ok() || code == ErrorCode::kNotFound) {
       if (response.is_ok()) advance_base(*session, response->message.epoch_info());
       record_outcome(*session, decode_outcome(*session, response));
+      co_return;
     }
+    // No other error says anything about the epoch, which may still commit.
+    const Time now = runtime_.get_time();
+    if (!unavailable_deadline || now - request_time > options_.unreachable_timeout) {
+      unavailable_deadline = now + options_.unreachable_timeout;
+    }
+    if (code != ErrorCode::kUnavailable || now >= *unavailable_deadline) {
+      unavailable_deadline.reset();
+      report_unknown_outcome(*session, response.status());
+    }
+    co_await runtime_.sleep_for(kRefusalRetryDelay);
   }
 }
 

@@ -1,0 +1,36 @@
+// What a client completes before it shuts down.
+#include "client/session/cleanup_tasks.h"
+#include "tests/client_faults/client_fixture.h"
+
+namespace epochstore::client {
+namespace {
+
+// As on a real event loop, a timer without a delay can fire before an earlier posted callback.
+class DelayingDispatcher : public DirectDispatcher {
+ public:
+  explicit DelayingDispatcher(Runtime& runtime) : DirectDispatcher(runtime), loop_(runtime) {}
+  void post(Callback<> callback) override {
+    timers_.push_back(loop_.start_timer(1ms, std::move(callback)));
+  }
+
+ private:
+  Runtime& loop_;
+  std::vector<std::unique_ptr<Timer>> timers_;
+};
+
+Task<> set_flag(bool& flag) {
+  flag = true;
+  co_return;
+}
+
+TEST_F(ClientFaultsTest, ShutdownWaitsForCleanupThatIsOnlyPosted) {
+  DelayingDispatcher dispatcher(client_node_);
+  CleanupTasks cleanup(client_node_, dispatcher);
+  bool has_run = false;
+  dispatcher.post([&] { cleanup.spawn(set_flag(has_run)); });
+  EXPECT_TRUE(run(cleanup.wait_until_idle(10s)));
+  EXPECT_TRUE(has_run);
+}
+
+}  // namespace
+}  // namespace epochstore::client
