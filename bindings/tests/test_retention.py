@@ -156,3 +156,15 @@ def test_retention_guide(container):
     with container.acquire_snapshot() as snapshot:
         assert snapshot.epoch == 9
         assert snapshot.open_array("temperature")[...].tolist() == [1] * 4
+
+
+def test_larger_retain_count_includes_the_epochs_that_are_still_retained(container):
+    container.open_epoch(1).commit()
+    container.create_named_snapshot("first")
+    for number in (2, 3):
+        container.open_epoch(number).commit()
+    container.set_retention(3)
+    container.delete_named_snapshot("first")
+    assert [entry.epoch for entry in container.list_retained_epochs()] == [1, 2, 3]
+    container.open_epoch(4).commit()
+    assert [entry.epoch for entry in container.list_retained_epochs()] == [2, 3, 4]

@@ -4,8 +4,10 @@ The only permitted change of a value is the rounding of a floating-point number 
 floating-point dtype.
 """
 
+import array
 import numbers
 import reprlib
+from collections.abc import Sequence
 from typing import Any, NoReturn
 
 import numpy as np
@@ -61,12 +63,16 @@ def create_array(subject: str, value: Any) -> NDArray[Any]:
 
     The result has dtype object if the common dtype of the items would change one of them.
     """
-    if not isinstance(value, list | tuple):
+    if hasattr(value, "__dask_graph__"):
+        value = value.compute()  # Dask's __array__() drops the mask.
+    if not _is_sequence_type(type(value)):
         return np.asanyarray(value)
     try:
-        if _contains_masked_array(value):
+        if _may_contain_mask(value):
             items = [create_array(subject, item) for item in value]
-            data = create_array(subject, [np.ma.getdata(item) for item in items])
+            data = create_array(subject, [np.asarray(item) for item in items])
+            if not any(isinstance(item, np.ma.MaskedArray) for item in items):
+                return data
             return np.ma.MaskedArray(data, [np.ma.getmaskarray(item) for item in items])
         values = np.asarray(value)
     except UnicodeDecodeError:  # The items mix str and bytes.
@@ -83,12 +89,20 @@ def create_array(subject: str, value: Any) -> NDArray[Any]:
     return values
 
 
-def _contains_masked_array(items: list[Any] | tuple[Any, ...]) -> bool:
-    item_types = set(map(type, items))
-    if any(issubclass(item_type, np.ma.MaskedArray) for item_type in item_types):
+def _is_sequence_type(value_type: type) -> bool:
+    """NumPy converts the excluded types as scalars or buffers."""
+    return issubclass(value_type, Sequence) and not issubclass(
+        value_type, str | bytes | bytearray | memoryview | array.array
+    )
+
+
+def _may_contain_mask(items: Sequence[Any]) -> bool:
+    item_types = set(map(type, items)) - {np.ndarray}
+    if any(hasattr(item, "__array__") and not issubclass(item, np.generic) for item in item_types):
         return True
-    return any(issubclass(item_type, list | tuple) for item_type in item_types) and any(
-        _contains_masked_array(item) for item in items if isinstance(item, list | tuple)
+    sequence_types = set(filter(_is_sequence_type, item_types))
+    return bool(sequence_types) and any(
+        _may_contain_mask(item) for item in items if type(item) in sequence_types
     )
 
 

@@ -66,7 +66,24 @@ def _is_time(variable: xarray.Variable) -> bool:
     return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
 
 
+def _fill_masked_block(name: str, block: NDArray[Any]) -> NDArray[Any]:
+    """xarray replaces masked elements by NaN or NaT in a NumPy array, but not in a Dask block."""
+    mask = np.ma.getmask(block)
+    if not mask.any():
+        return np.asarray(block)
+    if block.dtype.kind not in "fcmM":
+        raise InvalidArgumentError(
+            f"variable {name!r} has masked elements of dtype {block.dtype}; convert it to float"
+        )
+    missing_value = np.array("NaT" if block.dtype.kind in "mM" else "nan", block.dtype)
+    return np.where(mask, missing_value, np.asarray(block))
+
+
 def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> Variable:
+    if variable.chunks is not None and variable.dtype.kind in "biufcmM":
+        fill = functools.partial(_fill_masked_block, name)
+        meta = np.asarray(variable.data._meta)
+        variable = variable.copy(data=variable.data.map_blocks(fill, meta=meta))
     if variable.dtype.kind in "OSTU" and not _is_time(variable):
         if variable.dtype.kind == "O":
             variable = variable.compute()

@@ -20,6 +20,7 @@ import numpy as np
 from dask.layers import ArraySliceDep
 
 from ._array import ArrayDescription
+from ._dask_worker import is_in_dask_task
 from ._dimensions import check_dimension_lengths
 from ._schema import Schema, Slab
 from ._schema_writer import DaskWrite, replace_array, write_schema
@@ -37,7 +38,7 @@ class _WorkerRank:
     arrays: dict[str, ArrayWriter] = dataclasses.field(default_factory=dict)
 
 
-# (attempt id, worker address); several workers can share a process.
+# (attempt id, worker id); several workers can share a process.
 _RankKey = tuple[str, str]
 _worker_ranks: dict[_RankKey, _WorkerRank] = {}
 
@@ -49,12 +50,17 @@ def commit_from_workers(
     attempt_count = 0
     while True:
         attempt_count += 1
-        with contextlib.closing(_Attempt(dask_client)) as attempt:
+        with _release_worker_thread(), contextlib.closing(_Attempt(dask_client)) as attempt:
             try:
                 return attempt.commit_schema(container, schema, slab_bytes)
             except EpochAbortedError:
                 if attempt_count == _MAX_ATTEMPT_COUNT or not attempt.has_lost_worker():
                     raise
+
+
+def _release_worker_thread() -> contextlib.AbstractContextManager[Any]:
+    """A caller that is itself a task must not occupy a thread that the block tasks need."""
+    return distributed.worker_client() if is_in_dask_task() else contextlib.nullcontext()
 
 
 class _Attempt:
@@ -76,9 +82,8 @@ class _Attempt:
                 arrays = (ArrayDescription(*entry) for entry in epoch._handle.list_arrays())
                 check_dimension_lengths(arrays, epoch._dataset_dimensions)
                 # Unpickling a container connects, which must not block a worker's event loop.
-                self._run_on_workers(
-                    _join_epoch, pickle.dumps(container), number, run_id, self._ranks
-                )
+                pickled, ranks = pickle.dumps(container), self._get_ranks_by_worker_id()
+                self._run_on_workers(_join_epoch, pickled, number, run_id, ranks, writer_count)
                 self._check_workers(number)
                 self._compute_blocks(writes)
                 self._run_on_workers(_finish_rank)
@@ -95,6 +100,11 @@ class _Attempt:
         # The epoch is decided, and a failure of the Dask cluster must not hide its outcome.
         with contextlib.suppress(Exception):
             self._run_on_workers(_remove_rank)
+
+    def _get_ranks_by_worker_id(self) -> dict[str, int]:
+        """A worker does not know its address in the form that the scheduler has resolved."""
+        ids = self._dask_client.run(_get_worker_id, on_error="ignore")
+        return {ids[address]: rank for address, rank in self._ranks.items() if address in ids}
 
     def _check_workers(self, epoch_number: int) -> None:
         if self._lost_addresses:
@@ -145,7 +155,7 @@ async def _call_in_thread(
     function: Callable[..., bool], attempt_id: str, arguments: tuple[Any, ...], dask_worker: Any
 ) -> "bool | _WorkerFailure":
     try:
-        return await asyncio.to_thread(function, (attempt_id, dask_worker.address), *arguments)
+        return await asyncio.to_thread(function, (attempt_id, dask_worker.id), *arguments)
     except Exception as error:
         return _WorkerFailure(error)
 
@@ -157,13 +167,24 @@ class _WorkerFailure:
     error: Exception
 
 
+def _get_worker_id(dask_worker: Any) -> str:
+    return str(dask_worker.id)
+
+
 def _join_epoch(
-    key: _RankKey, pickled_container: bytes, number: int, run_id: str, ranks: Mapping[str, int]
+    key: _RankKey,
+    pickled_container: bytes,
+    number: int,
+    run_id: str,
+    ranks: Mapping[str, int],
+    writer_count: int,
 ) -> bool:
+    if key[1] not in ranks:
+        return False
     container: Container = pickle.loads(pickled_container)
     # An independent rank has no base, so the epoch's base is that of rank 0.
     epoch = container.open_epoch(
-        number, run_id=run_id, rank=ranks[key[1]], writer_count=len(ranks) + 1, independent=True
+        number, run_id=run_id, rank=ranks[key[1]], writer_count=writer_count, independent=True
     )
     _worker_ranks[key] = _WorkerRank(epoch)
     return True
@@ -173,7 +194,7 @@ def _write_block(
     attempt_id: str, name: str, spec: Mapping[str, Any], values: Any, slab: Slab
 ) -> tuple[str, Slab, Any] | None:
     """A worker that started after the epoch opened has no rank, and returns the block to rank 0."""
-    rank = _worker_ranks.get((attempt_id, distributed.get_worker().address))
+    rank = _worker_ranks.get((attempt_id, distributed.get_worker().id))
     if rank is None:
         return name, slab, values
     with rank.epoch._lock:

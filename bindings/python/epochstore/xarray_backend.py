@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import os
 import uuid
@@ -19,6 +20,7 @@ from xarray.backends import (
 from xarray.core import indexing
 
 from ._casting import cast_values
+from ._dask_worker import hold_snapshot, is_in_dask_task
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._vectorized_read import read_vectorized
 from .client import Container, connect
@@ -85,16 +87,22 @@ class _SnapshotVariable(xarray.Variable):
 
 
 class _PinReleaser:
-    """A dataset's close function. An unpickled copy neither releases nor needs the snapshot."""
+    """A dataset's close function. An unpickled copy neither releases nor needs the snapshot.
+
+    The exception is a dataset that a Dask task opened, since Dask discards that original.
+    """
 
     def __init__(self, snapshot: Snapshot | None = None) -> None:
         self._snapshot = snapshot
+        self._is_from_task = is_in_dask_task()
 
     def __call__(self) -> None:
         if self._snapshot is not None:
             self._snapshot.release()
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self._snapshot is not None and self._is_from_task:
+            return functools.partial, (hold_snapshot(self._snapshot),)
         return _PinReleaser, ()
 
 

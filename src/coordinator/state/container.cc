@@ -123,6 +123,7 @@ Status Container::update_settings(const wire::ContainerSettings& settings, Apply
   updated.MergeFrom(settings);  // Copies the fields that are not 0.
   RETURN_IF_ERROR(admit_settings(updated, context));
   *info_.mutable_settings() = std::move(updated);
+  if (context.format_version >= 5) retention_.extend_newest_epochs(get_settings().retain_count());
   retention_.apply_settings(get_settings());
   if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
   context.changes.containers.insert(get_id());

@@ -49,6 +49,15 @@ void Retention::add_committed_epoch(EpochNumber epoch,
   trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : settings.retain_count());
 }
 
+void Retention::extend_newest_epochs(uint32_t retain_count) {
+  while (newest_epochs_.size() < retain_count && newest_epochs_.front() != 0) {
+    const EpochNumber epoch = find_newest_retained_epoch(newest_epochs_.front() - 1);
+    if (epoch == 0) break;
+    newest_epochs_.push_front(epoch);
+    ++reference_counts_[epoch];
+  }
+}
+
 void Retention::apply_settings(const wire::ContainerSettings& settings) {
   update_aged_epochs(settings.retain_by_age(), newest_epochs_);
   trim_newest_epochs(settings.retain_count());

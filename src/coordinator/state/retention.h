@@ -29,6 +29,8 @@ class Retention {
   // An epoch without a `time` is never retained by age.
   void add_committed_epoch(EpochNumber epoch, const std::optional<stored::CommitTime>& time,
                            const wire::ContainerSettings& settings);
+  // Counts the newest `retain_count` retained epochs among the newest ones, whatever retains them.
+  void extend_newest_epochs(uint32_t retain_count);
   void apply_settings(const wire::ContainerSettings& settings);
 
   // See wire::ContainerInfo::replicated_epoch. It must be retained or 0, and stays retained.

@@ -1,0 +1,94 @@
+"""Dask workers survive errors of the store, and datasets keep their pins across processes."""
+
+import gc
+import os
+import socket
+import sys
+
+import dask
+import dask.array
+import numpy as np
+import pytest
+import xarray
+from harness import list_pins, start_process
+from test_xarray import start_dask_cluster
+
+import epochstore
+from epochstore.dataset import write_dataset
+
+TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture
+def dask_client(client, output_directory):
+    with start_dask_cluster(output_directory, worker_count=1) as dask_client:
+        yield dask_client
+
+
+def commit_values(container, values):
+    for value in values:
+        write_dataset(container, xarray.Dataset({"sst": ("x", np.full(4, value))}))
+
+
+def test_dataset_that_a_worker_opened_keeps_its_pin_until_it_is_closed(container, dask_client):
+    commit_values(container, [1])
+    with xarray.open_mfdataset([container], engine="epochstore", parallel=True) as dataset:
+        commit_values(container, [2, 3])
+        dask_client.run(gc.collect)
+        commit_values(container, [4])
+        assert dataset["sst"].values.tolist() == [1] * 4
+    assert not [pin for pin in list_pins(container) if pin.get("pin")]
+
+
+def test_released_snapshot_fails_the_task_and_not_the_worker(container, dask_client):
+    commit_values(container, [1])
+    with container.acquire_snapshot() as snapshot:
+        array = snapshot.open_array("sst")
+    commit_values(container, [2, 3, 4])
+    pids = dask_client.run(os.getpid)
+    with pytest.raises(epochstore.SnapshotReleasedError):
+        dask_client.submit(np.asarray, array, pure=False).result(TIMEOUT_SECONDS)
+    assert dask_client.run(os.getpid) == pids
+
+
+def test_copies_of_many_clients_share_one_connection(container, dask_client):
+    def count_descriptors(containers):
+        for item in containers:
+            item.get_committed_epoch()
+        return len(os.listdir("/proc/self/fd"))
+
+    containers = [epochstore.connect().open_container(container.name) for _ in range(20)]
+    first_count = dask_client.submit(count_descriptors, containers[:1], pure=False).result()
+    assert dask_client.submit(count_descriptors, containers, pure=False).result() < first_count + 20
+
+
+def write_lazy_dataset(container):
+    dataset = xarray.Dataset({"sst": ("x", dask.array.arange(10, chunks=5))})
+    return write_dataset(container, dataset).epoch
+
+
+def test_tasks_that_write_datasets_leave_threads_for_the_blocks(client, container, dask_client):
+    def write_member(member):
+        dataset = xarray.Dataset({"sst": ("x", dask.array.arange(10, chunks=5))})
+        return write_dataset(member, dataset).epoch
+
+    thread_count = sum(dask_client.nthreads().values())
+    members = [client.create_container(f"{container.name}{index}") for index in range(thread_count)]
+    futures = dask_client.map(write_member, members)
+    assert [future.result(TIMEOUT_SECONDS) for future in futures] == [1] * thread_count
+
+
+def test_worker_with_a_host_name_writes(container, dask_client):
+    # A bound socket with SO_REUSEADDR reserves the port, and lets the worker listen on it.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        with start_process(
+            *(sys.executable, "-m", "distributed.cli.dask_worker", dask_client.scheduler.address),
+            *("--no-nanny", "--no-dashboard", "--nthreads", 1),
+            *("--listen-address", f"tcp://127.0.0.1:{port}"),
+            *("--contact-address", f"tcp://localhost:{port}"),
+        ):
+            dask_client.wait_for_workers(2, timeout=TIMEOUT_SECONDS)
+            assert write_lazy_dataset(container) == 1
