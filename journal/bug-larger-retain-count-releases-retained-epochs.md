@@ -1,6 +1,6 @@
 # A larger retain_count releases epochs that both policies cover
 
-Status: open
+Status: fixed
 
 Found by the model tester `core`.
 
@@ -18,6 +18,11 @@ are still retained before it drops those of the former rules.
 
 Probable siblings: an epoch that a pin or deferred replication retains; a new age rule ignores named and pinned epochs.
 
+## Fix
+
+From log format 5 on, a change of settings first extends the newest epochs by those that anything still retains. It costs nothing.
+A new age rule still selects only among the epochs of the earlier policy and of the new `retain_count`.
+
 ## Test
 
-`test_larger_retain_count_keeps_the_epochs_of_a_removed_age_rule` in `bindings/tests/test_known_issues_core.py`.
+`test_larger_retain_count_keeps_the_epochs_of_a_removed_age_rule` in `bindings/tests/test_retention.py`.

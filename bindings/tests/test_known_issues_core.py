@@ -52,17 +52,6 @@ def cluster_directory(output_directory, monkeypatch):
     run_cluster_command(output_directory / "cluster", "down", check=False)
 
 
-@expect_bug("larger-retain-count-releases-retained-epochs")
-def test_larger_retain_count_keeps_the_epochs_of_a_removed_age_rule(container):
-    container.set_retention(2, [(0.05, 100)])
-    for number in range(1, 6):
-        with container.open_epoch(number):
-            time.sleep(0.2)
-    expected = [entry.epoch for entry in container.list_retained_epochs()]
-    container.set_retention(100)
-    assert [entry.epoch for entry in container.list_retained_epochs()] == expected
-
-
 @expect_bug("retained-clears-block-all-servers", strict=False)
 def test_retained_epochs_that_clear_an_array_do_not_block_commits(cluster_directory):
     client = connect_to_new_cluster(cluster_directory)

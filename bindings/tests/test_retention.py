@@ -168,3 +168,13 @@ def test_larger_retain_count_includes_the_epochs_that_are_still_retained(contain
     assert [entry.epoch for entry in container.list_retained_epochs()] == [1, 2, 3]
     container.open_epoch(4).commit()
     assert [entry.epoch for entry in container.list_retained_epochs()] == [2, 3, 4]
+
+
+def test_larger_retain_count_keeps_the_epochs_of_a_removed_age_rule(container):
+    container.set_retention(2, [(0.05, 100)])
+    for number in range(1, 6):
+        with container.open_epoch(number):
+            time.sleep(0.2)
+    expected = [entry.epoch for entry in container.list_retained_epochs()]
+    container.set_retention(100)
+    assert [entry.epoch for entry in container.list_retained_epochs()] == expected
