@@ -1,6 +1,6 @@
 /*
- * The removal of members while one epoch is open. The client drops a batch after two
- * acknowledgements, so a member must hold it whichever one server then loses its unflushed data.
+ * The removal of members while one epoch is open. The client drops a batch after acknowledgements
+ * from two failure domains, so a member must hold it whichever one domain then loses its data.
  *
  * Defining WITHOUT_<SAFEGUARD> removes one safeguard, after which the search must find a violation.
  */
@@ -12,6 +12,9 @@
 #define HAS(set, server) (((set) & BIT(server)) != 0)
 #define HAS_TWO(set) (((set) & ((set) - 1)) != 0)
 #define ALL_SERVERS (BIT(SERVER_COUNT) - 1)
+
+byte shared_domain; /* The servers that share a failure domain. Each other one has its own. */
+#define HAS_TWO_DOMAINS(set) (HAS_TWO(set) && ((set) & ~shared_domain) != 0)
 
 /* The coordinator's applied state, with every map version for the nodes that lag. */
 byte version = 1;
@@ -40,6 +43,12 @@ bool is_batch_dropped;
 #define COUNTED_MEMBERS (members[client_version] & ~departing[client_version])
 #endif
 
+#ifdef WITHOUT_DOMAIN_QUORUM
+#define HAS_QUORUM(set) HAS_TWO(set)
+#else
+#define HAS_QUORUM(set) HAS_TWO_DOMAINS(set)
+#endif
+
 #ifdef WITHOUT_JOIN_MAP_VERSION
 #define HAS_CURRENT_MAP true
 #else
@@ -59,7 +68,8 @@ inline publish_map(new_members, new_departing) {
 }
 
 #define ACTION(guard, effect) \
-  :: d_step { guard -> effect; assert(!is_batch_dropped || HAS_TWO(holders & members[version])) }
+  :: d_step { guard -> effect;      \
+              assert(!is_batch_dropped || HAS_TWO_DOMAINS(holders & members[version])) }
 #define CAN_CHANGE_MAP (version < MAX_VERSION)
 
 proctype server(byte id) {
@@ -92,6 +102,10 @@ end:
 init {
   atomic {
     members[1] = ALL_SERVERS;
+    if
+    :: shared_domain = 0
+    :: shared_domain = BIT(0) | BIT(1)
+    fi;
     run server(0); run server(1); run server(2)
   }
 end:
@@ -103,6 +117,6 @@ end:
          acknowledgers =
              acknowledgers & ~(REASSIGNED(0) | REASSIGNED(1) | REASSIGNED(2));
          client_version = version)
-  ACTION(HAS_CURRENT_MAP && HAS_TWO(acknowledgers & COUNTED_MEMBERS), is_batch_dropped = true)
+  ACTION(HAS_CURRENT_MAP && HAS_QUORUM(acknowledgers & COUNTED_MEMBERS), is_batch_dropped = true)
   od
 }

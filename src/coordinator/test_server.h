@@ -31,6 +31,7 @@ class TestServer {
   uint64_t capacity_bytes = 0;        // Each retained epoch takes 1,000 bytes per group.
   bool has_small_old_epochs = false;  // All but the newest take one byte instead.
   uint64_t drive_bytes = 0;           // Reported at a start.
+  ServerLocation location;            // The same.
   uint64_t live_bytes_per_group = 0;
   std::string catalog_conflict;
   std::string repair_error;
@@ -67,8 +68,9 @@ class TestServer {
  private:
   void register_server() {
     is_registered_ = false;
-    leader_->call(parse_text("register_server <server: {} start_nonce: {} drive_bytes: {}>", id_,
-                             nonce_, drive_bytes),
+    leader_->call(parse_text("register_server <server: {} start_nonce: {} drive_bytes: {} "
+                             "address: '{}' failure_domain: '{}'>",
+                             id_, nonce_, drive_bytes, location.address, location.failure_domain),
                   [this](const Response& response) {
                     is_registered_ = response.is_ok();
                     if (is_registered_) apply_directive(*response);

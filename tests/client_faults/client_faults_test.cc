@@ -220,6 +220,43 @@ TEST_F(MembershipFaultsTest, MemberThatFirstDeclinedABatchRelaysIt) {
   EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
 }
 
+TEST_F(MembershipFaultsTest, BatchIsRelayedToMembersThatFirstDeclinedIt) {
+  start_cluster(3, /*unreachable_timeout=*/30s, /*group_count=*/1);
+  const auto writer = open_epoch(1);
+  ASSERT_TRUE(run(writer->require_key_value("values")).is_ok());
+  for (const uint32_t server : {0, 1}) {
+    simulation_.get_network().block_link(server_nodes_[server]->get_host(),
+                                         coordinator_node_.get_host());
+    restart_server_on_empty_disk(server);
+  }
+  writer->finish();
+  simulation_.run_for(2s);
+  simulation_.get_network().unblock_all_links();
+  for (const uint32_t server : {0, 1}) disconnect_from_client(*server_nodes_[server]);
+  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
+}
+
+TEST_F(MembershipFaultsTest, AcknowledgedBatchesSurviveTheLossOfADomainWithTwoMembers) {
+  start_cluster(3, /*unreachable_timeout=*/30s, /*group_count=*/1);
+  const auto writer = open_epoch(1);
+  server_nodes_[1]->pause();  // Server 0 then does not depart.
+  simulation_.run_for(3s);
+  call_leader("add_server <address: 'server-3:1' failure_domain: 'server-0'>");
+  server_nodes_.push_back(&simulation_.add_node("server-3"));
+  servers_.emplace_back();
+  start_server(3);
+  call_leader("set_server_state <server: 0 state: DRAINING>");
+  simulation_.run_for(5s);
+  ASSERT_EQ(get_group().members_size(), 4);
+  disconnect_from_client(*server_nodes_[2]);
+  ASSERT_TRUE(write_array(*writer).is_ok());
+  for (const uint32_t server : {0, 3}) restart_server_on_empty_disk(server);
+  server_nodes_[1]->resume();
+  simulation_.get_network().unblock_all_links();
+  ASSERT_EQ(run(writer->commit()).status().to_string(), "ok");
+  EXPECT_TRUE(verify_array().is_ok());
+}
+
 // The parameter is whether the client's map predates the move.
 class GroupMoveTest : public MembershipFaultsTest, public testing::WithParamInterface<bool> {};
 

@@ -23,7 +23,7 @@ _ACCEPT_ANY_INCARNATION = Edit(
 )
 _SKIP_REMOVAL_WITNESSES = Edit(
     "src/coordinator/state/membership.cc",
-    "if (complete_servers.size() < kMinCopyCount) return false;",
+    "if (complete_domains.get_count() < kMinCopyCount) return false;",
     "",
 )
 
@@ -231,8 +231,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "third_copy_before_release": [
         Edit(
             "src/coordinator/commit/replication_tracker.cc",
-            "epochs[kReplicaCount - 1];",
-            "epochs[kMinCopyCount - 1];",
+            "GroupId(history.group()), kReplicaCount);",
+            "GroupId(history.group()), kMinCopyCount);",
         )
     ],
     "repair_of_deferred_batches": [

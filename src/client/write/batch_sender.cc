@@ -81,6 +81,7 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
 }
 
 void BatchSender::apply_map_change() {
+  domains_ = number_domains(monitor_.get_map());
   queues_.resize(std::max(queues_.size(), static_cast<size_t>(monitor_.get_map().servers_size())));
   for (auto position = pending_.begin(); position != pending_.end();) {
     const PendingPointer pending = *position++;
@@ -105,6 +106,7 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
       if (!previous_targets.empty()) runtime_.get_metrics().increment("client_new_targets_total");
       pending->targets.push_back(target);
     }
+    pending->targets.back().domain = domains_[target.server];
     pending->targets.back().is_departing = member.departure_version() != 0;
   }
   if (previous_targets.empty()) defer_target(*pending);
@@ -143,10 +145,10 @@ void BatchSender::update_deferral(PendingBatch& pending) {
 }
 
 bool BatchSender::can_reach_quorum_without_deferred(const PendingBatch& pending) {
-  return std::ranges::count_if(pending.targets, [this](const BatchTarget& target) {
-           return !target.is_departing && !target.is_deferrable &&
-                  (target.delivery == Delivery::kAcknowledged || !is_impaired(target));
-         }) >= static_cast<ptrdiff_t>(kMinCopyCount);
+  return pending.count_domains([this](const BatchTarget& target) {
+    return !target.is_departing && !target.is_deferrable &&
+           (target.delivery == Delivery::kAcknowledged || !is_impaired(target));
+  }) >= kMinCopyCount;
 }
 
 // A member that only this client cannot reach is never replaced. If the quorum needs it, the batch
@@ -156,15 +158,15 @@ void BatchSender::relay_for_quorum(const PendingPointer& pending, Time now) {
       now < pending->relay_time + settings_.suspect_timeout) {
     return;
   }
-  const auto direct_count =
-      std::ranges::count_if(pending->targets, [this](const BatchTarget& target) {
-        return !target.is_departing &&
-               (target.delivery == Delivery::kAcknowledged || !is_link_blocked(target.server));
-      });
+  const int direct_count = pending->count_domains([this](const BatchTarget& target) {
+    return !target.is_departing &&
+           (target.delivery == Delivery::kAcknowledged || !is_link_blocked(target.server));
+  });
   if (direct_count >= kMinCopyCount) return;
   const auto is_unfit_relay = [this](const BatchTarget& target) { return is_impaired(target); };
+  // A member that was unavailable may be ready by now, and only the relay can find out.
   const auto is_partitioned = [this](const BatchTarget& target) {
-    return !has_declined(target) && is_link_blocked(target.server) &&
+    return target.delivery != Delivery::kRefused && is_link_blocked(target.server) &&
            !monitor_.is_suspected(target.server);
   };
   if (!choose_quorum_relay(*pending, now, is_unfit_relay, is_partitioned)) return;
@@ -360,8 +362,7 @@ bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& targe
     return other.delivery == Delivery::kAcknowledged &&
            (other.server < target.server || !is_lagging(other));
   };
-  return is_lagging(target) &&
-         std::ranges::count_if(pending.targets, is_preferred_copy) >= kMinCopyCount;
+  return is_lagging(target) && pending.count_domains(is_preferred_copy) >= kMinCopyCount;
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -382,7 +383,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
   const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
   const bool has_quorum =
       has_current_map(pending) &&
-      static_cast<size_t>(std::ranges::count_if(pending.targets, [](const BatchTarget& target) {
+      static_cast<size_t>(pending.count_domains([](const BatchTarget& target) {
         return target.delivery == Delivery::kAcknowledged && !target.is_departing;
       })) >= quorum_count;
   if (!has_quorum) pending.quorum_time.reset();  // A map change can end a quorum.
@@ -509,11 +510,10 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   }
 
   // The batch waits for a quorum. If too few members are usable, a new map may help.
-  const auto usable_count =
-      std::ranges::count_if(pending.targets, [this](const BatchTarget& target) {
-        return !target.is_departing &&
-               (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
-      });
+  const int usable_count = pending.count_domains([this](const BatchTarget& target) {
+    return !target.is_departing &&
+           (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
+  });
   if (static_cast<size_t>(usable_count) >= std::min<size_t>(kMinCopyCount, pending.targets.size()))
     return;
   if (std::ranges::count(pending.targets, Delivery::kRefused, &BatchTarget::delivery) >=
@@ -531,7 +531,9 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   if (now - pending.submit_time < options_.unreachable_timeout) return;
   complete_batch(
       pending,
-      make_error(ErrorCode::kTimeout, "only {} of the {} replicas of group {} answered in {} ms{}",
+      make_error(ErrorCode::kTimeout,
+                 "only {} of the {} replicas of group {} answered in {} ms, counting one per "
+                 "failure domain{}",
                  usable_count, pending.targets.size(), pending.batch.group,
                  options_.unreachable_timeout / std::chrono::milliseconds(1),
                  pending.last_error ? "; last error: " + pending.last_error->message() : ""));

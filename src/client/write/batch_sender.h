@@ -88,6 +88,7 @@ class BatchSender {
   LinkScheduler outbound_link_;
   ServerPool links_;
   std::vector<ServerQueue> queues_;  // Indexed by server id.
+  ServerDomains domains_;
   uint64_t tick_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;

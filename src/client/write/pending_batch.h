@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "client/write/outgoing_batch.h"
+#include "protocol/failure_domains.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
@@ -19,6 +20,7 @@ enum class Delivery : uint8_t { kDeferred, kQueued, kRelayed, kSent, kAcknowledg
 struct BatchTarget {
   ServerId server;
   uint64_t assignment = 0;  // A server that left the group and rejoined has dropped its batches.
+  uint32_t domain = 0;
   Delivery delivery = Delivery::kQueued;
   bool was_unavailable = false;  // It answered that it cannot take the batch yet.
   bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
@@ -40,6 +42,12 @@ struct PendingBatch {
   std::unique_ptr<Status> last_error;
   bool is_done = false;
   PendingList::iterator position;
+
+  // The number of failure domains of the targets for which `is_counted` holds.
+  template <typename Predicate>
+  int count_domains(Predicate is_counted) const {
+    return collect_domains(targets, is_counted).get_count();
+  }
 
   BatchTarget* find_deferred_target() {
     const auto target = std::ranges::find(targets, Delivery::kDeferred, &BatchTarget::delivery);

@@ -107,10 +107,11 @@ bool Certifier::should_repair(const SealTally::Group& group) const {
     return group.count_copies() < kMinCopyCount ||
            (should_search && tally_->get_sum() != expected_);
   }
-  return std::ranges::count_if(group.replicas, [&](const SealTally::Replica& replica) {
-           return replica.has_report ? replica.digest == group.candidate
-                                     : !monitor_.is_suspected(replica.server);
-         }) < kMinCopyCount;
+  const auto may_be_copy = [&](const SealTally::Replica& replica) {
+    return replica.has_report ? replica.digest == group.candidate
+                              : !monitor_.is_suspected(replica.server);
+  };
+  return collect_domains(group.replicas, may_be_copy).get_count() < kMinCopyCount;
 }
 
 bool Certifier::is_usable_source(const SealTally::Replica& replica) const {
@@ -157,13 +158,11 @@ bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica
   const Duration progress_time =
       std::max(repair.issue_time, monitor_.get_progress_time(target.server));
   return now - progress_time < context_.settings.lag_timeout &&
-         std::ranges::all_of(
-             view_as_ids<ServerId>(repair.order.sources()),
-             [&](ServerId server) {
-               const auto source =
-                   std::ranges::find(group.replicas, server, &SealTally::Replica::server);
-               return source != group.replicas.end() && is_usable_source(*source);
-             });
+         std::ranges::all_of(view_as_ids<ServerId>(repair.order.sources()), [&](ServerId server) {
+           const auto source =
+               std::ranges::find(group.replicas, server, &SealTally::Replica::server);
+           return source != group.replicas.end() && is_usable_source(*source);
+         });
 }
 
 void Certifier::add_repair_orders(ServerId server, wire::SealOrder& order) const {

@@ -35,18 +35,17 @@ void DigestPruner::propose_drops() {
 EpochNumber DigestPruner::find_droppable_epoch(uint64_t container,
                                                const wire::GroupHistory& history) const {
   if (history.digests().empty()) return 0;
-  std::vector<EpochNumber> installed;
+  const GroupId group(history.group());
+  EpochNumber epoch = kMaxEpoch;
   int max_count = kMaxLiveDigestCount;
-  for (const auto& member :
-       context_.get_membership().get_group(GroupId(history.group())).members()) {
-    installed.push_back(monitor_.get_durable_through(container, GroupId(history.group()), member));
+  for (const auto& member : context_.get_membership().get_group(group).members()) {
+    epoch = std::min(epoch, monitor_.get_durable_through(container, group, member));
     if (!monitor_.is_up(ServerId(member.server()))) max_count = kMaxDigestCount;
   }
-  std::ranges::sort(installed, std::greater());
-  EpochNumber epoch = installed.back();
   if (const int excess_count = history.digests_size() - max_count; excess_count > 0) {
     const EpochNumber bound =
-        std::min(installed[kMinCopyCount - 1], history.digests(excess_count - 1).epoch());
+        std::min(monitor_.find_epoch_in_domains(container, group, kMinCopyCount),
+                 history.digests(excess_count - 1).epoch());
     if (bound > epoch) context_.increment_metric("forced_digest_drops_total");
     epoch = std::max(epoch, bound);
   }

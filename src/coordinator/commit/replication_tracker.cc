@@ -37,14 +37,8 @@ bool ReplicationTracker::is_member_on_time(const Container& container,
 
 EpochNumber ReplicationTracker::find_replicated_epoch(const Container& container,
                                                       const wire::GroupHistory& history) const {
-  absl::InlinedVector<EpochNumber, kMaxMemberCount> epochs;
-  for (const wire::Member& member :
-       context_.get_membership().get_group(GroupId(history.group())).members()) {
-    epochs.push_back(
-        monitor_.get_durable_through(container.get_id(), GroupId(history.group()), member));
-  }
-  std::ranges::sort(epochs, std::greater());
-  const EpochNumber third_epoch = epochs.size() < kReplicaCount ? 0 : epochs[kReplicaCount - 1];
+  const EpochNumber third_epoch =
+      monitor_.find_epoch_in_domains(container.get_id(), GroupId(history.group()), kReplicaCount);
   if (third_epoch < history.digest_floor()) return third_epoch;
   for (const wire::GroupHistory::Commit& commit : history.digests()) {
     if (commit.epoch() > third_epoch) return commit.epoch() - 1;
@@ -123,10 +117,8 @@ void ReplicationTracker::describe_cluster(wire::ClusterStatus& status) const {
   const auto lagging_members = monitor_.find_lagging_members();
   uint32_t degraded_count = 0;
   for (const GroupId group : late_members.get_ids()) {
-    const int member_count = membership.get_group(group).members_size();
-    degraded_count +=
-        member_count - static_cast<int>(late_members[group].count()) < kReplicaCount ||
-        member_count - static_cast<int>(lagging_members[group].count()) < kMinCopyCount;
+    degraded_count += membership.count_domains(group, ~late_members[group]) < kReplicaCount ||
+                      membership.count_domains(group, ~lagging_members[group]) < kMinCopyCount;
   }
   status.set_replicating_group_count(status.degraded_group_count() - degraded_count);
   status.set_degraded_group_count(degraded_count);

@@ -11,9 +11,8 @@ Digest negate_digest(const Digest& digest) {
 
 }  // namespace
 
-int SealTally::Group::count_copies() const {
-  return static_cast<int>(
-      std::ranges::count_if(replicas, [this](const Replica& replica) { return is_copy(replica); }));
+DomainSet SealTally::Group::collect_copy_domains() const {
+  return collect_domains(replicas, [this](const Replica& replica) { return is_copy(replica); });
 }
 
 SealTally::SealTally(const Membership& membership)
@@ -23,7 +22,9 @@ SealTally::SealTally(const Membership& membership)
       missing_batch_counts_(membership.get_server_count()) {
   for (const GroupId group : groups_.get_ids()) {
     for (const wire::Member& member : membership.get_group(group).members()) {
-      groups_[group].replicas.push_back({ServerId(member.server()), member.assignment()});
+      const ServerId server(member.server());
+      groups_[group].replicas.push_back(
+          {server, member.assignment(), membership.get_domain(server)});
     }
   }
 }
@@ -60,6 +61,7 @@ void SealTally::replace_replica(GroupId id, Replica replica) {
   Group& group = groups_[id];
   update_totals(id, -1);
   const ServerId server = replica.server;
+  replica.domain = membership_.get_domain(server);
   *std::ranges::find(group.replicas, server, &Replica::server) = std::move(replica);
   group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
   update_totals(id, 1);
@@ -69,7 +71,8 @@ void SealTally::update_totals(GroupId id, int sign) {
   const Group& group = groups_[id];
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
-  const int copy_count = group.count_copies();
+  const DomainSet copy_domains = group.collect_copy_domains();
+  const int copy_count = copy_domains.get_count();
   if (copy_count < kMinCopyCount) under_replicated_group_count_ += sign;
 
   const auto update_set = [&](std::set<GroupId>& groups) {
@@ -79,21 +82,27 @@ void SealTally::update_totals(GroupId id, int sign) {
       groups.erase(id);
     }
   };
-  size_t full_count = 0;
   for (const Replica& replica : group.replicas) {
     if (group.is_copy(replica)) {
       if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
       continue;
     }
-    if (copy_count < kReplicaCount && !replica.is_excluded_from_wait)
+    if (copy_count < kReplicaCount && !replica.is_excluded_from_wait &&
+        !copy_domains.has_domain(replica.domain)) {
       awaited_counts_[replica.server] += sign;
+    }
     if (!replica.has_report || replica.digest == group.candidate) continue;
     update_set(differing_groups_);
     missing_batch_counts_[replica.server] +=
         sign * (group.candidate.batch_count - replica.digest.batch_count);
-    full_count += replica.has_no_space;
   }
-  if (group.replicas.size() - full_count < kMinCopyCount) update_set(full_groups_);
+  const auto has_space = [&](const Replica& replica) {
+    return !replica.has_no_space || replica.digest == group.candidate;
+  };
+  if (!std::ranges::all_of(group.replicas, has_space) &&
+      collect_domains(group.replicas, has_space).get_count() < kMinCopyCount) {
+    update_set(full_groups_);
+  }
 }
 
 std::optional<Digest> SealTally::sum_agreed_digests(
@@ -114,7 +123,7 @@ std::optional<Digest> SealTally::sum_agreed_digests(
 
 bool SealTally::is_base_replicated() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
-    return std::ranges::count_if(group.replicas, &Replica::is_complete) >= kReplicaCount;
+    return collect_domains(group.replicas, &Replica::is_complete).get_count() >= kReplicaCount;
   });
 }
 

@@ -18,6 +18,7 @@ class SealTally {
   struct Replica {
     ServerId server;
     uint64_t assignment = 0;
+    uint32_t domain = 0;
     bool has_report = false;
     bool is_complete = false;
     bool has_no_space = false;
@@ -37,7 +38,9 @@ class SealTally {
     bool is_copy(const Replica& replica) const {
       return replica.is_complete && replica.digest == candidate;
     }
-    int count_copies() const;
+    DomainSet collect_copy_domains() const;
+    // One for each failure domain.
+    int count_copies() const { return collect_copy_domains().get_count(); }
   };
   using BehindPredicate =
       absl::FunctionRef<bool(GroupId group, const wire::Member&, bool is_complete)>;
@@ -63,10 +66,10 @@ class SealTally {
   const std::set<GroupId>& get_differing_groups() const { return differing_groups_; }
   // Groups in which a copy reports a catalog conflict.
   const std::set<GroupId>& get_conflicting_groups() const { return conflicting_groups_; }
-  // Groups in which too few members have space for the candidate.
+  // Groups in which too few failure domains have space for the candidate.
   const std::set<GroupId>& get_full_groups() const { return full_groups_; }
 
-  // Whether kReplicaCount members of every group are complete through the base epoch.
+  // Whether every group is complete through the base epoch in kReplicaCount failure domains.
   bool is_base_replicated() const;
   void add_certificates(stored::CommitEpoch& command) const;
 

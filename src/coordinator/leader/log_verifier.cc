@@ -39,26 +39,34 @@ void LogVerifier::update_confirmation() {
                   (context_.get_time() >= min_majority_time_ || has_quorum_in_every_group());
 }
 
-// One failure domain can have most of the servers, but only a third of the replicas.
+// One failure domain can have most of the servers, and half of the members while replicas move
+// within it. So a group's members in one domain count as one replica.
 bool LogVerifier::has_replica_majority() const {
   const Membership& membership = context_.get_membership();
-  size_t replica_count = 0;
-  size_t confirming_count = 0;
-  for (const ServerId server : membership.get_server_ids()) {
-    if (membership.get_server(server).state() == wire::ServerEntry::REMOVED) continue;
-    const size_t group_count = membership.get_groups_of(server).size();
-    replica_count += group_count;
-    if (confirming_servers_.contains(server)) confirming_count += group_count;
+  IdVector<ServerId, uint8_t> has_confirmed(membership.get_server_count());
+  for (const ServerId server : confirming_servers_) has_confirmed[server] = 1;
+  const auto is_counted = [&](const wire::Member& member) {
+    return membership.get_server(ServerId(member.server())).state() != wire::ServerEntry::REMOVED;
+  };
+  const auto is_confirming = [&](const wire::Member& member) {
+    return has_confirmed[ServerId(member.server())] != 0 && is_counted(member);
+  };
+  int replica_count = 0;
+  int confirming_count = 0;
+  for (const GroupId group : membership.get_group_ids()) {
+    replica_count += membership.count_domains(group, is_counted);
+    confirming_count += membership.count_domains(group, is_confirming);
   }
   return 2 * confirming_count > replica_count || replica_count == 0;
 }
 
 bool LogVerifier::has_quorum_in_every_group() const {
+  const Membership& membership = context_.get_membership();
   const auto is_confirming = [this](const wire::Member& member) {
     return confirming_servers_.contains(ServerId(member.server()));
   };
-  return std::ranges::all_of(context_.get_membership().get_map().groups(), [&](const auto& group) {
-    return std::ranges::count_if(group.members(), is_confirming) >= kMinCopyCount;
+  return std::ranges::all_of(membership.get_group_ids(), [&](GroupId group) {
+    return membership.count_domains(group, is_confirming) >= kMinCopyCount;
   });
 }
 

@@ -160,10 +160,13 @@ void ServerMonitor::record_container(Session& session, const wire::ContainerRepo
 void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
   const Duration now = context_.get_time();
   for (const auto& certificate : commit.certificates()) {
-    if (certificate.servers_size() < kReplicaCount) {
-      for (const wire::Member& member :
-           context_.get_membership().get_group(GroupId(certificate.group())).members()) {
-        if (std::ranges::count(certificate.servers(), member.server()) != 0) continue;
+    const GroupId group(certificate.group());
+    const auto has_certified = [&](const wire::Member& member) {
+      return std::ranges::count(certificate.servers(), member.server()) != 0;
+    };
+    if (context_.get_membership().count_domains(group, has_certified) < kReplicaCount) {
+      for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
+        if (has_certified(member)) continue;
         servers_[ServerId(member.server())].last_missed_commit = {commit.container(),
                                                                   commit.epoch()};
       }
@@ -252,6 +255,23 @@ EpochNumber ServerMonitor::get_durable_through(uint64_t container, GroupId group
   return replica ? replica->durable_through : 0;
 }
 
+EpochNumber ServerMonitor::find_epoch_in_domains(uint64_t container, GroupId group,
+                                                 int domain_count) const {
+  const Membership& membership = context_.get_membership();
+  absl::InlinedVector<std::pair<EpochNumber, uint32_t>, kMaxMemberCount> replicas;
+  for (const wire::Member& member : membership.get_group(group).members()) {
+    replicas.emplace_back(get_durable_through(container, group, member),
+                          membership.get_domain(ServerId(member.server())));
+  }
+  std::ranges::sort(replicas, std::greater());
+  DomainSet domains;
+  for (const auto& [epoch, domain] : replicas) {
+    domains.add_domain(domain);
+    if (domains.get_count() == domain_count) return epoch;
+  }
+  return 0;
+}
+
 bool ServerMonitor::is_caught_up(const Container& container, GroupId group,
                                  const wire::Member& member) const {
   const wire::GroupHistory* history = find_or_null(container.get_histories(), group);
@@ -271,14 +291,14 @@ bool ServerMonitor::is_caught_up(GroupId group, const wire::Member& member) cons
          });
 }
 
-IdVector<GroupId, ServerMonitor::MemberMask> ServerMonitor::find_lagging_members() const {
+IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members() const {
   return find_lagging_members(
       [this](const auto& container, const auto& history, const auto& member) {
         return is_caught_up(container, GroupId(history.group()), member);
       });
 }
 
-IdVector<GroupId, ServerMonitor::MemberMask> ServerMonitor::find_lagging_members(
+IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members(
     absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
         is_current) const {
   const Membership& membership = context_.get_membership();
@@ -351,16 +371,14 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
   const IdVector<GroupId, MemberMask> lagging_members = find_lagging_members();
   for (const GroupId group : membership.get_group_ids()) {
     const auto& members = membership.get_group(group).members();
-    int complete_count = 0;
+    const int complete_count = membership.count_domains(group, ~lagging_members[group]);
     bool is_moving = members.size() > kReplicaCount;
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       auto& server = *status.mutable_servers(member.server());
       is_moving |=
           server.entry().state() != wire::ServerEntry::ACTIVE || is_lost(ServerId(member.server()));
-      if (!lagging_members[group][index]) {
-        ++complete_count;
-      } else {
+      if (lagging_members[group][index]) {
         server.set_incomplete_group_count(server.incomplete_group_count() + 1);
       }
     }

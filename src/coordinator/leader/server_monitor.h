@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <optional>
 #include <span>
@@ -18,8 +17,6 @@ namespace epochstore::coordinator {
 // current session.
 class ServerMonitor {
  public:
-  using MemberMask = std::bitset<kMaxMemberCount>;
-
   explicit ServerMonitor(LeaderContext& context);
 
   void handle_map_change();
@@ -84,6 +81,8 @@ class ServerMonitor {
 
   EpochNumber get_durable_through(uint64_t container, GroupId group,
                                   const wire::Member& member) const;
+  // The highest epoch that members in `domain_count` failure domains have installed durably, or 0.
+  EpochNumber find_epoch_in_domains(uint64_t container, GroupId group, int domain_count) const;
   // Whether the member has installed the group's last write, or has just certified it and is about
   // to. This guides decisions and status; only a witness permits a removal.
   bool is_caught_up(const Container& container, GroupId group, const wire::Member& member) const;

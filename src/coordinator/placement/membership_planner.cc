@@ -102,37 +102,28 @@ class Planner {
     });
   }
 
-  // Whether a learner is catching up as one of the group's only two live members.
-  bool has_urgent_learner(GroupId group) const {
-    int live_count = 0;
-    bool has_learner = false;
-    for (const wire::Member& member : membership_.get_group(group).members()) {
-      if (servers_[ServerId(member.server())].is_down) continue;
-      ++live_count;
-      has_learner |= member.is_learner();
-    }
-    return live_count == kMinCopyCount && has_learner;
+  bool is_live(const wire::Member& member) const {
+    return !servers_[ServerId(member.server())].is_down;
   }
 
-  // A server that changed its address may have moved into another member's failure domain.
-  bool has_shared_domain(const wire::GroupEntry& group) const {
-    const auto get_domain = [&](int index) -> const std::string& {
-      return membership_.get_server(ServerId(group.members(index).server())).failure_domain();
+  int count_live_domains(GroupId group) const {
+    return membership_.count_domains(group, [this](const auto& member) { return is_live(member); });
+  }
+
+  // Whether one of the group's only two live failure domains has just a learner.
+  bool has_urgent_learner(GroupId group) const {
+    const auto is_live_and_promoted = [this](const wire::Member& member) {
+      return is_live(member) && !member.is_learner();
     };
-    for (int index = 1; index < group.members_size(); ++index) {
-      for (int other = 0; other < index; ++other) {
-        if (get_domain(index) == get_domain(other)) return true;
-      }
-    }
-    return false;
+    return count_live_domains(group) == kMinCopyCount &&
+           membership_.count_domains(group, is_live_and_promoted) < kMinCopyCount;
   }
 
   bool is_settled(GroupId group) const {
     const auto& members = membership_.get_group(group).members();
-    const auto get_domain = [&](int index) { return domains_[ServerId(members[index].server())]; };
-    return members.size() == kReplicaCount && !has_shared_domain(membership_.get_group(group)) &&
-           get_domain(0) != get_domain(1) && get_domain(0) != get_domain(2) &&
-           get_domain(1) != get_domain(2) &&
+    // A server may have moved into another member's failure domain.
+    return members.size() == kReplicaCount &&
+           membership_.count_domains(group, ~MemberMask()) == kReplicaCount &&
            std::ranges::none_of(members, [this](const wire::Member& member) {
              const Server& server = servers_[ServerId(member.server())];
              return member.is_learner() || is_departing(member) || server.is_down ||
@@ -165,7 +156,8 @@ class Planner {
     for (const auto& rank : ranking) {
       const wire::Member& member = members[std::get<int>(rank)];
       if (kept.size() < kReplicaCount && std::ranges::none_of(kept, [&](const wire::Member* other) {
-            return domains_[ServerId(other->server())] == domains_[ServerId(member.server())];
+            return membership_.get_domain(ServerId(other->server())) ==
+                   membership_.get_domain(ServerId(member.server()));
           })) {
         kept.push_back(&member);
       }
@@ -195,10 +187,9 @@ class Planner {
   // rebuild, which then ends one map change sooner.
   bool update_departures(GroupId group, const Members& kept) {
     const auto& members = membership_.get_group(group).members();
-    const bool has_quorum =
-        std::ranges::count_if(members, [this](const wire::Member& member) {
-          return !is_departing(member) && !servers_[ServerId(member.server())].is_down;
-        }) >= kMinCopyCount;
+    const bool has_quorum = membership_.count_domains(group, [this](const wire::Member& member) {
+      return !is_departing(member) && is_live(member);
+    }) >= kMinCopyCount;
     bool has_cancelled = false;
     for (const wire::Member& member : members) {
       const Server& server = servers_[ServerId(member.server())];
@@ -228,9 +219,9 @@ class Planner {
     if (entry.members_size() >= kMaxMemberCount) return false;
     std::vector<ServerId> peers;
     for (const wire::Member& member : entry.members()) {
-      if (!servers_[ServerId(member.server())].is_down) peers.push_back(ServerId(member.server()));
+      if (is_live(member)) peers.push_back(ServerId(member.server()));
     }
-    const size_t live_count = peers.size();
+    const int live_count = count_live_domains(group);
     const bool blocks_commit = live_count == 1 && can_unblock_commits_;
     if (blocks_commit && urgent_learner_count_ >= kUrgentLearnersPerServer * servers_.size()) {
       return false;
@@ -244,7 +235,7 @@ class Planner {
       return loads.choose_server(entry, peers, limits);
     };
     // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
-    // one live member stops all checkpoints, so it takes any space.
+    // one live failure domain stops all checkpoints, so it takes any space.
     auto server = choose_server(forecast_limits_);
     if (!server && live_count < kReplicaCount) server = choose_server(retained_limits_);
     if (!server && live_count == 1) server = choose_server({});
@@ -341,12 +332,11 @@ class Planner {
   const ServerMonitor& monitor_;
   const Membership& membership_;
   IdVector<ServerId, Server> servers_;
-  const IdVector<ServerId, uint32_t> domains_ = number_domains(membership_.get_map());
   ServerLoads::Limits forecast_limits_;  // Group counts that leave room for the next checkpoint.
   ServerLoads::Limits retained_limits_;  // Group counts at which the retained epochs fit.
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
-  bool can_unblock_commits_ = false;  // By a learner in each group that has one live member.
+  bool can_unblock_commits_ = false;             // By a learner in each group with one live domain.
   uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
   MembershipPlan plan_;
 };

@@ -1,26 +1,14 @@
 #include "coordinator/placement/server_loads.h"
 
 #include <algorithm>
-#include <map>
 #include <queue>
 #include <ranges>
 
 #include "common/error.h"
 #include "common/hash.h"
-#include "common/letter_case.h"
 #include "coordinator/state/membership.h"
 
 namespace epochstore::coordinator {
-
-IdVector<ServerId, uint32_t> number_domains(const wire::ClusterMap& map) {
-  std::map<std::string, uint32_t> numbers;
-  IdVector<ServerId, uint32_t> domains;
-  for (const wire::ServerEntry& server : map.servers()) {
-    domains.push_back(
-        numbers.try_emplace(to_lower_case(server.failure_domain()), numbers.size()).first->second);
-  }
-  return domains;
-}
 
 ServerLoads::ServerLoads(const wire::ClusterMap& map, IdVector<ServerId, double> weights)
     : map_(map),

@@ -9,14 +9,11 @@
 
 #include "common/id_vector.h"
 #include "epochstore/status.h"
+#include "protocol/failure_domains.h"
 #include "protocol/schema/common.pb.h"
 #include "protocol/settings.h"
 
 namespace epochstore::coordinator {
-
-// Returns each server's failure domain as a small integer. Letter case is ignored, since
-// earlier releases accepted two spellings of one domain.
-IdVector<ServerId, uint32_t> number_domains(const wire::ClusterMap& map);
 
 // Chooses servers for replicas by their loads, which are replica counts divided by weights. Ties
 // break by a hash that changes with the count, which spreads each server's peers over the cluster.
@@ -65,7 +62,7 @@ class ServerLoads {
   std::optional<ServerId> choose_target(GroupId group, ServerId source, const Limits& limits) const;
 
   const wire::ClusterMap& map_;
-  const IdVector<ServerId, uint32_t> domains_;
+  const ServerDomains domains_;
   const IdVector<ServerId, double> weights_;
   IdVector<ServerId, int> replica_counts_;
   // By domain, and then by their load after one more replica. A search skips a domain as a whole,

@@ -29,7 +29,8 @@ std::string describe_rank(const wire::EpochInfo::Rank& rank) {
 
 // Returns the minimum copy count, if the certificates are current and account for `expected`.
 Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
-                                    const Membership& membership) {
+                                    const ApplyContext& context) {
+  const Membership& membership = context.membership;
   Digest sum;
   uint32_t min_copy_count = kReplicaCount;
   int64_t previous_group = -1;
@@ -41,15 +42,17 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
     }
     previous_group = certificate.group();
     const auto& servers = certificate.servers();
-    uint32_t copy_count = 0;
+    DomainSet domains;
     for (int index = 0; index < servers.size(); ++index) {
       const ServerId server(servers[index]);
-      copy_count += std::ranges::find(servers, server.value) == servers.begin() + index &&
-                    server.value < static_cast<uint32_t>(command.incarnations_size()) &&
-                    membership.is_current_replica(GroupId(certificate.group()), server,
-                                                  command.incarnations(server.value),
-                                                  certificate.assignments(index));
+      if (server.value < static_cast<uint32_t>(command.incarnations_size()) &&
+          membership.is_current_replica(GroupId(certificate.group()), server,
+                                        command.incarnations(server.value),
+                                        certificate.assignments(index))) {
+        domains.add_domain(membership.get_copy_domain(server, context.format_version));
+      }
     }
+    const uint32_t copy_count = domains.get_count();
     if (copy_count < kMinCopyCount) {
       return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
                         certificate.group(), copy_count, kMinCopyCount);
@@ -365,7 +368,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     return abort_for_dependency(command.epoch(), dependency, context);
   }
   RETURN_IF_ERROR(apply_base_rule(epoch, context));
-  const auto min_copy_count = check_certificates(command, epoch.get_digest(), context.membership);
+  const auto min_copy_count = check_certificates(command, epoch.get_digest(), context);
   RETURN_IF_ERROR(min_copy_count);
 
   for (const auto& certificate : command.certificates()) {

@@ -54,11 +54,25 @@ Status Membership::check_server_id(ServerId server) const {
                     server, get_server_count());
 }
 
+int Membership::count_domains(GroupId group, MemberMask selected_members) const {
+  size_t index = 0;
+  return count_domains(group, [&](const wire::Member&) { return selected_members.test(index++); });
+}
+
+int Membership::count_domains(GroupId group,
+                              absl::FunctionRef<bool(const wire::Member&)> is_selected) const {
+  DomainSet domains;
+  for (const wire::Member& member : get_group(group).members()) {
+    if (is_selected(member)) domains.add_domain(domains_[ServerId(member.server())]);
+  }
+  return domains.get_count();
+}
+
 bool Membership::is_retired(ServerId server) const {
   return get_server(server).state() == wire::ServerEntry::REMOVED && groups_[server].empty();
 }
 
-Status Membership::register_server(const stored::RegisterServer& command) {
+Status Membership::register_server(const stored::RegisterServer& command, uint32_t format_version) {
   const wire::RegisterServerRequest& request = command.request();
   RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
   if (is_retired(ServerId(request.server()))) {
@@ -76,7 +90,7 @@ Status Membership::register_server(const stored::RegisterServer& command) {
                       request.previous_incarnation(), request.server(), process.incarnation(),
                       process.pid());
   }
-  RETURN_IF_ERROR(update_location(request));
+  RETURN_IF_ERROR(update_location(request, format_version));
   process.set_incarnation(process.incarnation() + 1);
   process.set_start_nonce(request.start_nonce());
   process.set_pid(request.pid());
@@ -142,13 +156,18 @@ Status Membership::set_placement(wire::Placement placement) {
   return {};
 }
 
-// The failure domain changes only with the address, as when a drive moves to another host.
-Status Membership::update_location(const wire::RegisterServerRequest& request) {
+Status Membership::update_location(const wire::RegisterServerRequest& request,
+                                   uint32_t format_version) {
   wire::ServerEntry entry = get_server(ServerId(request.server()));
-  if (request.address().empty() || request.address() == entry.address()) return {};
+  const bool has_new_address = request.address() != entry.address();
+  // Before format version 5, the failure domain changed only with the address.
+  const bool has_new_domain =
+      format_version >= 5 && request.failure_domain() != entry.failure_domain();
+  if (request.address().empty() || (!has_new_address && !has_new_domain)) return {};
   RETURN_IF_ERROR(validate_name("address", request.address()));
   RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
-  if (const std::optional<ServerId> owner = find_server_by_address(request.address())) {
+  if (const std::optional<ServerId> owner = find_server_by_address(request.address());
+      owner && has_new_address) {
     return make_error(ErrorCode::kConflict,
                       "server {} cannot move to address {}, which belongs to server {}",
                       request.server(), quote_text(request.address()), *owner);
@@ -227,7 +246,7 @@ bool Membership::is_current_replica(GroupId group, ServerId server, uint64_t inc
          processes_[server].incarnation() == incarnation;
 }
 
-Status Membership::change_members(const stored::ChangeMembers& command,
+Status Membership::change_members(const stored::ChangeMembers& command, uint32_t format_version,
                                   CompletenessPredicate is_complete,
                                   std::set<ServerId>& changed_servers) {
   if (command.map_version() != map_.version()) {
@@ -243,7 +262,7 @@ Status Membership::change_members(const stored::ChangeMembers& command,
   for (const auto& promotion : command.promotions()) applied_count += promote_learner(promotion);
   for (const auto& departure : command.departures()) applied_count += set_departure(departure);
   for (const auto& removal : command.removals()) {
-    if (!remove_member(removal, is_complete)) continue;
+    if (!remove_member(removal, format_version, is_complete)) continue;
     ++applied_count;
     changed_servers.insert(ServerId(removal.server()));
   }
@@ -293,17 +312,17 @@ bool Membership::set_departure(const stored::ChangeMembers::Departure& departure
 }
 
 bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
-                               CompletenessPredicate is_complete) {
-  std::set<ServerId> complete_servers;
+                               uint32_t format_version, CompletenessPredicate is_complete) {
+  DomainSet complete_domains;
   for (const stored::Witness& witness : removal.witnesses()) {
     if (witness.server() != removal.server() &&
         is_current_replica(GroupId(removal.group()), ServerId(witness.server()),
                            witness.incarnation(), witness.assignment()) &&
         is_complete(GroupId(removal.group()), witness)) {
-      complete_servers.insert(ServerId(witness.server()));
+      complete_domains.add_domain(get_copy_domain(ServerId(witness.server()), format_version));
     }
   }
-  if (complete_servers.size() < kMinCopyCount) return false;
+  if (complete_domains.get_count() < kMinCopyCount) return false;
   auto& members = *map_.mutable_groups(removal.group())->mutable_members();
   const auto removed = std::ranges::find(members, removal.server(), &wire::Member::server);
   if (removed == members.end()) return false;
@@ -322,6 +341,7 @@ void Membership::publish_map() {
 
 void Membership::index_groups() {
   processes_.resize(get_server_count());
+  domains_ = number_domains(map_);
   groups_.assign(get_server_count(), {});
   for (const GroupId group : get_group_ids()) {
     for (const auto& member : get_group(group).members())

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "coordinator/placement/server_loads.h"
+#include "coordinator/state/state_machine.h"
 #include "coordinator/test_messages.h"
 
 namespace epochstore::coordinator {
@@ -20,10 +21,12 @@ class UpgradedPlacementTest : public ::testing::Test {
   }
 
   void register_server(uint32_t server, uint64_t drive_bytes) {
-    EXPECT_THAT(membership_.register_server(parse_text<stored::RegisterServer>(
-                    "request <server: {} start_nonce: {} drive_bytes: {}>", server, ++start_nonce_,
-                    drive_bytes)),
-                is_ok());
+    EXPECT_THAT(
+        membership_.register_server(parse_text<stored::RegisterServer>(
+                                        "request <server: {} start_nonce: {} drive_bytes: {}>",
+                                        server, ++start_nonce_, drive_bytes),
+                                    kFormatVersion),
+        is_ok());
   }
 
   Membership membership_;

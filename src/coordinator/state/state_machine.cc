@@ -175,13 +175,13 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return membership_.format_cluster(command.format());
     case stored::Command::kRegisterServer:
       RETURN_IF_ERROR(lineage_.check_registration(command.register_server().request()));
-      return membership_.register_server(command.register_server());
+      return membership_.register_server(command.register_server(), format_version_);
     case stored::Command::kRecordTimers:
       timers_ = command.record_timers();
       return {};
     case stored::Command::kChangeMembers:
       return membership_.change_members(
-          command.change_members(),
+          command.change_members(), format_version_,
           [this](GroupId group, const auto& witness) { return is_complete(group, witness); },
           context.changes.servers);
     case stored::Command::kCommitEpoch:
