@@ -59,6 +59,9 @@ struct ServerContext {
   // For replies to reads.
   LinkScheduler outbound_link{
       runtime, {.queue_delay = LinkScheduler::kNodeQueueDelay, .max_bytes = limits.read_bytes}};
+  // Bounds the buffered bytes plus each class's bytes in transit, and thereby the flush at seal.
+  // WriteCredit adapts it to the disk's rate.
+  size_t max_unflushed_bytes = limits.write_bytes;
   uint64_t progress_counter = 0;
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.
@@ -66,6 +69,15 @@ struct ServerContext {
 
   void increment_metric(std::string_view name, size_t amount = 1) const {
     runtime.get_metrics().increment(name, static_cast<double>(amount));
+  }
+
+  // Called after the store's buffered bytes have changed. Writes and batch streams fill the same
+  // buffer, so on a slow disk the class with a higher limit would starve the other.
+  void update_inbound_limits() {
+    const size_t free_bytes =
+        max_unflushed_bytes - std::min(max_unflushed_bytes, store.get_buffered_bytes());
+    inbound_link.set_transit_limit(TrafficClass::kClient, free_bytes);
+    inbound_link.set_transit_limit(TrafficClass::kUrgent, free_bytes);
   }
 
   // Returns false if `timeout` passes first. A true result is returned in the loop step that

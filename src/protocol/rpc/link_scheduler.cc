@@ -78,8 +78,8 @@ void LinkScheduler::record_retransmissions(size_t byte_count) {
     runtime_.get_metrics().increment("link_overflows_total");
 }
 
-void LinkScheduler::set_client_limit(size_t byte_count) {
-  ClassState& state = classes_[static_cast<size_t>(TrafficClass::kClient)];
+void LinkScheduler::set_transit_limit(TrafficClass traffic_class, size_t byte_count) {
+  ClassState& state = classes_[static_cast<size_t>(traffic_class)];
   state.max_transit_bytes = byte_count;
   if (can_start(state)) schedule_admission();
 }

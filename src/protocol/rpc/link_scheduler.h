@@ -80,8 +80,8 @@ class LinkScheduler {
   bool try_bypass(size_t byte_count);
   // What a sender on this link has reported.
   void record_retransmissions(size_t byte_count);
-  // TrafficClass::kClient gets permits only while it has less than `byte_count` in transit.
-  void set_client_limit(size_t byte_count);
+  // `traffic_class` gets permits only while it has less than `byte_count` in transit.
+  void set_transit_limit(TrafficClass traffic_class, size_t byte_count);
 
   // The size into which senders should divide their data.
   size_t get_transfer_bytes() const {

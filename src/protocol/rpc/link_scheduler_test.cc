@@ -113,7 +113,7 @@ TEST_F(LinkSchedulerTest, ClassesShareTheLinkByWeightWhateverTheirFlowCounts) {
 }
 
 TEST_F(LinkSchedulerTest, ClientLimitStopsOnlyClients) {
-  scheduler_.set_client_limit(0);
+  scheduler_.set_transit_limit(TrafficClass::kClient, 0);
   const Sender& client = add_sender({});
   const Sender& background = add_sender({.traffic_class = TrafficClass::kBackground});
   run_link(kRate);

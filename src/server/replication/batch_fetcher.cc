@@ -136,7 +136,7 @@ Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(ContainerId container, R
     return is_needed_({container, entry.first.second}, entry.first.first);
   };
   while (std::ranges::any_of(requests, is_request_needed)) {
-    // Twice the clients' budget, so that the next epoch's writes cannot starve a stream.
+    // Overdue parts count against no limit of the link.
     while (context_.store.get_buffered_bytes() > 2 * context_.limits.write_bytes) {
       co_await context_.store_drained.wait();
     }
@@ -146,6 +146,7 @@ Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(ContainerId container, R
       co_return {.source_status = {ErrorCode::kCorruption, "a response is not part of a stream"}};
     }
     const Outcome outcome = append_part(container, requests, response->payload);
+    context_.update_inbound_limits();
     if (!outcome.is_ok() || response->message.read_transfer_response().is_last()) co_return outcome;
   }
   co_return {.source_status = {ErrorCode::kEpochClosed, "the batches are no longer needed"}};

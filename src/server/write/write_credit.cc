@@ -24,11 +24,8 @@ void WriteCredit::Sender::update_rate(Time now) {
 }
 
 WriteCredit::WriteCredit(ServerContext& context)
-    : context_(context),
-      piece_memory_(context),
-      max_unflushed_bytes_(context.limits.write_bytes),
-      tick_time_(context.runtime.get_time()) {
-  update_client_limit();
+    : context_(context), piece_memory_(context), tick_time_(context.runtime.get_time()) {
+  context_.update_inbound_limits();
 }
 
 Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
@@ -146,7 +143,7 @@ Result<std::optional<Buffer>> WriteCredit::add_piece(uint64_t connection_id,
 }
 
 Task<> WriteCredit::wait_for_disk(uint64_t connection_id) {
-  if (context_.store.get_buffered_bytes() < max_unflushed_bytes_) co_return;
+  if (context_.store.get_buffered_bytes() < context_.max_unflushed_bytes) co_return;
   co_await context_.inbound_link.acquire_permit(get_sender(connection_id)->flow,
                                                 TrafficClass::kClient, 0);
 }
@@ -160,11 +157,6 @@ Duration WriteCredit::get_ping_delay(uint64_t connection_id) {
   const Sender& sender = *get_sender(connection_id);
   if (sender.link_waiter_count == 0 || !sender.grants.empty()) return {};
   return std::chrono::duration_cast<Duration>(kPingDelayTurnCount * sender.turn_duration);
-}
-
-void WriteCredit::update_client_limit() {
-  context_.inbound_link.set_client_limit(
-      max_unflushed_bytes_ - std::min(max_unflushed_bytes_, context_.store.get_buffered_bytes()));
 }
 
 void WriteCredit::handle_tick() {
@@ -194,13 +186,13 @@ void WriteCredit::update_unflushed_limit() {
       static_cast<double>(total_bytes - std::exchange(drained_bytes_, total_bytes));
   const auto flushable_bytes = static_cast<size_t>(new_bytes * (1.0 * kMaxFlushDuration / elapsed));
   // Only a busy disk shows its rate.
-  if (context_.store.get_buffered_bytes() > max_unflushed_bytes_ / 2) {
-    max_unflushed_bytes_ -= max_unflushed_bytes_ / 4;
+  if (context_.store.get_buffered_bytes() > context_.max_unflushed_bytes / 2) {
+    context_.max_unflushed_bytes -= context_.max_unflushed_bytes / 4;
   }
-  max_unflushed_bytes_ =
-      std::min(std::max({max_unflushed_bytes_, flushable_bytes, kMinUnflushedBytes}),
+  context_.max_unflushed_bytes =
+      std::min(std::max({context_.max_unflushed_bytes, flushable_bytes, kMinUnflushedBytes}),
                context_.limits.write_bytes);
-  update_client_limit();
+  context_.update_inbound_limits();
 }
 
 }  // namespace epochstore::server

@@ -34,8 +34,6 @@ class WriteCredit {
   // their pings would outnumber their frames.
   Duration get_ping_delay(uint64_t connection_id);
 
-  // Called after the store's buffered bytes have changed.
-  void update_client_limit();
   // Called every heartbeat_interval.
   void handle_tick();
   void remove_connection(uint64_t connection_id);
@@ -71,8 +69,6 @@ class WriteCredit {
   PieceMemory piece_memory_;
   std::map<uint64_t, std::shared_ptr<Sender>> senders_;  // By connection id.
   uint64_t next_grant_id_ = 1;
-  // Bounds the buffered bytes plus the grants in transit, and thereby the flush at seal.
-  size_t max_unflushed_bytes_;
   uint64_t drained_bytes_ = 0;  // The store's total at `tick_time_`.
   Time tick_time_;
 };

@@ -16,7 +16,7 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, En
   wire::WriteResponse& response = *reply.message.mutable_write_response();
   if (*payload) {
     const auto batches = append_batches(connection.principal, request, **payload, response);
-    credit_.update_client_limit();
+    context_.update_inbound_limits();
     CO_RETURN_IF_ERROR(batches);
     if (!request.relays().empty()) co_await relay_.relay_batches(request, *batches, response);
   }

@@ -19,7 +19,7 @@ class WriteService {
   Task<Result<Reply>> handle_credit(InboundConnection& connection,
                                     const wire::WriteCreditRequest& request);
 
-  void handle_drain() { credit_.update_client_limit(); }
+  void handle_drain() { context_.update_inbound_limits(); }
   // Called every heartbeat_interval.
   void handle_tick() { credit_.handle_tick(); }
   void record_retransmissions(uint64_t connection_id, size_t byte_count) {

@@ -36,7 +36,7 @@ SegmentFile::SegmentFile(StoreContext& context, SegmentPosition position, IoClas
 }
 
 SegmentFile::~SegmentFile() {
-  context_.space.remove_buffered_bytes(buffered_bytes_);
+  context_.space.remove_buffered_bytes(io_class_, buffered_bytes_);
   if (buffered_bytes_ != 0 && context_.on_drain) context_.on_drain();
 }
 
@@ -104,7 +104,7 @@ void SegmentFile::submit_write() {
   if (size == 0) return;
   waiting_writes_.push_back(std::exchange(next_write_, {.offset = next_write_.offset + size}));
   buffered_bytes_ += size;
-  context_.space.add_buffered_bytes(size);
+  context_.space.add_buffered_bytes(io_class_, size);
   if (is_created_ && worker_count_ < kMaxWorkerCount) tasks_.spawn(run_writes());
 }
 
@@ -186,7 +186,7 @@ Task<> SegmentFile::run_writes() {
       if (position_.epoch != 0) context_.spare_pool.record_write(position_.container, size_);
     }
     buffered_bytes_ -= write.size;
-    context_.space.remove_buffered_bytes(write.size);
+    context_.space.remove_buffered_bytes(io_class_, write.size);
     context_.on_drain();
     record_result(status);
   }

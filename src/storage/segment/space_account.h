@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "runtime/disk/disk.h"
+#include "runtime/disk/disk_queue.h"
 #include "storage/store_options.h"
 
 namespace epochstore::storage {
@@ -19,10 +19,15 @@ class SpaceAccount {
     used_bytes_ += new_bytes - old_bytes;
   }
   void record_release(uint64_t byte_count) { record_resize(byte_count, 0); }
-  void add_buffered_bytes(size_t byte_count) { buffered_bytes_ += byte_count; }
-  void remove_buffered_bytes(size_t byte_count) {
+  void add_buffered_bytes(IoClass io_class, size_t byte_count) {
+    buffered_bytes_ += byte_count;
+    if (io_class == IoClass::kWrite) buffered_batch_bytes_ += byte_count;
+  }
+  void remove_buffered_bytes(IoClass io_class, size_t byte_count) {
     EPOCHSTORE_CHECK(byte_count <= buffered_bytes_);
     buffered_bytes_ -= byte_count;
+    if (io_class != IoClass::kWrite) return;
+    buffered_batch_bytes_ -= byte_count;
     drained_bytes_ += byte_count;
   }
   // Other programs can fill the file system too.
@@ -34,7 +39,9 @@ class SpaceAccount {
   }
 
   uint64_t get_used_bytes() const { return used_bytes_; }
-  size_t get_buffered_bytes() const { return buffered_bytes_; }
+  // These two cover pending batches only. Transfers and compactions bound their own buffers, and
+  // DiskQueue gives them their share of the disk, so they must not use up the writers' credit.
+  size_t get_buffered_bytes() const { return buffered_batch_bytes_; }
   uint64_t get_drained_bytes() const { return drained_bytes_; }
   // The file system's free space plus the used bytes, when it was last measured.
   uint64_t get_file_system_bytes() const { return file_system_bytes_; }
@@ -70,6 +77,7 @@ class SpaceAccount {
   uint64_t file_system_bytes_ = 0;
   uint64_t max_capacity_bytes_ = 0;
   size_t buffered_bytes_ = 0;
+  size_t buffered_batch_bytes_ = 0;
   uint64_t drained_bytes_ = 0;
 };
 
