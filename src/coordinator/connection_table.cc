@@ -109,14 +109,12 @@ void ConnectionTable::close_relay_links() {
 
 bool ConnectionTable::is_relay_interrupted() const {
   return runtime_.get_time() < relay_recovery_time_ ||
-         std::ranges::any_of(
-             relay_links_,
-             [this](const auto& entry) {
-               const RelayLink& link = entry.second;
-               const Duration silence = link.channel.get_caller_silence();
-               return !link.connections.empty() && silence > timeouts_.isolation &&
-                      silence < timeouts_.max_relay_interruption;
-             });
+         std::ranges::any_of(relay_links_, [this](const auto& entry) {
+           const RelayLink& link = entry.second;
+           const Duration silence = link.channel.get_caller_silence();
+           return !link.connections.empty() && silence > timeouts_.isolation &&
+                  silence < timeouts_.max_relay_interruption;
+         });
 }
 
 Channel* ConnectionTable::find_transport(ConnectionId id) const {
@@ -147,14 +145,24 @@ void ConnectionTable::send_responses(std::span<const Requester> requesters,
 
 void ConnectionTable::send_encoded(ConnectionId id, uint64_t request_id,
                                    const std::string& message) {
+  send_pages(id, request_id, {&message, 1});
+}
+
+void ConnectionTable::send_pages(ConnectionId id, uint64_t request_id,
+                                 std::span<const std::string> pages) {
   Channel* const channel = find_transport(id);
   if (!channel) return;
   if (channel->get_queued_bytes() > kMaxQueuedResponseBytes) {
     close_overloaded_connection(id);
-  } else if (const RelayedConnection* relayed = find_or_null(relayed_connections_, id)) {
-    relayed->link->responses.add_message(relayed->gateway_id, request_id, message);
-  } else {
-    channel->send_encoded(request_id, message);
+    return;
+  }
+  for (const std::string& page : pages) {
+    const uint64_t page_request_id = &page == &pages.back() ? request_id : 0;
+    if (const RelayedConnection* relayed = find_or_null(relayed_connections_, id)) {
+      relayed->link->responses.add_message(relayed->gateway_id, page_request_id, page);
+    } else {
+      channel->send_encoded(page_request_id, page);
+    }
   }
 }
 

@@ -60,6 +60,8 @@ class ConnectionTable {
   void send_responses(std::span<const Requester> requesters, const Result<wire::Message>& response);
   // See Channel::send_encoded().
   void send_encoded(ConnectionId id, uint64_t request_id, const std::string& message);
+  // Sends encoded messages in order. Only the last one has `request_id`.
+  void send_pages(ConnectionId id, uint64_t request_id, std::span<const std::string> pages);
   // `on_close` runs later.
   void close_connection(ConnectionId id);
   // The peer repeats its requests on a new connection, after a delay.

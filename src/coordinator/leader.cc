@@ -4,10 +4,14 @@
 #include "coordinator/placement/server_loads.h"
 #include "coordinator/state/request_traits.h"
 #include "protocol/data/catalog.h"
+#include "protocol/directive_pages.h"
 
 namespace epochstore::coordinator {
 namespace {
 
+// The registrations of one log entry are answered in one step of the event loop, and each answer
+// describes every container. This bounds their total, so that the step causes no election.
+constexpr size_t kMaxRegisteringContainerCount = size_t{1} << 14;
 constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 
 // These reveal nothing of a container's epochs. Operators need them while most servers are down,
@@ -78,7 +82,8 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
   } else if (context_.proposer.is_overloaded()) {
     context_.connections.close_overloaded_connection(requester.connection);
   } else if (request.has_register_server()) {
-    register_server(requester, request.register_server());
+    waiting_registrations_.emplace_back(requester, request.register_server());
+    propose_registrations();
   } else if ((verifier_.has_verdict() && held_requests_.empty()) ||
              may_use_unconfirmed_log(request)) {
     dispatch_request(requester, std::move(request));
@@ -212,6 +217,16 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   context_.connections.send_response(requester, message);
 }
 
+void Leader::propose_registrations() {
+  while (!waiting_registrations_.empty() &&
+         proposed_registration_count_ * context_.state.get_containers().size() <
+             kMaxRegisteringContainerCount) {
+    const auto [requester, request] = std::move(waiting_registrations_.front());
+    waiting_registrations_.pop_front();
+    if (context_.connections.is_open(requester.connection)) register_server(requester, request);
+  }
+}
+
 void Leader::register_server(const Requester& requester,
                              const wire::RegisterServerRequest& request) {
   stored::Command command;
@@ -222,7 +237,9 @@ void Leader::register_server(const Requester& requester,
     registration.set_judged_incarnation(
         context_.get_membership().get_process(ServerId(request.server())).incarnation());
   }
+  ++proposed_registration_count_;
   context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
+    --proposed_registration_count_;
     verifier_.record_registration(request, reply.status());
     if (reply.is_ok()) {
       open_session(requester, request);
@@ -252,8 +269,9 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
     }
   }
   if (is_usable) {
-    context_.connections.send_response(
-        requester, sessions_.make_complete_directive(server, request.map_version()));
+    context_.connections.send_pages(
+        requester.connection, requester.request_id,
+        encode_directive_pages(sessions_.make_complete_directive(server, request.map_version())));
   } else {
     context_.connections.close_connection(requester.connection);
   }
@@ -311,6 +329,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   catalogs_.handle_changes(changes);
   profiler_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
+  propose_registrations();
   release_held_requests();
   acknowledge_relayed_batches();
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
@@ -343,6 +362,9 @@ void Leader::step_down(const Status& error) {
   for (const HeldRequest& held : held_requests_) {
     context_.connections.send_response(held.requester, error);
   }
+  for (const auto& [requester, request] : waiting_registrations_) {
+    context_.connections.send_response(requester, error);
+  }
   sessions_.close_all_connections();
 }
 
@@ -351,11 +373,14 @@ void Leader::handle_tick() {
   monitor_.handle_tick();
   prober_.handle_tick(commits_.get_longest_wait());
   sessions_.handle_tick();
-  contacts_.handle_tick(monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
+  // Without a verdict, the writers' joins and finishes are held.
+  contacts_.handle_tick(!verifier_.has_verdict() ||
+                        monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         context_.connections.is_relay_interrupted());
   leases_.handle_tick();
   quotas_.handle_tick();
   verifier_.handle_tick();
+  propose_registrations();
   release_held_requests();
   if (map_version_ != 0 && !verifier_.is_log_stale()) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());

@@ -54,6 +54,7 @@ class Leader {
   void acknowledge_relayed_batches();
   void propose_request(const Requester& requester, wire::Message request);
   void answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat);
+  void propose_registrations();
   void register_server(const Requester& requester, const wire::RegisterServerRequest& request);
   void open_session(const Requester& requester, const wire::RegisterServerRequest& request);
   void end_session(ServerId server);
@@ -80,6 +81,8 @@ class Leader {
   MembershipDriver membership_;
   QueryService queries_;
   std::vector<Requester> unacknowledged_batches_;
+  std::deque<std::pair<Requester, wire::RegisterServerRequest>> waiting_registrations_;
+  size_t proposed_registration_count_ = 0;
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;

@@ -79,6 +79,7 @@ void LeaderSession::describe_registration(wire::NodeStatus& status) const {
 
 void LeaderSession::register_server() {
   phase_ = Phase::kRegistering;
+  assembler_ = {};
   wire::Message message;
   wire::RegisterServerRequest& request = *message.mutable_register_server();
   request.set_server(context_.id.value);
@@ -109,6 +110,7 @@ void LeaderSession::handle_registration(Response& response) {
   }
 
   wire::Directive& directive = *response->message.mutable_directive();
+  if (!assemble_directive(directive)) return;
   if (!unpack_directive_map(directive) ||
       directive.log_index() < context_.cluster.get_log_index()) {
     fail_registration(make_error(ErrorCode::kUnavailable,
@@ -153,8 +155,10 @@ void LeaderSession::fail_registration(const Status& error) {
 }
 
 void LeaderSession::handle_message(Envelope& envelope) {
-  if (phase_ != Phase::kRegistered || !envelope.message.has_directive()) return;
+  const bool has_session = phase_ == Phase::kRegistering || phase_ == Phase::kRegistered;
+  if (!has_session || !envelope.message.has_directive()) return;
   wire::Directive& directive = *envelope.message.mutable_directive();
+  if (!assemble_directive(directive) || phase_ != Phase::kRegistered) return;
   if (!unpack_directive_map(directive) ||
       directive.log_index() < context_.cluster.get_log_index() ||
       directive.incarnation() > incarnation_ ||
@@ -167,6 +171,12 @@ void LeaderSession::handle_message(Envelope& envelope) {
   if (!directive.requests_report()) return;
   is_report_requested_ = true;
   schedule_report();
+}
+
+bool LeaderSession::assemble_directive(wire::Directive& page) {
+  const DirectiveAssembler::Progress progress = assembler_.add_page(page);
+  if (progress == DirectiveAssembler::Progress::kOutOfOrder) abandon_stale_session();
+  return progress == DirectiveAssembler::Progress::kComplete;
 }
 
 void LeaderSession::handle_move() {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/directive_pages.h"
 #include "protocol/rpc/leader_search.h"
 #include "server/context.h"
 #include "server/server_options.h"
@@ -37,6 +38,8 @@ class LeaderSession {
   void handle_registration(Response& response);
   void fail_registration(const Status& error);
   void handle_message(Envelope& envelope);
+  // Returns whether `page` has become a whole directive.
+  bool assemble_directive(wire::Directive& page);
   void handle_move();
   void abandon_stale_session();
   void send_report(bool is_tick);
@@ -49,6 +52,7 @@ class LeaderSession {
   const uint64_t drive_bytes_;
   Phase phase_ = Phase::kDisconnected;
   Status registration_status_;
+  DirectiveAssembler assembler_;
   uint64_t incarnation_ = 0;
   uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/data/placement.h"
+#include "protocol/directive_pages.h"
 
 namespace epochstore::server {
 namespace {
@@ -90,14 +91,17 @@ void Sealer::handle_tick() {
   }
 }
 
-void Sealer::collect_reports(bool include_unchanged, wire::ServerReport& output) {
+bool Sealer::collect_reports(bool include_unchanged, wire::ServerReport& output) {
+  size_t byte_count = 0;
   for (const auto& [id, seals] : seals_) {
     for (const auto& [epoch, seal] : seals) {
-      if (!seal->report || (seal->is_report_sent && !include_unchanged)) continue;
-      *output.add_seals() = *seal->report;
+      if (include_unchanged) seal->is_report_sent = false;
+      if (!seal->report || seal->is_report_sent || byte_count >= kControlPageBytes) continue;
+      byte_count += (*output.add_seals() = *seal->report).ByteSizeLong();
       seal->is_report_sent = true;
     }
   }
+  return byte_count < kControlPageBytes;
 }
 
 const wire::SealOrder* Sealer::find_order(const Seal& seal) const {
@@ -307,7 +311,12 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
       seal.needs_retry = true;
       co_return report;
     }
-    state.verdict = {digest, base_epoch, std::move(check->conflict), check->has_change};
+    // A conflict quotes two specifications, and the report can have one for each group.
+    constexpr size_t kMinConflictBytes = 128;
+    const size_t max_conflict_bytes = std::max(
+        kMinConflictBytes, kControlPageBytes / (context_.cluster.get_assignments().size() + 1));
+    state.verdict = {digest, base_epoch, check->conflict.substr(0, max_conflict_bytes),
+                     check->has_change};
   }
   report.set_is_complete(true);
   report.set_catalog_conflict(state.verdict->conflict);

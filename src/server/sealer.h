@@ -29,7 +29,8 @@ class Sealer {
   // Retries failed flushes, catalog reads and repairs. Called every heartbeat_interval.
   void handle_tick();
   // Adds the reports that changed since the last call, or all of them.
-  void collect_reports(bool include_unchanged, wire::ServerReport& output);
+  // Returns false if reports remain for another message.
+  bool collect_reports(bool include_unchanged, wire::ServerReport& output);
 
  private:
   struct CatalogVerdict {

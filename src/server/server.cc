@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "protocol/directive_pages.h"
 #include "protocol/problem.h"
 #include "server/disk_monitor.h"
 #include "server/leader_session.h"
@@ -112,15 +113,20 @@ class ServerCore {
         unreported_containers_.insert(id);
       }
     }
-    for (const ContainerId id : std::exchange(unreported_containers_, {})) {
+    // Until the rest follows, the leader counts the unreported replicas as incomplete.
+    size_t byte_count = 0;
+    while (!unreported_containers_.empty() && byte_count < kControlPageBytes) {
+      const ContainerId id = unreported_containers_.extract(unreported_containers_.begin()).value();
       if (context_.cluster.find_container(id) == nullptr) continue;
       wire::ContainerReport container = reconciler_.build_report(id);
       std::string encoded = container.SerializeAsString();
       if (sent_reports_[id] == encoded) continue;
+      byte_count += encoded.size();
       sent_reports_[id] = std::move(encoded);
       *report.add_containers() = std::move(container);
     }
-    sealer_.collect_reports(is_first, report);
+    const bool has_all_seals = sealer_.collect_reports(is_first, report);
+    if (!has_all_seals || !unreported_containers_.empty()) schedule_report();
 
     const storage::StoreUsage usage = context_.store.get_usage();
     report.set_map_version(context_.cluster.get_map().version());

@@ -38,10 +38,14 @@ bool LeaseMonitor::has_expired(Duration start_time, Duration timeout) const {
 
 void LeaseMonitor::record_progress(EpochId id, std::optional<Duration> lease_timeout) {
   if (!context_.state.find_open_epoch(id)) return;
-  Watch& watch = get_watch(id);
-  watch.progress_time = get_time();
-  if (lease_timeout)
-    watch.lease_check_time = std::min(watch.lease_check_time, get_time() + *lease_timeout);
+  // Later epochs wait for the same rank, and this one may be decided before the next tick.
+  const auto& epochs = context_.state.get_containers().at(id.container).get_open_epochs();
+  for (auto entry = epochs.find(id.epoch); entry != epochs.end(); ++entry) {
+    Watch& watch = get_watch({id.container, entry->first});
+    watch.progress_time = get_time();
+    if (lease_timeout)
+      watch.lease_check_time = std::min(watch.lease_check_time, get_time() + *lease_timeout);
+  }
 }
 
 void LeaseMonitor::record_heartbeat(const Principal& principal,

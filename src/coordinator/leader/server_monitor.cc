@@ -137,13 +137,17 @@ void ServerMonitor::record_container(Session& session, const wire::ContainerRepo
   ContainerProgress& progress = session.containers[report.container()];
   const auto previous_replicas = std::exchange(progress.replicas, {});
   progress.impaired_replicas.clear();
+  // The report omits a replica that has installed nothing, although it may have certified a commit.
+  for (const auto& [group, replica] : previous_replicas) {
+    if (replica.durable_through == 0) progress.replicas.emplace(group, replica);
+  }
   for (const auto& group : report.groups()) {
     if (group.group() >= context_.get_membership().get_group_count()) continue;
     if (group.is_damaged() || group.has_missing_epochs() || !group.repair_error().empty())
       progress.impaired_replicas.push_back(group);
     const Replica* previous = find_or_null(previous_replicas, GroupId(group.group()));
     if (!previous && group.durable_through() == 0) continue;
-    Replica& replica = progress.replicas[GroupId(group.group())];
+    Replica& replica = progress.replicas[GroupId(group.group())] = {};
     // A lower durable_through means damage, which voids an earlier certificate.
     if (previous && previous->assignment == group.assignment() &&
         previous->durable_through <= group.durable_through()) {

@@ -1,6 +1,7 @@
 #include "coordinator/leader/server_sessions.h"
 
 #include "common/lookup.h"
+#include "protocol/directive_pages.h"
 #include "protocol/packed_map.h"
 
 namespace epochstore::coordinator {
@@ -184,8 +185,9 @@ void ServerSessions::send_directive(ServerId server) {
     context_.increment_metric("deferred_directives_total");
     return;
   }
-  const wire::Message directive = make_directive(server, *session, /*is_complete=*/false);
-  connections.send_encoded(session->connection, /*request_id=*/0, directive.SerializeAsString());
+  connections.send_pages(
+      session->connection, /*request_id=*/0,
+      encode_directive_pages(make_directive(server, *session, /*is_complete=*/false)));
   session->map_version = context_.get_membership().get_map().version();
   session->changed_containers.clear();
   session->revoked_credentials.clear();

@@ -144,5 +144,42 @@ TEST_F(TimeoutTest, IdleClusterLogsNoTimers) {
   EXPECT_EQ(sum_metric("timer_records_total"), record_count);
 }
 
+TEST_F(TimeoutTest, CommitsOfEarlierEpochsAreProgress) {
+  for (EpochNumber epoch = 1; epoch <= 8; ++epoch) {
+    expect_success(make_join(epoch, 0, 2));
+    expect_success(make_finish(epoch, 0));
+  }
+  expect_success(parse_text("update_container <container: 1 settings <stall_timeout_ms: 6000>>"));
+  for (EpochNumber epoch = 1; epoch <= 8; ++epoch) {
+    simulation_.run_for(4s);
+    expect_success(make_join(epoch, 1, 2));
+    expect_success(make_finish(epoch, 1));
+    ASSERT_EQ(get_epoch(epoch, true).state(), EpochInfo::COMMITTED);
+  }
+}
+
+TEST_F(TimeoutTest, RankThatDiesAfterJoiningAnEarlierEpochCostsWriterTimeout) {
+  for (const EpochNumber epoch : {1, 2}) {
+    expect_success(make_join(epoch, 0, 2));
+    expect_success(make_finish(epoch, 0));
+  }
+  simulation_.run_for(10s);
+  expect_success(make_join(1, 1, 2));
+  expect_success(make_finish(1, 1));
+  EXPECT_THAT(get_epoch(2, true).detail(), HasSubstr("writer_timeout"));
+}
+
+TEST_F(TimeoutTest, TimeoutsPauseWhileTheLeaderHoldsRequests) {
+  expect_success(make_join(1, 0, 2));
+  expect_success(make_finish(1, 0));
+  for (const uint32_t server : {0, 1, 2}) servers_[server]->stop_process();
+  restart_leader();
+  simulation_.run_for(40s);
+  for (const uint32_t server : {0, 1, 2}) servers_[server]->start_process();
+  expect_success(make_join(1, 1, 2));
+  expect_success(make_finish(1, 1));
+  EXPECT_EQ(get_epoch(1, true).state(), EpochInfo::COMMITTED);
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

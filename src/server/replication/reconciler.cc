@@ -176,6 +176,9 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
       entry.mutable_missing_epochs()->set_last(missing.report.extents().rbegin()->epoch());
       entry.mutable_awaited_servers()->Add(missing.awaited_servers.begin(),
                                            missing.awaited_servers.end());
+    } else if (entry.durable_through() == 0 && !entry.is_damaged() &&
+               entry.repair_error().empty()) {
+      report.mutable_groups()->RemoveLast();
     }
   }
   const storage::ContainerUsage usage = context_.store.get_container_usage(id);

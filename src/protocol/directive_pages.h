@@ -1,0 +1,30 @@
+// A directive grows with the containers, so it travels in pages that fit a frame.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/schema/message.pb.h"
+
+namespace epochstore {
+
+// A page of a directive, or a server's report, ends with the entry that reaches this size.
+inline constexpr size_t kControlPageBytes = size_t{1} << 20;
+
+// `message` has a directive. Returns at least one encoded message.
+std::vector<std::string> encode_directive_pages(wire::Message message);
+
+// Joins the pages that arrive on one connection.
+class DirectiveAssembler {
+ public:
+  enum class Progress : uint8_t { kIncomplete, kComplete, kOutOfOrder };
+
+  // With kComplete, `page` has become the whole directive.
+  Progress add_page(wire::Directive& page);
+
+ private:
+  google::protobuf::RepeatedPtrField<wire::ContainerDirective> containers_;
+  uint32_t next_page_index_ = 0;
+};
+
+}  // namespace epochstore
