@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the
 code of its time; the [manual](../README.md#documentation) describes the present. The last column names what has superseded an
-entry, or a part of it.
+entry, or a part of it. Each `bug-*.md` file records one bug, and is not listed here.
 
 ## Commits and runs
 

@@ -149,7 +149,7 @@ TEST(SegmentLocatorTest, LookupsDuringTheClearingOfAFullTableQueueNoSegmentTwice
   fixture.check_random_reads(1, 400);
   // Each lookup costs more probes than a segment's addition, and several start during a disk read.
   std::vector<std::string> keys(300);
-  for (size_t index = 0; std::string& key : keys) key = std::to_string(index++);
+  for (size_t index = 0; std::string & key : keys) key = std::to_string(index++);
   const std::vector<std::string_view> key_views(keys.begin(), keys.end());
   fixture.store.get_disk().get_options() = {.min_latency = 3ms, .max_latency = 3ms};
   const std::shared_ptr<View> view = fixture.store->open_view(kReplica, 2);
