@@ -1,25 +1,14 @@
-# An epoch's with block returns normally after the exit handler has aborted it
+# An epoch's with block ended normally after the exit handler had aborted it
 
-Status: open
+**Found by** the model tester `interfaces`.
 
-Found by the model tester `interfaces`.
+**Symptom.** A daemon thread that a later exit handler joined left its `with` block without an error, although nothing
+had committed.
 
-## How it shows
+**Cause.** The library's own aborts set the flag that tells the block that the program has called `abort()`.
 
-Call `atexit.register(thread.join)` before `epochstore` is imported. The daemon thread imports it, writes in the `with` block of
-epoch 1, and sleeps for 2 s there while the main thread ends. The block ends without an exception, the following code runs,
-standard error is empty and the exit code is 0, but the committed epoch is 0. If `epochstore` is imported first, the epoch
-commits.
+**Fix.** Only `abort()` sets it.
 
-## Cause
+**Cost.** None.
 
-From reading the code: `_close_at_exit` sets `_is_aborted` through `_abort_quietly` (`bindings/python/epochstore/writer.py:346`).
-`__exit__` (line 297) takes that for the caller's own `abort()`, and neither commits nor raises. The abort at exit is documented;
-the normal return is the bug.
-
-Probably also affected: Two threads with a `with` block on one epoch, of which one raises; an `ExitStack` that an earlier exit
-handler closes.
-
-## Test
-
-The project has no test of it yet.
+**Test.** `test_with_block_reports_an_abort_by_the_exit_handler` in `bindings/tests/test_process.py`.

@@ -118,3 +118,32 @@ def test_unobserved_abort_of_an_asynchronous_commit_is_reported(container, endin
         container.open_epoch(1, run_id="run", rank=1, writer_count=2).abort("the model diverged")
         _, standard_error = process.communicate(timeout=TIMEOUT_SECONDS)
     assert standard_error.count("the model diverged") == (ending != "future.exception()")
+
+
+@pytest.mark.parametrize("pending_epoch", [1, 2])
+def test_exit_aborts_the_unfinished_epoch_that_delays_a_commit(container, pending_epoch):
+    source = f"""
+        unfinished = container.open_epoch(1, run_id="run", rank=1, writer_count=2)
+        container.open_epoch({pending_epoch}, run_id="run", rank={pending_epoch - 1},
+                             writer_count=2).commit_async()
+    """
+    with start_process("timeout", 60, *make_python_command(container, source)) as process:
+        assert f"epoch {pending_epoch} was aborted" in process.stderr.read()
+
+
+def test_with_block_reports_an_abort_by_the_exit_handler(container):
+    with pytest.raises(epochstore.EpochAbortedError), container.open_epoch(1) as epoch:
+        epoch._close_at_exit()
+
+
+def test_pending_future_fails_in_a_forked_child(container):
+    source = """
+        import os
+        ranks = [container.open_epoch(1, run_id="run", rank=i, writer_count=2) for i in (0, 1)]
+        future = ranks[0].commit_async()
+        if os.fork() == 0:
+            os._exit(0 if future.done() and "fork" in str(future.exception()) else 1)
+        assert ranks[1].commit() == future.result()
+        assert os.wait()[1] == 0
+    """
+    run_command(*make_python_command(container, source))

@@ -26,3 +26,10 @@ def test_failure_is_reported_once_unless_observed(
     assert process.returncode == 0
     assert error.count("did not check its result") == expected_count, error
     assert error.count("the solver diverged") == expected_count, error
+
+
+def test_exit_aborts_its_own_unfinished_rank(container, install_prefix, output_directory):
+    source = Path(__file__).with_name("unobserved_commit_check.c")
+    program = compile_program("gcc", source, "epochstore", install_prefix, output_directory)
+    with start_process("timeout", 60, program, container.name, "join") as process:
+        assert "the process exited before commit()" in process.stderr.read()

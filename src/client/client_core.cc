@@ -358,6 +358,12 @@ Task<Status> ClientCore::wait_for_cleanup(Duration timeout) {
   return context_->dispatcher.call(wait_until_cleaned_up(*context_, timeout));
 }
 
+void ClientCore::abort_blocking_epochs(std::shared_ptr<RankSession> rank) {
+  context_->dispatcher.post([&epochs = context_->epochs, rank = std::move(rank)] {
+    epochs.abort_blocking_epochs(*rank->epoch);
+  });
+}
+
 Task<Result<Metrics::Values>> ClientCore::get_metrics() {
   return context_->dispatcher.call(collect_metrics(*context_));
 }

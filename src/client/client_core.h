@@ -95,6 +95,9 @@ class ClientCore {
   Task<Status> connect(Duration timeout);
   // Waits up to `timeout` for the pin releases and aborts of destroyed handles.
   Task<Status> wait_for_cleanup(Duration timeout);
+  // For an exit: aborts the epochs up to that of `rank` in which a rank of this client is
+  // unfinished.
+  void abort_blocking_epochs(std::shared_ptr<RankSession> rank);
   Task<Result<Metrics::Values>> get_metrics();
 
   Task<Result<ContainerClient>> create_container(std::string name, ContainerOptions options = {});

@@ -56,6 +56,23 @@ std::string encode_large_box(const ArraySpec& spec, const Selection& selection,
   return encode_punched_box(slab->start, stop, spec.chunk_shape, spec.element_bytes);
 }
 
+size_t get_field_bytes(const ChunkPiece& piece, bool has_payload) {
+  return piece.key.size() + piece.region.size() + (has_payload ? piece.byte_count : 0);
+}
+
+// Refuses a selection with a record that exceeds the host budget, before any is written.
+Status validate_pieces(const WriteBuffer& buffer, const ArraySpec& spec, const Selection& selection,
+                       const std::optional<MemoryLayout>& layout) {
+  if (!buffer.has_host_budget()) return {};
+  const auto splitter = split_selection(spec, selection, layout);
+  RETURN_IF_ERROR(splitter);
+  size_t max_bytes = 0;
+  for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
+    max_bytes = std::max(max_bytes, get_field_bytes(piece, layout.has_value()));
+  }
+  return buffer.validate_record(max_bytes);
+}
+
 // Runs on the loop.
 Task<> wait_for_buffer(Context& context, RankSession& rank) {
   const Time start_time = context.runtime.get_time();
@@ -137,9 +154,10 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
                                        const MemoryView* source) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(array));
-  const auto splitter =
-      split_selection(array.array.value(), selection,
-                      source != nullptr ? std::optional(MemoryLayout(*source)) : std::nullopt);
+  const auto layout = source != nullptr ? std::optional(MemoryLayout(*source)) : std::nullopt;
+  CO_RETURN_IF_ERROR(
+      validate_pieces(context_.write_buffer, array.array.value(), selection, layout));
+  const auto splitter = split_selection(array.array.value(), selection, layout);
   CO_RETURN_IF_ERROR(splitter);
 
   PartialUpdateGuard guard(*this);
@@ -158,9 +176,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
     co_return Status();
   }
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
-    const size_t payload_bytes = source != nullptr ? piece.byte_count : 0;
-    CO_RETURN_IF_ERROR(context_.write_buffer.announce_record(piece.key.size() +
-                                                             piece.region.size() + payload_bytes));
+    context_.write_buffer.announce_record(get_field_bytes(piece, source != nullptr));
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     const GroupId group = get_group(array.id, piece.key, group_count_);
     Record record{
@@ -196,7 +212,8 @@ Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
   CO_RETURN_IF_ERROR(validate_pair(key, value));
-  CO_RETURN_IF_ERROR(context_.write_buffer.announce_record(key.size() + value.size()));
+  CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(key.size() + value.size()));
+  context_.write_buffer.announce_record(key.size() + value.size());
   PartialUpdateGuard guard(*this);
   if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   add_key_record(object, RecordKind::kPut, key, value);
@@ -207,10 +224,13 @@ Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::
 Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyValuePair> pairs) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
-  for (const KeyValuePair& pair : pairs) CO_RETURN_IF_ERROR(validate_pair(pair.key, pair.value));
+  for (const KeyValuePair& pair : pairs) {
+    CO_RETURN_IF_ERROR(validate_pair(pair.key, pair.value));
+    CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(pair.key.size() + pair.value.size()));
+  }
   PartialUpdateGuard guard(*this);
   for (const KeyValuePair& pair : pairs) {
-    CO_RETURN_IF_ERROR(context_.write_buffer.announce_record(pair.key.size() + pair.value.size()));
+    context_.write_buffer.announce_record(pair.key.size() + pair.value.size());
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     add_key_record(object, RecordKind::kPut, pair.key, pair.value);
   }
@@ -232,6 +252,7 @@ Task<Status> RankWriter::delete_keys(WritableObject& object, std::span<const std
 }
 
 void RankWriter::finish() {
+  session_->is_commit_called = true;
   if (std::exchange(is_finished_, true) || session_->epoch->is_closed) return;
   declare_and_finish(context_,
                      {session_, buffer_, list_declarations(), std::exchange(writes_, {})});

@@ -284,6 +284,8 @@ std::vector<Declaration> RankWriter::list_declarations() {
 Task<Status> RankWriter::update_attribute(std::string_view object_name, Record record) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(validate_name("attribute name", record.key));
+  const size_t field_bytes = record.key.size() + record.payload.size();
+  CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(field_bytes));
   if (!object_name.empty()) {
     const Result<Object> object = co_await find_object(object_name);
     CO_RETURN_IF_ERROR(object);
@@ -291,8 +293,7 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
     add_catalog_entry(*object);
     declare_object(**object);
   }
-  CO_RETURN_IF_ERROR(
-      context_.write_buffer.announce_record(record.key.size() + record.payload.size()));
+  context_.write_buffer.announce_record(field_bytes);
   PartialUpdateGuard guard(*this);
   if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   writes_.add_attribute(object_name, record.key);

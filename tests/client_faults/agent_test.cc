@@ -1,6 +1,7 @@
 // Coordinator sessions through a production agent.
 #include <ranges>
 
+#include "client/session/sessions.h"
 #include "client_faults/client_fixture.h"
 #include "protocol/timeouts.h"
 #include "simulated_agent/agent_host.h"
@@ -113,6 +114,20 @@ TEST_F(AgentSessionTest, AMergedHeartbeatRenewsTheLeaseOfEachProcess) {
       requests_, [](const auto& request) { return request.heartbeat().merged_size() > 1; }));
   EXPECT_EQ(commit_epoch().to_string(), "ok");
   EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
+}
+
+TEST_F(AgentSessionTest, BatchesOfAnAbortedCheckpointDoNotWaitForAPausedAgent) {
+  start_processes(2);
+  join_epoch(1);
+  RankWriter& writer = *processes_[0]->writer;
+  writer.defer_abort_to_commit();
+  ASSERT_EQ(write_array(writer).to_string(), "ok");
+  ASSERT_EQ(run(processes_[1]->writer->abort("the model diverged")).to_string(), "ok");
+  simulation_.run_for(5s);
+  get_agent().pause();
+  ASSERT_EQ(write_array(writer).to_string(), "ok");
+  simulation_.run_for(100ms);
+  EXPECT_EQ(writer.get_session()->pending_batch_count, 0);
 }
 
 TEST_F(AgentSessionTest, ALiveAgentDoesNotHideAPausedRank) {

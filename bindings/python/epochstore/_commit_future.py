@@ -11,6 +11,8 @@ from concurrent.futures import Future
 from typing import NamedTuple
 
 from . import _core
+from ._lifetime import abort_blocking_epochs, register_handle
+from .errors import InvalidArgumentError
 
 
 class CommitResult(NamedTuple):
@@ -22,13 +24,15 @@ class CommitResult(NamedTuple):
 class CommitFuture(Future[CommitResult]):
     """The outcome counts as observed only once result() or exception() has delivered it."""
 
-    def __init__(self, handle: _core.CommitFuture) -> None:
+    def __init__(self, handle: _core.CommitFuture, container_identity: str, epoch: int) -> None:
         super().__init__()
         self._handle = handle
         self._has_callbacks = False
         self._callback_lock = threading.Lock()
         self.set_running_or_notify_cancel()
-        _waiter.add_future(self)
+        self._pid = os.getpid()
+        register_handle(self)
+        _waiter.add_future(self, container_identity, epoch)
 
     def result(self, timeout: float | None = None) -> CommitResult:
         self.exception(timeout)
@@ -36,13 +40,25 @@ class CommitFuture(Future[CommitResult]):
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         error = super().exception(timeout)
-        self._handle.mark_observed()
+        if self._pid == os.getpid():
+            self._handle.mark_observed()
         return error
 
     def add_done_callback(self, fn: Callable[[Future[CommitResult]], object]) -> None:
         with self._callback_lock:
             self._has_callbacks = True
         super().add_done_callback(fn)
+
+    def _close_at_exit(self) -> None:
+        """The exit has already waited for the outcome."""
+
+    def _reset_after_fork(self) -> None:
+        # Another thread of the parent may have held either lock.
+        self._callback_lock = threading.Lock()
+        self._condition = threading.Condition()
+        if not self.done():
+            super().__init__()  # Drops the parent's callbacks and waiters.
+            self.set_exception(InvalidArgumentError("this commit was started before fork()"))
 
     def _deliver_outcome(self) -> None:
         with self._callback_lock:
@@ -73,8 +89,9 @@ class _Waiter:
     def reset_state(self) -> None:
         self._lock = threading.Lock()
         self._queue: _core.CommitQueue | None = None
+        self._pending_epochs: dict[CommitFuture, tuple[str, int]] = {}
 
-    def add_future(self, future: CommitFuture) -> None:
+    def add_future(self, future: CommitFuture, container_identity: str, epoch: int) -> None:
         with self._lock:
             if self._queue is None:
                 queue = _core.CommitQueue()
@@ -82,6 +99,7 @@ class _Waiter:
                     target=self._drain_queue, args=(queue,), name="epochstore-commit", daemon=False
                 ).start()
                 self._queue = queue
+            self._pending_epochs[future] = container_identity, epoch
             self._queue.add_item(future._handle, future)
 
     def _drain_queue(self, queue: _core.CommitQueue) -> None:
@@ -91,13 +109,25 @@ class _Waiter:
                     if self._queue is queue:
                         self._queue = None
                     return
-            _deliver_outcomes(queue.take_ready_items())
+            if not self._deliver_outcomes(queue.take_ready_items()) and _is_last_thread():
+                # Nobody can finish the epochs that these commits wait for, and exit handlers, which
+                # would abort them, run only after this thread.
+                abort_blocking_epochs(dict(sorted(self._pending_epochs.copy().values())))
+
+    def _deliver_outcomes(self, futures: list[CommitFuture]) -> bool:
+        # An unobserved failure is reported when its future is freed, so no reference may remain.
+        for future in futures:
+            del self._pending_epochs[future]
+            future._deliver_outcome()
+        return bool(futures)
 
 
-def _deliver_outcomes(futures: list[CommitFuture]) -> None:
-    # An unobserved failure is reported when its future is freed, so no reference may remain.
-    for future in futures:
-        future._deliver_outcome()
+def _is_last_thread() -> bool:
+    """Returns whether the interpreter's exit waits for the calling thread alone."""
+    return all(
+        thread.daemon or thread is threading.current_thread() or not thread.is_alive()
+        for thread in threading.enumerate()
+    )
 
 
 _waiter = _Waiter()

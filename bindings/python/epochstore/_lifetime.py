@@ -32,6 +32,13 @@ def _close_handles() -> None:
         handle._close_at_exit()
 
 
+def abort_blocking_epochs(epoch_numbers: dict[str, int]) -> None:
+    """Aborts the unfinished epochs up to the given number in each container."""
+    for handle in _list_handles():
+        if abort_if_blocking := getattr(handle, "_abort_if_blocking", None):
+            abort_if_blocking(epoch_numbers)
+
+
 def _disown_handles() -> None:
     for handle in _list_handles():
         handle._reset_after_fork()

@@ -26,8 +26,15 @@ class Checkpoint(Epoch):
     Leaving a `with` block finishes this rank without waiting; an exception aborts.
     """
 
-    def __init__(self, number: int, handle: _core.Epoch, is_full: bool, writer_count: int) -> None:
-        super().__init__(number, handle, writer_count)
+    def __init__(
+        self,
+        number: int,
+        handle: _core.Epoch,
+        is_full: bool,
+        writer_count: int,
+        container_identity: str,
+    ) -> None:
+        super().__init__(number, handle, writer_count, container_identity)
         self.is_full = is_full
         """The job must write its whole state, not only what has changed."""
 
@@ -67,7 +74,9 @@ class Checkpointer:
         rank 0 prints the reason to standard error.
         """
         return Checkpoint(
-            *self._get_handle().open_checkpoint(bool(incremental)), self._writer_count
+            *self._get_handle().open_checkpoint(bool(incremental)),
+            self._writer_count,
+            self._container._identity,
         )
 
     def wait_for_checkpoint(self) -> CheckpointOutcome:

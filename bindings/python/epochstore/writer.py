@@ -220,14 +220,17 @@ class Epoch:
     Leaving a `with` block commits and waits for the decision; an exception aborts.
     """
 
-    def __init__(self, number: int, handle: _core.Epoch, writer_count: int) -> None:
+    def __init__(
+        self, number: int, handle: _core.Epoch, writer_count: int, container_identity: str
+    ) -> None:
+        self._container_identity = container_identity
         self.number = number
         self._writer_count = writer_count
         self._handle = handle
         self._lock = threading.RLock()
         self._resize_count = 0
         self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
-        self._is_aborted = False
+        self._is_aborted = False  # By abort(). Leaving the `with` block reports any other abort.
         self._is_finished = False
         # The running operations: a lock that each holds until it ends, and its thread.
         self._operations: dict[threading.Lock, int] = {}
@@ -301,7 +304,9 @@ class Epoch:
 
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
-        return CommitFuture(self._finish_rank(self._handle.commit_async))
+        return CommitFuture(
+            self._finish_rank(self._handle.commit_async), self._container_identity, self.number
+        )
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""
@@ -372,10 +377,7 @@ class Epoch:
                 # After commit() the function has changed nothing, and the commit must go on.
                 if has_changes and not self._is_finished:
                     self._abort_reason = f"{operation} failed with {error.__class__.__name__}"
-                    was_aborted = self._is_aborted
                     self._abort_quietly(self._abort_reason)
-                    # The caller may catch `error`; leaving the `with` block then reports the abort.
-                    self._is_aborted = was_aborted
                 raise
             finally:
                 self._operations.pop(operation_lock, None)
@@ -404,13 +406,17 @@ class Epoch:
             try:
                 with contextlib.suppress(Error):
                     self._handle.abort(reason, CLEANUP_TIMEOUT_SECONDS)
-                    self._is_aborted = True
             finally:
                 self._lock.release()
 
     def _close_at_exit(self) -> None:
         if not self._is_finished and not self._is_aborted:
             self._abort_quietly("the interpreter exited before commit()")
+
+    def _abort_if_blocking(self, epoch_numbers: Mapping[str, int]) -> None:
+        """`epoch_numbers` has the highest pending commit of each container."""
+        if self.number <= epoch_numbers.get(self._container_identity, 0):
+            self._close_at_exit()
 
     def _reset_after_fork(self) -> None:
         # Another thread of the parent may have held the lock.

@@ -26,11 +26,12 @@ class CommitQueue {
     });
   }
 
-  // Blocks until there is at least one.
+  // Blocks until there is at least one, or for kMaxWait.
   nb::list take_ready_items() {
+    constexpr auto kMaxWait = std::chrono::milliseconds(500);
     const std::vector<uint64_t> ids = call_blocking([&] {
       std::unique_lock lock(ready_->mutex);
-      ready_->on_change.wait(lock, [&] { return !ready_->ids.empty(); });
+      ready_->on_change.wait_for(lock, kMaxWait, [&] { return !ready_->ids.empty(); });
       return Result(std::exchange(ready_->ids, {}));
     });
     nb::list items;

@@ -40,6 +40,12 @@ bool AgentTransport::try_use_agent() {
 
 void AgentTransport::send_batches(std::vector<OutgoingBatch> batches) {
   if (!try_use_agent()) return fallback_.send_batches(std::move(batches));
+  // A closed epoch's writer does not wait for space, so its batches must not wait for the agent.
+  std::erase_if(batches, [this](const OutgoingBatch& batch) {
+    if (!batch.epoch->is_closed) return false;
+    on_batch_done_(batch, {ErrorCode::kEpochClosed, "the epoch is closed"});
+    return true;
+  });
   report_closed_epochs();
   runtime_.get_metrics().increment("client_agent_batches_total",
                                    static_cast<double>(batches.size()));

@@ -42,6 +42,7 @@ struct CommitWatch::State {
     constexpr auto kNoticeDelay = std::chrono::seconds(10);
     const std::shared_ptr<Client::State> owner = client.lock();
     if (is_reported || (owner && !owner->check_blocking_call().is_ok())) return;
+    if (owner) owner->get_core().abort_blocking_epochs(rank);
     if (outcome.wait_for(kNoticeDelay)) return;
     print_message("is undecided; the exit waits for it");
     std::ignore = outcome.get();

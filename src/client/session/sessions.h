@@ -69,6 +69,7 @@ struct EpochSession : BatchEpoch {
   // The callers that have joined, and whether each gave an explicit base_epoch.
   std::map<std::weak_ptr<CallerState>, bool, std::owner_less<>> callers;
   Duration writer_timeout{};
+  std::vector<std::weak_ptr<RankSession>> ranks;
   size_t unfinished_rank_count = 0;
   uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
@@ -87,6 +88,7 @@ struct RankSession {
   // These two are set by the join, before a caller sees the session.
   std::shared_ptr<EpochSession> epoch;
   std::vector<std::shared_ptr<EpochSession>> dependencies;  // Ascending.
+  std::atomic<bool> is_commit_called = false;
   std::atomic<bool> is_outcome_observed = false;
   uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
   std::atomic<bool> adds_data = false;  // It has written an element, a value or an attribute.

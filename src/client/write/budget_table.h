@@ -37,7 +37,9 @@ class BudgetTable {
   // Counts the host's rank `local_rank` as one that has reached this table.
   void add_rank(uint32_t local_rank);
   uint32_t get_rank_count() const;
-  // Frees the slots of processes that have exited, unless another process has just done so.
+  // Frees the slots of processes that have exited.
+  void reclaim_slots();
+  // The same, unless another process has just done so.
   void reclaim_slots_periodically();
   // Counts the times that any process has waited for space.
   void record_wait();
@@ -54,7 +56,6 @@ class BudgetTable {
   explicit BudgetTable(ScopedDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
   Counters& get_counters() const;
   Status claim_slot();
-  void reclaim_slots();
 
   ScopedDescriptor descriptor_;  // Holds no lock, so a forked child may inherit it.
   std::filesystem::path path_;   // Empty for a table without a name.

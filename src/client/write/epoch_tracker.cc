@@ -256,6 +256,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     session->unfinished_rank_count += join->ranks.size();
     for (const auto& rank : join->ranks) {
       rank->epoch = session;
+      session->ranks.push_back(rank);
       join->caller->rank_histories[rank->rank].push_back(rank);
     }
     update_lease_timeout();
@@ -388,6 +389,19 @@ void EpochTracker::abort_epoch(const RankSession& rank, std::string reason) {
   cleanup_.spawn(request_decision(
       session, make_abort_request(session->container->id, session->epoch, session->origin,
                                   rank.rank, rank.id, std::move(reason))));
+}
+
+void EpochTracker::abort_blocking_epochs(const EpochSession& pending) {
+  Ranks unfinished_ranks;
+  for (const auto& [key, open_epoch] : open_epochs_) {
+    if (key.first != pending.container->id || key.second > pending.epoch) continue;
+    for (const auto& weak_rank : open_epoch.session->ranks) {
+      const std::shared_ptr<RankSession> rank = weak_rank.lock();
+      if (rank && !rank->is_commit_called) unfinished_ranks.push_back(rank);
+    }
+  }
+  for (const auto& rank : unfinished_ranks)
+    abort_epoch(*rank, "the process exited before commit()");
 }
 
 Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,

@@ -38,6 +38,7 @@ class EpochTracker {
   void finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes);
   // The epoch can still commit if the rank has finished.
   void abort_epoch(const RankSession& rank, std::string reason);
+  void abort_blocking_epochs(const EpochSession& pending);  // See ClientCore.
   // Fails with kTimeout while the coordinators are unreachable.
   static Task<Result<CommitResult>> wait_for_decision(std::shared_ptr<RankSession> rank);
 

@@ -79,6 +79,11 @@ bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_
 }
 
 Status HostBudget::validate_record_size(size_t record_bytes) const {
+  if (record_bytes <= get_share_bytes()) return {};
+  {
+    const std::scoped_lock lock(mutex_);
+    table_->reclaim_slots();
+  }
   const size_t share_bytes = get_share_bytes();
   if (record_bytes <= share_bytes) return {};
   const size_t process_count = budget_bytes_ / std::max<size_t>(share_bytes, 1);
@@ -99,6 +104,8 @@ bool HostBudget::poll_waiters() {
 }
 
 void HostBudget::handle_wait() {
+  // Threads share the file lock with which a slot is reclaimed.
+  const std::scoped_lock lock(mutex_);
   table_->record_wait();
   table_->reclaim_slots_periodically();
   const uint32_t rank_count = table_->get_rank_count();

@@ -19,6 +19,10 @@ size_t compute_charged_bytes(size_t allocation_bytes, size_t batch_count) {
   return BufferPool::get_padded_bytes(allocation_bytes) + batch_count * kBatchOverheadBytes;
 }
 
+size_t compute_record_charge(size_t field_bytes) {
+  return compute_charged_bytes(BatchBuilder::get_max_bytes(1, field_bytes), 1);
+}
+
 }  // namespace
 
 WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
@@ -34,15 +38,19 @@ size_t WriteBuffer::get_capacity_bytes() const {
   return memory_ != nullptr ? memory_->get_capacity_bytes() : capacity_bytes_;
 }
 
-Status WriteBuffer::announce_record(size_t field_bytes) {
+Status WriteBuffer::validate_record(size_t field_bytes) const {
   if (host_budget_ == nullptr) return {};
-  const size_t charged_bytes =
-      compute_charged_bytes(BatchBuilder::get_max_bytes(1, field_bytes), 1);
+  const size_t charged_bytes = compute_record_charge(field_bytes);
   if (charged_bytes <= max_charge_bytes_) return {};
-  RETURN_IF_ERROR(host_budget_->validate_record_size(charged_bytes));
+  return host_budget_->validate_record_size(charged_bytes);
+}
+
+void WriteBuffer::announce_record(size_t field_bytes) {
+  if (host_budget_ == nullptr) return;
+  const size_t charged_bytes = compute_record_charge(field_bytes);
+  if (charged_bytes <= max_charge_bytes_) return;
   const std::scoped_lock lock(mutex_);
   if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
-  return {};
 }
 
 bool WriteBuffer::is_full() const {

@@ -26,9 +26,12 @@ class WriteBuffer {
   WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
               Callback<std::vector<OutgoingBatch>> on_batches);
 
-  // Thread-safe. Precedes is_full() for a record whose key, region and payload have `field_bytes`,
-  // so that a host budget makes room for it. Returns kLimitExceeded if that cannot.
-  Status announce_record(size_t field_bytes);
+  bool has_host_budget() const { return host_budget_ != nullptr; }
+  // These two are thread-safe. `field_bytes` counts a record's key, region and payload.
+  // Returns kLimitExceeded if the host budget has no room for such a record in every process.
+  Status validate_record(size_t field_bytes) const;
+  // Precedes is_full(), so that the host budget keeps room for the record.
+  void announce_record(size_t field_bytes);
   // Thread-safe. Each thread can exceed the capacity by one record.
   bool is_full() const;
 

@@ -1,0 +1,36 @@
+"""What EPOCHSTORE_HOST_BUFFER_BYTES refuses, and that a refusal changes nothing."""
+
+import os
+import uuid
+
+from harness import make_python_command, run_command
+
+
+def run_with_budget(container, source):
+    variables = {"EPOCHSTORE_HOST_BUFFER_BYTES": str(8 << 20), "SLURM_JOB_ID": uuid.uuid4().hex}
+    run_command(*make_python_command(container, source), env=os.environ | variables)
+
+
+def test_refused_write_changes_nothing(container):
+    source = """
+        import pytest
+        with container.open_epoch(1) as epoch:
+            array = epoch.require_array("array", 32 << 20, "int8", chunk_shape=16 << 20)
+            with pytest.raises(epochstore.LimitExceededError):
+                array[(16 << 20) - 1 :] = 1
+    """
+    run_with_budget(container, source)
+    assert container.acquire_snapshot().open_array("array")[(16 << 20) - 1] == 0
+
+
+def test_exited_process_has_no_share(container):
+    source = """
+        import os
+        if os.fork() == 0:
+            other_client = epochstore.connect()
+            os._exit(0)
+        os.wait()
+        with container.open_epoch(1) as epoch:
+            epoch.require_key_value("table")["key"] = bytes(5 << 20)
+    """
+    run_with_budget(container, source)
