@@ -1,4 +1,6 @@
 // Coordinator sessions through a production agent.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "client/session/sessions.h"
@@ -24,16 +26,18 @@ class AgentSessionTest : public ClientFaultsTest {
 
   void start_processes(uint32_t count) {
     start_cluster(3);
-    for (uint32_t index = 0; index < count; ++index) {
-      SimulatedNode& node = simulation_.add_node(fmt::format("process-{}", index));
-      CoreOptions options{.agent_connector = host_.make_connector(node)};
-      options.process.set_host("host");
-      options.process.set_pid(index + 1);
-      options.is_proven_dead = [this](const auto& holder) { return holder.pid() == exited_pid_; };
-      Process& process =
-          *processes_.emplace_back(new Process{node, ClientCore(node, cluster_, options)});
-      process.container = *run(process.core.open_container("test"));
-    }
+    for (uint32_t index = 0; index < count; ++index) start_process(index);
+  }
+
+  void start_process(uint32_t index) {
+    SimulatedNode& node = simulation_.add_node(fmt::format("process-{}", index));
+    CoreOptions options{.agent_connector = host_.make_connector(node)};
+    options.process.set_host("host");
+    options.process.set_pid(index + 1);
+    options.is_proven_dead = [this](const auto& holder) { return holder.pid() == exited_pid_; };
+    Process& process =
+        *processes_.emplace_back(new Process{node, ClientCore(node, cluster_, options)});
+    process.container = *run(process.core.open_container("test"));
   }
 
   void join_epoch(EpochNumber epoch, std::optional<std::chrono::milliseconds> writer_timeout = {}) {
@@ -128,6 +132,21 @@ TEST_F(AgentSessionTest, BatchesOfAnAbortedCheckpointDoNotWaitForAPausedAgent) {
   ASSERT_EQ(write_array(writer).to_string(), "ok");
   simulation_.run_for(100ms);
   EXPECT_EQ(writer.get_session()->pending_batch_count, 0);
+}
+
+// See journal/bug-new-process-waits-for-paused-agent.md.
+TEST_F(AgentSessionTest, KnownIssueSuccessorOfARankOutwaitsItsLeaseAtAPausedAgent) {
+  start_processes(2);
+  join_epoch(1, 3s);
+  ASSERT_EQ(commit_epoch().to_string(), "ok");
+  processes_.pop_back();
+  EpochOptions options{.run_id = "run", .writer_count = 2, .writer_timeout = 3s};
+  processes_[0]->writer = *run(processes_[0]->container->open_epoch(2, options));
+  get_agent().pause();
+  start_process(2);
+  options.rank = 1;
+  const Status status = run(processes_[1]->container->open_epoch(2, options)).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "writer_timeout");
 }
 
 TEST_F(AgentSessionTest, ALiveAgentDoesNotHideAPausedRank) {

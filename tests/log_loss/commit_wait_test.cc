@@ -58,5 +58,36 @@ TEST_F(CommitWaitTest, WaitForEpochTimesOutWithoutALeader) {
   EXPECT_EQ(run_for(4s, container_.wait_for_epoch(1, 1s)), ErrorCode::kTimeout);
 }
 
+TEST_F(CommitWaitTest, RankLeavesAPausedGatewayWithinAShortStallTimeout) {
+  simulation::SimulatedNode& node = simulation.add_node("late-rank");
+  client::ClientCore late_client(node, definition, {});
+  const auto container =
+      *simulation.run_task(client_.create_container("short", {.stall_timeout = 2s}));
+  const auto late_container = *simulation.run_task(late_client.open_container("short"));
+  for (EpochNumber epoch = 1; epoch <= EpochNumber{3} * kCoordinatorCount; ++epoch) {
+    // Each partition is a false alarm, which doubles the client's silence timeout.
+    for (int count = 0; count < 2; ++count) {
+      auto& network = simulation.get_network();
+      for (const auto* peer : coordinator_nodes)
+        network.block_link(peer->get_host(), node.get_host());
+      TaskScope tasks;
+      tasks.spawn(late_container.get_committed_epoch(), [](const Result<EpochNumber>&) {});
+      simulation.run_for(3s);
+      for (const auto* peer : coordinator_nodes)
+        network.unblock_link(peer->get_host(), node.get_host());
+      simulation.run_for(3s);
+    }
+    const auto first_rank = *simulation.run_task(container.open_epoch(epoch, {"run", 0, 2}));
+    first_rank->finish();
+    simulation.run_for(100ms);
+    coordinator_nodes[epoch % kCoordinatorCount]->pause();
+    const auto late_rank = simulation.run_task(late_container.open_epoch(epoch, {"run", 1, 2}));
+    ASSERT_EQ(late_rank.status().to_string(), "ok");
+    ASSERT_EQ(simulation.run_task((*late_rank)->commit()).status().to_string(), "ok");
+    coordinator_nodes[epoch % kCoordinatorCount]->resume();
+    ASSERT_TRUE(simulation.run_task(first_rank->commit()).is_ok());
+  }
+}
+
 }  // namespace
 }  // namespace epochstore::log_loss

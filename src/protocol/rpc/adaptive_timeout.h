@@ -25,6 +25,12 @@ class AdaptiveTimeout {
     }
   }
 
+  // Lowers the maximum, but not below the minimum.
+  void limit_timeout(Duration max_timeout) {
+    max_timeout_ = std::clamp(max_timeout, min_timeout_, max_timeout_);
+    timeout_ = std::min(timeout_, max_timeout_);
+  }
+
   Duration get_timeout() const { return timeout_; }
 
  private:

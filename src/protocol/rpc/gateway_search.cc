@@ -13,6 +13,17 @@ wire::Message make_probe(Duration leader_wait) {
   return request;
 }
 
+// A failover must end well before the timeouts of the containers that the client uses.
+void limit_silence(const wire::Message& response, PeerConnection& connection) {
+  constexpr int kSilencesPerTimeout = 4;
+  const auto& settings = response.container_info().settings();
+  for (const uint64_t timeout_ms : {settings.writer_timeout_ms(), settings.stall_timeout_ms(),
+                                    response.join_epoch_response().writer_timeout_ms()}) {
+    if (timeout_ms == 0 || timeout_ms > UINT32_MAX) continue;
+    connection.limit_silence_timeout(std::chrono::milliseconds(timeout_ms / kSilencesPerTimeout));
+  }
+}
+
 }  // namespace
 
 GatewaySearch::GatewaySearch(Runtime& runtime, const ClusterDefinition& cluster, Handlers handlers)
@@ -64,6 +75,7 @@ void GatewaySearch::send_call(wire::Message request, Callback<Response> on_respo
           move_to(coordinators_.find_next(target_));
           return;
         }
+        if (response.is_ok()) limit_silence(response->message, *connections_[target_]);
         has_answer_ = true;
         has_only_probe_answer_ = false;
         forget_failures();

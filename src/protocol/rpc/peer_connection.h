@@ -57,6 +57,7 @@ class PeerConnection {
   void inherit_silence_timeout(const PeerConnection& other) {
     silence_timeout_ = other.silence_timeout_;
   }
+  void limit_silence_timeout(Duration max_timeout) { silence_timeout_.limit_timeout(max_timeout); }
   // For a false alarm that the owner has recognized without hearing from the peer.
   void raise_silence_timeout() {
     silence_timeout_.record_silence(Duration::max(), runtime_.get_time().time_since_epoch());
