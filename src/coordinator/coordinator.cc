@@ -116,6 +116,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   }
 
   void announce_leader(uint32_t leader) {
+    has_known_leader_ = true;
     gateway_.set_leader(leader);
     announcer_.set_leader(leader, log_->get_term());
   }
@@ -220,9 +221,10 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                  applied_index_);
     if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
     if (!is_leader || has_failed_) return;
+    const bool has_no_predecessor = !has_known_leader_;
     announce_leader(options_.index);
     leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
-                                       connections_, *log_);
+                                       connections_, *log_, has_no_predecessor);
   }
 
   bool may_create_log() const override { return creation_.may_create_log(); }
@@ -244,6 +246,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;
+  bool has_known_leader_ = false;
   CoordinatorAddressTable address_table_;
   PeerLinks peers_;
   ConnectionTable connections_;

@@ -31,11 +31,12 @@ wire::Message make_empty_response() {
 
 Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
                const uint64_t& applied_index, ConnectionTable& connections,
-               consensus::ReplicatedLog& log)
+               consensus::ReplicatedLog& log, bool has_no_predecessor)
     : context_{runtime,     cluster.settings,
                state,       applied_index,
                connections, Proposer(runtime, log, [this] { return context_.get_uptime_ms(); })},
       map_version_(state.get_membership().get_map().version()),
+      verifier_(context_, has_no_predecessor),
       monitor_(context_),
       sessions_(
           context_, monitor_,
@@ -324,6 +325,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   // First, so that a decision reaches the writers before the servers' directives are built.
   queries_.handle_changes(changes);
   sessions_.publish_changes(changes, has_map_changed);
+  if (changes.has_pin_change) publish_pin_revision();
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
   catalogs_.handle_changes(changes);
@@ -333,6 +335,15 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   release_held_requests();
   acknowledge_relayed_batches();
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
+}
+
+// Readers pin all the time, so further revisions wait for the servers' heartbeats.
+void Leader::publish_pin_revision() {
+  if (context_.get_time() < next_pin_revision_time_) return;
+  next_pin_revision_time_ = context_.get_time() + context_.timeouts.idle_report_interval;
+  for (const ServerId server : context_.get_membership().get_server_ids()) {
+    sessions_.request_directive(server);
+  }
 }
 
 void Leader::record_decision(EpochId id) {

@@ -23,8 +23,8 @@ namespace epochstore::coordinator {
 class Leader {
  public:
   Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
-         const uint64_t& applied_index, ConnectionTable& connections,
-         consensus::ReplicatedLog& log);
+         const uint64_t& applied_index, ConnectionTable& connections, consensus::ReplicatedLog& log,
+         bool has_no_predecessor);
 
   // The request is authorized.
   void handle_request(const Requester& requester, wire::Message request);
@@ -59,12 +59,13 @@ class Leader {
   void open_session(const Requester& requester, const wire::RegisterServerRequest& request);
   void end_session(ServerId server);
   void handle_report(ConnectionId connection, wire::ServerReport& report);
+  void publish_pin_revision();
   void record_decision(EpochId id);
   void handle_tick();
 
   LeaderContext context_;
   uint64_t map_version_;
-  LogVerifier verifier_{context_};
+  LogVerifier verifier_;
   ServerMonitor monitor_;
   ServerProfiler profiler_{context_, monitor_};
   ServerSessions sessions_;
@@ -85,6 +86,7 @@ class Leader {
   size_t proposed_registration_count_ = 0;
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
+  Duration next_pin_revision_time_{};
   std::unique_ptr<Timer> tick_timer_;
 };
 

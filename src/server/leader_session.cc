@@ -73,8 +73,8 @@ void LeaderSession::describe_registration(wire::NodeStatus& status) const {
   *status.add_problems() = make_problem(
       "log_mismatch", registration_status_.message(),
       "restart the coordinators on their current data directories; if those are lost, start them "
-      "on empty ones and run `epochstore cluster rebuild-log`; if all other servers accept the "
-      "log, give this one an empty data directory instead");
+      "on empty ones and run `epochstore cluster rebuild-log`; this server may hold the only copy "
+      "of later commits, so keep its data directory even if you start it on another one");
 }
 
 void LeaderSession::register_server() {

@@ -1,4 +1,6 @@
 // Rebuilding the coordinators' log from the servers.
+#include "coordinator/state/lineage.h"
+#include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
 
 namespace epochstore::log_loss {
@@ -19,7 +21,8 @@ wire::ClusterStatus get_cluster_status(TestCluster& cluster) {
 
 class RebuildTest : public testing::Test, public TestCluster {
  protected:
-  explicit RebuildTest(uint32_t server_count = 3) : TestCluster(server_count) {
+  explicit RebuildTest(uint32_t server_count = 3, uint32_t group_count = 8)
+      : TestCluster(server_count, /*seed=*/1, group_count) {
     EXPECT_EQ(create_container("ocean").to_string(), "ok");
     EXPECT_EQ(commit_epoch(1).to_string(), "ok");
     EXPECT_EQ(name_snapshot("spin-up").to_string(), "ok");
@@ -220,6 +223,59 @@ TEST_F(RebuildTest, ServersWithALaterCommitRefuseALogRebuiltWithoutThem) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
+TEST_F(RebuildTest, AdmitsAServerWhoseLaterRevisionsOnlyAddedPins) {
+  stop_server(0);
+  stop_server(1);
+  wire::Message request;
+  request.mutable_acquire_pin()->set_container(1);
+  request.mutable_acquire_pin()->set_pin(7);
+  ASSERT_TRUE(call_leader(request).is_ok());
+  simulation.run_for(3s);
+  replace_logs({});
+  stop_server(2);
+  start_server(0);
+  start_server(1);
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  start_nodes();
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+}
+
+// Group 0 moves from three servers to the other three, while one of the former is down.
+class MovedGroupTest : public RebuildTest {
+ protected:
+  MovedGroupTest() : RebuildTest(/*server_count=*/7, /*group_count=*/1) {
+    former_members_ = list_members();
+    stop_server(former_members_[0]);
+    for (const uint32_t server : former_members_) {
+      wire::Message request;
+      request.mutable_set_server_state()->set_server(server);
+      request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
+      EXPECT_TRUE(call_leader(request).is_ok());
+    }
+    simulation.run_for(60s);
+    current_members_ = list_members();
+    replace_logs({});
+    for (const uint32_t server : current_members_) stop_server(server);
+    start_server(former_members_[0]);
+  }
+
+  std::vector<uint32_t> list_members() {
+    wire::Message request;
+    request.mutable_get_cluster_map();
+    const wire::GroupEntry group = call_leader(request)->message.cluster_map().groups(0);
+    std::vector<uint32_t> servers;
+    for (const wire::Member& member : group.members()) servers.push_back(member.server());
+    return servers;
+  }
+
+  std::vector<uint32_t> former_members_;
+  std::vector<uint32_t> current_members_;
+};
+
+TEST_F(MovedGroupTest, RebuildDoesNotRestoreTheFormerMembers) {
+  EXPECT_THAT(rebuild_log().status().message(), HasSubstr("have moved"));
+}
+
 class WideRebuildTest : public RebuildTest {
  protected:
   WideRebuildTest() : RebuildTest(/*server_count=*/6) {}
@@ -377,6 +433,29 @@ TEST(RebuildPropertyTest, KeepsAllDataWhileReplicasMove) {
     const wire::ClusterStatus status = get_cluster_status(cluster);
     EXPECT_EQ(status.degraded_group_count() + status.moving_group_count(), 0);
   }
+}
+
+// Server 0 recorded the only group on servers 0 to 2, and server 6 knows of a later map.
+TEST(InventoryTest, ServerThatMayBeAnUnknownMemberRefusesTheRebuiltLog) {
+  std::vector<wire::Inventory> inventories;
+  for (const int server : {0, 6}) {
+    inventories.push_back(coordinator::parse_text<wire::Inventory>(
+        "server: {0} cluster <revision <log_id: 1 number: 1{0}> map_version: 1{0} server_count: 7 "
+        "group_count: 1 {1}>",
+        server,
+        server == 0 ? "groups <entry <members <> members <server: 1> members <server: 2>>>" : ""));
+  }
+  const auto log = coordinator::rebuild_log(inventories, std::vector<wire::ServerEntry>(7), {}, 1);
+  const coordinator::Lineage lineage(log->snapshot.lineage());
+  const auto is_admitted = [&](int server, int revision) {
+    return lineage
+        .check_registration(coordinator::parse_text<wire::RegisterServerRequest>(
+            "server: {} revision <log_id: 1 number: {}>", server, revision))
+        .is_ok();
+  };
+  EXPECT_TRUE(is_admitted(1, 16));
+  EXPECT_TRUE(is_admitted(3, 10));
+  EXPECT_FALSE(is_admitted(3, 16));
 }
 
 TEST(InventoryTest, GroupOrMemberOutsideTheClusterIsAnError) {

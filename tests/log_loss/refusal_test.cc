@@ -131,6 +131,27 @@ TEST_F(RefusalTest, BackupThatLacksOnlyANamedSnapshot) {
   expect_refusal(backup, "log is stale");
 }
 
+TEST_F(RefusalTest, BackupThatLacksOnlyAPin) {
+  const Images backup = copy_logs();
+  wire::Message request;
+  request.mutable_acquire_pin()->set_container(1);
+  request.mutable_acquire_pin()->set_pin(7);
+  ASSERT_TRUE(call_leader(request).is_ok());
+  simulation.run_for(2s);
+  expect_refusal(backup, "log is stale");
+}
+
+TEST_F(RefusalTest, BackupThatLacksOnlyATakeover) {
+  const Images backup = copy_logs();
+  wire::Message request;
+  request.mutable_take_over()->set_container(1);
+  request.mutable_take_over()->set_run_id("relaunch");
+  request.mutable_take_over()->set_pin(7);
+  ASSERT_TRUE(call_leader(request).is_ok());
+  simulation.run_for(2s);
+  expect_refusal(backup, "log is stale");
+}
+
 // Its map would make the servers drop the replicas that have moved to them.
 TEST_F(RefusalTest, BackupThatLacksOnlyAMapChange) {
   const Images backup = copy_logs();
@@ -159,8 +180,11 @@ TEST_F(RefusalTest, LogOfAnotherCluster) {
 }
 
 TEST_F(RefusalTest, CurrentBackupIsAccepted) {
-  const Images backup = copy_logs();
   EXPECT_EQ(check_snapshot(), "epoch 3");
+  simulation.run_for(2s);
+  const Images backup = copy_logs();
+  ASSERT_TRUE(simulation.run_task(make_client()->open_container("ocean")).is_ok());
+  simulation.run_for(2s);
   replace_logs(backup);
   stop_servers();
   start_nodes();
@@ -176,6 +200,55 @@ TEST_F(RefusalTest, OneForeignServerDiskStopsOnlyThatServer) {
   commit_epochs(4, 4);
   EXPECT_EQ(check_snapshot(), "epoch 4");
   EXPECT_THAT(describe_problems(*server_nodes[0]), StartsWith("log_mismatch"));
+}
+
+// Only server 1 has epoch 2: server 2 was down, and server 0 was restored with the coordinators.
+TEST(SingleRefusalTest, OneServerWithALaterRevisionStopsTheLeader) {
+  TestCluster cluster;
+  ASSERT_TRUE(cluster.create_container("ocean").is_ok());
+  ASSERT_TRUE(cluster.commit_epoch(1).is_ok());
+  cluster.simulation.run_for(2s);
+  const TestCluster::Images backup = cluster.copy_logs();
+  const simulation::DiskImage server_backup = cluster.server_nodes[0]->get_disk().capture_image();
+  cluster.stop_server(2);
+  ASSERT_TRUE(cluster.commit_epoch(2).is_ok());
+  cluster.simulation.run_for(2s);
+  cluster.replace_logs(backup);
+  cluster.stop_server(0);
+  cluster.server_nodes[0]->get_disk().restore_image(server_backup);
+  cluster.simulation.run_for(10s);
+
+  // This request is waiting when the leader is elected.
+  LeaderChannel channel(cluster.simulation.add_node("caller"), cluster.definition);
+  wire::Message request;
+  request.mutable_get_container()->set_container(1);
+  Completion<Response> completion;
+  channel.call(request, 1min, completion.make_callback());
+  cluster.start_nodes();
+  EXPECT_EQ(cluster.simulation.run_task(std::move(completion)).status().code(),
+            ErrorCode::kUnavailable);
+
+  // The proof outlasts the server and the leader.
+  cluster.stop_server(1);
+  cluster.simulation.run_for(1s);
+  cluster.replace_logs(cluster.copy_logs());
+  cluster.start_coordinators();
+  cluster.simulation.run_for(30s);
+  EXPECT_THAT(cluster.check_snapshot(), StartsWith("unavailable"));
+
+  // The operator gives the later state up, and keeps its directory.
+  const simulation::DiskImage later_state = cluster.server_nodes[1]->get_disk().capture_image();
+  cluster.server_nodes[1]->get_disk().restore_image({});
+  cluster.start_nodes();
+  EXPECT_TRUE(cluster.call_leader(request).is_ok());
+
+  // Or the operator rebuilds the log from it.
+  cluster.stop_server(1);
+  cluster.server_nodes[1]->get_disk().restore_image(later_state);
+  cluster.replace_logs({});
+  cluster.start_nodes();
+  ASSERT_EQ(cluster.install_log(*cluster.rebuild_log()).to_string(), "ok");
+  EXPECT_EQ(cluster.check_snapshot(), "epoch 2");
 }
 
 }  // namespace

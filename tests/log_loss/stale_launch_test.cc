@@ -115,6 +115,20 @@ TEST_F(StaleLaunchTest, BackupThatLacksOnlyItsJoin) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
+TEST_F(StaleLaunchTest, CommitWithAForgottenOriginIsNotItsOwn) {
+  const Images backup = copy_logs();
+  const auto writer = *open_epoch(2);
+  node_.pause();
+  restore_backup(backup);
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  for (EpochNumber epoch = 2; epoch <= 3 + kMaxOpenEpochCount; ++epoch) {
+    ASSERT_EQ(commit(**simulation.run_task(container.open_epoch(epoch, {"new"}))), "ok");
+  }
+  node_.resume();
+  EXPECT_THAT(commit(*writer), HasSubstr("no longer recorded"));
+}
+
 // A client takes the answer to its abort as the decision, if that arrives first.
 TEST_F(StaleLaunchTest, AbortIsNotAnsweredWithTheCommitOfAReusedNumber) {
   lose_and_rebuild_log();

@@ -23,9 +23,9 @@ class TestCluster {
   static constexpr uint64_t kChunkBytes = 512;
   using Images = std::array<simulation::DiskImage, kCoordinatorCount>;
 
-  explicit TestCluster(uint32_t server_count = 3, uint64_t seed = 1)
+  explicit TestCluster(uint32_t server_count = 3, uint64_t seed = 1, uint32_t group_count = 8)
       : simulation(seed), servers_(server_count) {
-    definition.group_count = 8;
+    definition.group_count = group_count;
     definition.settings.log_snapshot_entry_count = 16;
     for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
       coordinator_nodes.push_back(&simulation.add_node(fmt::format("coordinator-{}:1", index)));

@@ -472,8 +472,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "lost_dependency": [
         Edit(
             "src/coordinator/state/container.cc",
-            "if (describe_lost_epoch(dependency, origin)) {",
-            "if (false) {",
+            "if (lost && (lost->state() ==",
+            "if (false && lost && (lost->state() ==",
         )
     ],
     "abort_of_a_lost_epoch": [

@@ -1,5 +1,7 @@
 #include "coordinator/leader/log_verifier.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -7,11 +9,31 @@
 
 namespace epochstore::coordinator {
 
+// CreationGuard has confirmed a log that this leader formats.
+LogVerifier::LogVerifier(LeaderContext& context, bool has_no_predecessor)
+    : context_(context), is_confirmed_(context.get_membership().get_map().version() == 0) {
+  if (has_no_predecessor) min_partial_time_ = context.timeouts.server_registration;
+}
+
+bool LogVerifier::is_log_stale() const {
+  return refusal_times_.size() >= kMinCopyCount || !later_servers_.empty() ||
+         !context_.state.get_lineage().get_refusing_servers().empty();
+}
+
+std::set<ServerId> LogVerifier::list_refusing_servers() const {
+  std::set<ServerId> servers;
+  for (const auto& [server, time] : refusal_times_) servers.insert(server);
+  for (const uint32_t server : context_.state.get_lineage().get_refusing_servers()) {
+    servers.emplace(server);
+  }
+  return servers;
+}
+
 void LogVerifier::record_registration(const wire::RegisterServerRequest& request,
                                       const Status& result) {
-  const uint64_t log_id = context_.state.get_revision().log_id();
-  if (result.code() == ErrorCode::kVersionMismatch ||
-      (result.is_ok() && log_id != 0 && request.refused_log_id() == log_id)) {
+  const bool is_later = context_.state.get_lineage().proves_later_state(request, result);
+  if (is_later) later_servers_.emplace(request.server());
+  if (is_later || result.code() == ErrorCode::kVersionMismatch) {
     refusal_times_[ServerId(request.server())] = context_.get_time();
   }
   // At its first start after the upgrade from 0.2.0, a server knows only its own groups' commits.
@@ -23,6 +45,12 @@ void LogVerifier::record_registration(const wire::RegisterServerRequest& request
 
 void LogVerifier::record_report(ServerId server) {
   refusal_times_.erase(server);
+  later_servers_.erase(server);
+  if (std::ranges::count(context_.state.get_lineage().get_refusing_servers(), server.value) != 0) {
+    stored::Command command;
+    command.set_end_refusal(server.value);
+    context_.proposer.propose_command(std::move(command));
+  }
   if (!is_confirmed_ && confirming_servers_.insert(server).second) update_confirmation();
 }
 
@@ -31,10 +59,21 @@ void LogVerifier::handle_tick() {
   std::erase_if(refusal_times_, [this](const auto& entry) {
     return context_.get_time() - entry.second > context_.settings.lag_timeout;
   });
+  std::erase_if(later_servers_,
+                [this](ServerId server) { return !refusal_times_.contains(server); });
   if (!is_confirmed_) update_confirmation();
 }
 
 void LogVerifier::update_confirmation() {
+  const Membership& membership = context_.get_membership();
+  const auto is_awaited = [&](ServerId server) {
+    return !confirming_servers_.contains(server) &&
+           membership.get_server(server).state() != wire::ServerEntry::REMOVED;
+  };
+  if (context_.get_time() < min_partial_time_ &&
+      std::ranges::any_of(membership.get_server_ids(), is_awaited)) {
+    return;
+  }
   is_confirmed_ = has_replica_majority() &&
                   (context_.get_time() >= min_majority_time_ || has_quorum_in_every_group());
 }
@@ -75,7 +114,7 @@ Status LogVerifier::make_refusal() const {
     return make_error(ErrorCode::kUnavailable,
                       "the coordinators' log lacks the state that {} servers hold; see `epochstore "
                       "cluster status`",
-                      refusal_times_.size());
+                      list_refusing_servers().size());
   }
   return make_error(ErrorCode::kTimeout,
                     "only {} of {} servers have confirmed that the coordinators' log is current",
@@ -85,7 +124,10 @@ Status LogVerifier::make_refusal() const {
 void LogVerifier::describe_problems(wire::NodeStatus& status) const {
   if (is_log_stale()) {
     *status.add_problems() = make_problem(
-        "log_stale", "refuses clients, because its log lacks the state that the servers hold",
+        "log_stale",
+        fmt::format("refuses clients, because its log lacks the state that the servers hold: see "
+                    "servers {}",
+                    fmt::join(list_refusing_servers(), ", ")),
         "restart the coordinators on their current data directories; if those are lost, start "
         "them on empty ones and run `epochstore cluster rebuild-log`");
   } else if (!is_confirmed_ && context_.get_time() > context_.settings.lag_timeout) {

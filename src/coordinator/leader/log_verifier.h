@@ -11,33 +11,36 @@ namespace epochstore::coordinator {
 // can. This collects their verdicts. Until it has enough, the leader holds its clients' requests.
 class LogVerifier {
  public:
-  // CreationGuard has confirmed a log that this leader formats.
-  explicit LogVerifier(const LeaderContext& context)
-      : context_(context), is_confirmed_(context.get_membership().get_map().version() == 0) {}
+  // A restore restarts all coordinators. A leader that `has_no_predecessor` therefore gives every
+  // running server the time to refuse the log.
+  LogVerifier(LeaderContext& context, bool has_no_predecessor);
 
   void record_registration(const wire::RegisterServerRequest& request, const Status& result);
   // A server reports only after it has checked the log against its own record and data.
   void record_report(ServerId server);
   void handle_tick();
 
-  // One server that refuses the log may have a foreign disk, but two can hold a commit. The leader
-  // then refuses clients and moves no replica.
-  bool is_log_stale() const { return refusal_times_.size() >= kMinCopyCount; }
+  // One server with a later state of this log proves it stale. One with another log's may have a
+  // foreign disk, but two can hold a commit. The leader then refuses clients and moves no replica.
+  bool is_log_stale() const;
   bool has_verdict() const { return is_confirmed_ || is_log_stale(); }
   // kUnavailable for a stale log, and kTimeout for one without a verdict.
   Status make_refusal() const;
   void describe_problems(wire::NodeStatus& status) const;
 
  private:
+  std::set<ServerId> list_refusing_servers() const;
   void update_confirmation();
   bool has_replica_majority() const;
   bool has_quorum_in_every_group() const;
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
   bool is_confirmed_;
   std::set<ServerId> confirming_servers_;
   std::map<ServerId, Duration> refusal_times_;
-  Duration min_majority_time_{};  // Before it, a majority of the replicas does not suffice.
+  std::set<ServerId> later_servers_;  // Those of `refusal_times_` with a later state of this log.
+  Duration min_partial_time_{};       // Before it, only all servers together confirm the log.
+  Duration min_majority_time_{};      // Before it, a majority of the replicas does not suffice.
 };
 
 }  // namespace epochstore::coordinator

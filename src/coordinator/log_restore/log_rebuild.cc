@@ -115,29 +115,82 @@ Result<GroupSources> rebuild_groups(const Inventories& inventories, wire::Cluste
   return sources;
 }
 
-// A commit needs two copies of a group, so two missing members can hide one.
-void report_missing_members(const Inventories& inventories, const wire::ClusterMap& map,
-                            std::vector<std::string>& undecided) {
-  std::set<ServerId> present_servers;
-  for (const wire::Inventory* inventory : inventories)
-    present_servers.insert(ServerId(inventory->server()));
-  std::set<ServerId> needed_servers;
-  size_t group_count = 0;
-  for (const wire::GroupEntry& group : map.groups()) {
-    std::vector<ServerId> missing_servers;
-    for (const wire::Member& member : group.members()) {
-      if (!present_servers.contains(ServerId(member.server())))
-        missing_servers.push_back(ServerId(member.server()));
+// The record from which a group's entry was taken, and the members whose records confirm it.
+struct GroupEvidence {
+  const wire::ClusterRecord* source = nullptr;
+  std::set<ServerId> listing_servers;
+};
+
+// A commit needs two copies of a group, so two missing members can hide one, or the group's move
+// to other servers. A member whose newer record omits the group has left it, and is missing too.
+Status check_missing_members(const Inventories& inventories, RebuiltLog& log) {
+  const wire::ClusterMap& map = log.snapshot.map();
+  std::map<ServerId, uint64_t> map_versions;  // Of the servers that are present.
+  std::vector<GroupEvidence> evidence(map.groups_size());
+  for (const wire::Inventory* inventory : inventories) {
+    map_versions[ServerId(inventory->server())] = inventory->cluster().map_version();
+    for (const wire::ClusterMapDelta::Group& group : inventory->cluster().groups()) {
+      if (!evidence[group.id()].source) evidence[group.id()].source = &inventory->cluster();
+      evidence[group.id()].listing_servers.emplace(inventory->server());
     }
-    if (missing_servers.size() < kMinCopyCount) continue;
-    ++group_count;
-    needed_servers.insert(missing_servers.begin(), missing_servers.end());
   }
-  if (group_count == 0) return;
-  undecided.push_back(
+  std::set<ServerId> needed_servers;
+  std::map<ServerId, uint64_t> revision_limits;
+  size_t group_count = 0;
+  for (int id = 0; id < map.groups_size(); ++id) {
+    const auto& [source, listing_servers] = evidence[id];
+    std::vector<ServerId> missing_servers;
+    size_t former_member_count = 0;
+    for (const wire::Member& member : map.groups(id).members()) {
+      const ServerId server(member.server());
+      if (!map_versions.contains(server)) {
+        missing_servers.push_back(server);
+      } else if (map_versions[server] > source->map_version() &&
+                 !listing_servers.contains(server)) {
+        ++former_member_count;
+      }
+    }
+    if (former_member_count != 0 && listing_servers.size() < kMinCopyCount) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the replicas of group {} have moved to servers that are down or empty: "
+                        "start the other servers",
+                        id);
+    }
+    const bool is_undecided = missing_servers.size() >= kMinCopyCount;
+    group_count += is_undecided;
+    if (is_undecided) needed_servers.insert(missing_servers.begin(), missing_servers.end());
+    const bool has_newer_map = source->map_version() < inventories.front()->cluster().map_version();
+    if (former_member_count == 0 && !(is_undecided && has_newer_map)) continue;
+    // The entry is or may be obsolete, so any other absent server may be a member. Two of them can
+    // hold a commit, which they must not drop when they return.
+    std::vector<ServerId> possible_members;
+    for (ServerId server(0); std::cmp_less(server.value, map.servers_size()); ++server.value) {
+      if (!map_versions.contains(server) && !find_member(map.groups(id), server) &&
+          map.servers(static_cast<int>(server.value)).state() != wire::ServerEntry::REMOVED) {
+        possible_members.push_back(server);
+      }
+    }
+    if (missing_servers.size() + possible_members.size() < kMinCopyCount) continue;
+    group_count += !is_undecided;
+    needed_servers.insert(missing_servers.begin(), missing_servers.end());
+    needed_servers.insert(possible_members.begin(), possible_members.end());
+    for (const ServerId server : possible_members) {
+      uint64_t& limit =
+          revision_limits.try_emplace(server, source->revision().number()).first->second;
+      limit = std::min(limit, source->revision().number());
+    }
+  }
+  for (const auto& [server, number] : revision_limits) {
+    stored::Lineage::RebuildLimit& limit = *log.snapshot.mutable_lineage()->add_rebuild_limits();
+    limit.set_server(server.value);
+    limit.set_max_number(number);
+  }
+  if (group_count == 0) return {};
+  log.undecided.push_back(
       fmt::format("{} groups have two members among servers {}, which are down or empty; a commit "
                   "that only those hold is lost",
                   group_count, fmt::join(needed_servers, ", ")));
+  return {};
 }
 
 // Keeps the launches of earlier logs apart from those of the rebuilt one.
@@ -238,7 +291,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
   const Result<GroupSources> sources = rebuild_groups(*sorted, map);
   RETURN_IF_ERROR(sources);
-  report_missing_members(*sorted, map, log.undecided);
+  RETURN_IF_ERROR(check_missing_members(*sorted, log));
   RETURN_IF_ERROR(rebuild_containers(*sorted, *sources, commits, log));
 
   // A server that still runs can replace an incarnation that has never reported, but not the
@@ -254,6 +307,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   log.log_index = (newest.revision().number() / kIndexesPerLog + 1) * kIndexesPerLog;
   stored::Lineage& lineage = *snapshot.mutable_lineage();
   lineage.set_log_id(newest.revision().log_id());
+  lineage.set_rebuild_number(log.log_index);
   lineage.set_forgotten_through(newest.revision().number());
   wire::LogRevision& revision = *lineage.add_last_revisions();
   revision.set_log_id(lineage.log_id());

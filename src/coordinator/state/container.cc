@@ -204,7 +204,8 @@ Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyC
         wire::EpochOrigin origin;
         origin.set_rebuild_id(request.rebuild_id());
         origin.set_open_unix_ms(claim.dependency_open_unix_ms(index));
-        if (describe_lost_epoch(dependency, origin)) {
+        const auto lost = describe_lost_epoch(dependency, origin);
+        if (lost && (lost->state() == wire::EpochInfo::ABORTED || context.format_version >= 5)) {
           return abort_for_dependency(request.epoch(), dependency, context);
         }
       }

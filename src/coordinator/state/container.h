@@ -32,6 +32,7 @@ struct Changes {
   std::vector<EpochId> decided_epochs;
   std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
   std::vector<uint64_t> revoked_credentials;
+  bool has_pin_change = false;  // A pin was added or renewed.
 };
 
 struct ApplyContext {
@@ -99,7 +100,8 @@ class Container {
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
   // An undecided epoch's profile extends to `unix_ms`, and has no servers.
   std::optional<wire::EpochProfile> describe_profile(EpochNumber epoch, uint64_t unix_ms) const;
-  // Returns an abort if this log has lost the epoch that a client joined, and otherwise nothing.
+  // Returns an abort if this log has lost the epoch that a client joined, UNKNOWN if the commit of
+  // that number may be another epoch's, and otherwise nothing.
   // The state must be current, since a follower may not have applied the join yet.
   std::optional<wire::EpochInfo> describe_lost_epoch(EpochNumber epoch,
                                                      const wire::EpochOrigin& origin) const;
@@ -122,6 +124,7 @@ class Container {
   const Digest& get_total_digest() const { return total_digest_; }
 
  private:
+  bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.

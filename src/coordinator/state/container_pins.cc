@@ -84,6 +84,7 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
     pin.set_expiry_uptime_ms(context.uptime_ms + request.time_to_live_ms());
   }
   retention_.add_pin(pin);
+  context.changes.has_pin_change = true;
   return info;
 }
 
@@ -152,6 +153,7 @@ Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyCon
   const uint64_t time_to_live_ms =
       request.time_to_live_ms() != 0 ? request.time_to_live_ms() : held->info().time_to_live_ms();
   retention_.extend_pin(request.pin(), context.uptime_ms + time_to_live_ms);
+  context.changes.has_pin_change = true;
   return {};
 }
 

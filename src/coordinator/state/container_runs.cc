@@ -33,12 +33,20 @@ std::optional<wire::EpochInfo> Container::describe_lost_epoch(
   is_lost |= current.state() == wire::EpochInfo::UNKNOWN && epoch > get_committed_epoch();
   is_lost |= current.open_unix_ms() != 0 && origin.open_unix_ms() != 0 &&
              current.open_unix_ms() != origin.open_unix_ms();
-  if (!is_lost) return std::nullopt;
+  if (!is_lost && !has_forgotten_origin(epoch, origin)) return std::nullopt;
   wire::EpochInfo info;
   info.set_epoch(epoch);
+  if (!is_lost) return info;
   info.set_state(wire::EpochInfo::ABORTED);
   info.set_detail("the coordinators lost their log before it committed");
   return info;
+}
+
+bool Container::has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const {
+  // A rebuild forgets all opening times, and LogRebuild tells which commits it has kept.
+  return origin.open_unix_ms() != 0 && origin.rebuild_id() == get_rebuild_id(info_) &&
+         outcomes_.get_state(epoch) == wire::EpochInfo::COMMITTED &&
+         outcomes_.describe_epoch(epoch).open_unix_ms() == 0;
 }
 
 Status Container::check_join(const wire::JoinEpochRequest& request) const {
@@ -167,6 +175,8 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   response.set_next_epoch(info_.next_epoch());
   response.set_writer_timeout_ms(get_settings().writer_timeout_ms());
   ownership_.record_takeover(request, response, context.principal.credential_id);
+  // Servers then refuse a restored log that lacks the takeover.
+  if (context.format_version >= 5) context.changes.containers.insert(get_id());
   return {};
 }
 

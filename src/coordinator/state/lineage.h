@@ -17,10 +17,14 @@ class Lineage {
   const stored::Lineage& save_state() const { return state_; }
 
   // The first revision's `leadership` also becomes the log's id.
-  void add_revision(uint64_t leadership);
+  void add_revision(uint64_t leadership, bool changes_only_pins = false);
   const wire::LogRevision& get_revision() const;
   // Fails with kVersionMismatch unless this log has had the server's revision.
   Status check_registration(const wire::RegisterServerRequest& request) const;
+  // Whether a registration with `result` shows that the server has a later state of this very log.
+  bool proves_later_state(const wire::RegisterServerRequest& request, const Status& result) const;
+  const auto& get_refusing_servers() const { return state_.refusing_servers(); }
+  void set_refusal(uint32_t server, bool is_refusing);
 
  private:
   stored::Lineage state_;

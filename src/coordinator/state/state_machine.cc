@@ -149,6 +149,8 @@ void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
       get_revision().log_id() == 0 ||
       counters_before_entry_ != std::pair(membership_.get_map().version(), next_credential_)) {
     lineage_.add_revision(leadership);
+  } else if (changes.has_pin_change && format_version_ >= 5) {
+    lineage_.add_revision(leadership, /*changes_only_pins=*/true);
   }
 }
 
@@ -174,8 +176,10 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     case stored::Command::kFormat:
       return membership_.format_cluster(command.format());
     case stored::Command::kRegisterServer:
-      RETURN_IF_ERROR(lineage_.check_registration(command.register_server().request()));
-      return membership_.register_server(command.register_server(), format_version_);
+      return register_server(command.register_server());
+    case stored::Command::kEndRefusal:
+      lineage_.set_refusal(command.end_refusal(), /*is_refusing=*/false);
+      return {};
     case stored::Command::kRecordTimers:
       timers_ = command.record_timers();
       return {};
@@ -208,6 +212,19 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     default:
       return {ErrorCode::kInvalidArgument, "the command has no known body"};
   }
+}
+
+Status StateMachine::register_server(const stored::RegisterServer& command) {
+  const ServerId server(command.request().server());
+  Status status = lineage_.check_registration(command.request());
+  if (status.is_ok()) status = membership_.register_server(command, format_version_);
+  // A server that this log cannot register could never end its refusal.
+  if (format_version_ >= 5 && lineage_.proves_later_state(command.request(), status) &&
+      server.value < membership_.get_server_count() &&
+      membership_.get_server(server).state() != wire::ServerEntry::REMOVED) {
+    lineage_.set_refusal(server.value, /*is_refusing=*/true);
+  }
+  return status;
 }
 
 Status StateMachine::authorize_request(const Principal& principal, const Message& request) const {

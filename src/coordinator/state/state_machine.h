@@ -56,6 +56,7 @@ class StateMachine {
   Result<const Container*> get_container_by_name(const std::string& name) const;
   // Null if the epoch is not undecided.
   const OpenEpoch* find_open_epoch(EpochId id) const;
+  const Lineage& get_lineage() const { return lineage_; }
   const wire::LogRevision& get_revision() const { return lineage_.get_revision(); }
   wire::LogPosition get_position() const;
   uint64_t get_min_credential() const { return min_credential_; }
@@ -71,6 +72,7 @@ class StateMachine {
   std::optional<Reply> admit_call(const wire::Message& request, const ApplyContext& context);
   Reply apply_cluster_request(const wire::Message& request, ApplyContext& context);
   Reply apply_container_request(const wire::Message& request, ApplyContext& context);
+  Status register_server(const stored::RegisterServer& command);
   Status apply_leader_command(const stored::Command& command, ApplyContext& context);
 
   Result<Container*> get_mutable_container(uint64_t id);
