@@ -279,6 +279,8 @@ TEST_F(StateMachineTest, RetainedSetIsNeverEnteredAgain) {
   EXPECT_EQ(apply_request(make_acquire(12, "name: 'spin-up'"))->pin_info().epoch(), 2);
   expect_success(parse_text("delete_named_snapshot <container: 1 name: 'spin-up'>"));
   expect_success(make_release(11));
+  EXPECT_THAT(list_retained_epochs(), ElementsAre(1, 2, 4, 5));  // retain_count covers them now.
+  expect_success(parse_text("update_container <container: 1 settings <retain_count: 2>>"));
   EXPECT_THAT(list_retained_epochs(), ElementsAre(2, 4, 5));
   expect_refusal(parse_text("delete_container <container: 1>"), kConflict);
 }
