@@ -80,7 +80,6 @@ def test_values_are_rounded_to_the_declared_precision(container, dtype, encoding
         ("x", np.array(["a", "b\0"], object)),
         ("x", ["a", "b" * 4097]),
         ("x", np.zeros(2, "f4,f4")),
-        ("x", np.array(["2300-01-01", "NaT"], "M8[s]")),
         ((7,), [1, 2]),
     ],
 )

@@ -140,7 +140,10 @@ def test_hdf5_type_that_netcdf_lacks_is_refused(
     path = output_directory / "ocean.nc"
     with h5py.File(path, "w") as file:
         file["depth"] = [1.0, 2.0]
-        (file[attribute_owner].attrs if attribute_owner else file)["sst"] = np.ones(8, dtype)
+        if attribute_owner:
+            file[attribute_owner].attrs["sst"] = np.ones(8, dtype)
+        else:
+            file.create_dataset("sst", data=np.ones(8, dtype), fillvalue=np.nan)
     check_import_is_refused(container, path, "sst")
 
 

@@ -1,6 +1,7 @@
 #include "archive/dataset_rules.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -28,6 +29,23 @@ std::vector<std::string> cast_attribute(const ArraySpec& spec, const Attributes&
     }
   }
   return elements;
+}
+
+std::string_view get_text(const Attributes& attributes, const std::string& name) {
+  const auto position = attributes.find(name);
+  return position == attributes.end() ? std::string_view() : position->second.bytes;
+}
+
+// With `_Unsigned`, signed elements stand for the unsigned numbers with the same bits.
+std::vector<std::string> cast_fill_attribute(const ArraySpec& spec, const Attributes& attributes) {
+  std::vector<std::string> elements = cast_attribute(spec, attributes, kFillValueAttribute);
+  if (!elements.empty() || !is_signed(spec.data_type) ||
+      get_text(attributes, "_Unsigned") != "true") {
+    return elements;
+  }
+  constexpr int kOffset = static_cast<int>(DataType::kUint8) - static_cast<int>(DataType::kInt8);
+  const auto unsigned_type = static_cast<DataType>(static_cast<int>(spec.data_type) + kOffset);
+  return cast_attribute({.data_type = unsigned_type}, attributes, kFillValueAttribute);
 }
 
 // The default fill value of 0 is data.
@@ -84,7 +102,7 @@ std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> a
 }
 
 MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attributes) {
-  MissingValues values{cast_attribute(spec, attributes, kFillValueAttribute),
+  MissingValues values{cast_fill_attribute(spec, attributes),
                        cast_attribute(spec, attributes, kMissingValueAttribute)};
   values.is_fill_value_implied =
       values.fill_values.empty() && is_marker(spec) &&
@@ -94,6 +112,16 @@ MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attri
   const auto& markers = values.fill_values.empty() ? values.missing_values : values.fill_values;
   if (!markers.empty()) values.marker = markers.front();
   return values;
+}
+
+bool needs_unit_scale_factor(const ArraySpec& spec, const Attributes& attributes) {
+  constexpr std::array kDurationUnits{"days",         "hours",        "minutes",    "seconds",
+                                      "milliseconds", "microseconds", "nanoseconds"};
+  const bool is_integer = spec.data_type >= DataType::kInt8 && spec.data_type <= DataType::kUint64;
+  return is_integer && std::ranges::count(kDurationUnits, get_text(attributes, "units")) > 0 &&
+         !get_text(attributes, "dtype").starts_with("timedelta64") &&
+         !attributes.contains("scale_factor") && !attributes.contains("add_offset") &&
+         find_missing_values(spec, attributes).marker.has_value();
 }
 
 std::vector<std::string> split_attribute(const Attribute& attribute) {

@@ -37,6 +37,11 @@ struct MissingValues {
 // An empty `spec.fill_value` counts as zero.
 MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attributes);
 
+// Whether an export must add a `scale_factor` of 1. xarray otherwise returns the missing elements
+// of integers with units such as "days" as the minimum of int64, unless it decodes them as
+// durations.
+bool needs_unit_scale_factor(const ArraySpec& spec, const Attributes& attributes);
+
 // Returns the attribute's strings, or its numbers as elements of its own type.
 std::vector<std::string> split_attribute(const Attribute& attribute);
 

@@ -92,8 +92,7 @@ std::optional<std::string> cast_element(DataType source_type, std::string_view e
   if (!is_complex(type) && number.imag() != 0) return std::nullopt;
   std::string result = encode_number(type, number);
   const Number decoded = decode_number(type, result);
-  const bool may_round =
-      (is_float(source_type) || is_complex(source_type)) && (is_float(type) || is_complex(type));
+  const bool may_round = is_float(type) || is_complex(type);
   if (may_round ? is_finite(decoded) == is_finite(number) : decoded == number) return result;
   return std::nullopt;
 }

@@ -25,7 +25,7 @@ inline bool is_complex(DataType type) {
 
 Number decode_number(DataType type, std::string_view element);
 // Returns nothing if `type` cannot represent the value. The only permitted change is the rounding
-// of a floating-point number to a narrower floating-point type.
+// of a number to a floating-point type.
 std::optional<std::string> cast_element(DataType source_type, std::string_view element,
                                         DataType type);
 

@@ -160,8 +160,6 @@ void add_text_markers(const Attributes& stored, Json& attributes) {
     if (position == stored.end()) continue;
     const Attribute& attribute = position->second;
     if (attribute.data_type.value_or(DataType::kBytes) != DataType::kBytes) continue;
-    const bool is_byte_string = attribute.data_type && attribute.is_scalar;
-    if (is_byte_string == is_text) continue;  // It matches no element in xarray.
     for (std::string value : split_attribute(attribute)) {
       value.erase(value.find_last_not_of('\0') + 1);
       const Json text = is_text ? value : convert_latin1_to_utf8(value);
@@ -201,6 +199,8 @@ Json encode_array_attributes(const PlannedObject& array, const NodeNames& node_n
   } else {
     add_numeric_markers(array, attributes);
   }
+  if (needs_unit_scale_factor(array.array.value(), array.attributes))
+    attributes["scale_factor"] = 1.0;
   return attributes;
 }
 

@@ -1,5 +1,6 @@
 """Encodes an xarray dataset by the CF conventions, and verifies that it decodes to its values."""
 
+import contextlib
 import functools
 from collections.abc import Mapping
 from typing import Any
@@ -8,20 +9,19 @@ import numpy as np
 import xarray
 from numpy.typing import NDArray
 from xarray import conventions
+from xarray.coding.times import cftime_to_nptime
 from xarray.core.common import contains_cftime_datetimes
 
 from ._casting import cast_scalar
 from ._conversion import check_name, describe_attribute, encode_text
 from ._dimensions import make_unique_name
-from ._schema import MISSING_VALUE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
+from ._schema import MASK_AND_SCALE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
+from ._time_decoding import TIME_KEYS, ExactDatetimeCoder
 from .errors import Error, InvalidArgumentError
 
 # The keys of a variable's `encoding` that change its stored values.
-_VALUE_ENCODING_KEYS = (
-    *MISSING_VALUE_ATTRIBUTES,
-    *("dtype", "scale_factor", "add_offset", "units", "_Unsigned", "_Encoding"),
-)
-_TIME_KEYS = {"units", "calendar"}
+_VALUE_ENCODING_KEYS = (*MASK_AND_SCALE_ATTRIBUTES, "dtype", "units", "_Encoding")
+_UNIT_NAMES = {"s": "seconds", "ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
 _NANOSECOND_RANGE = np.array(["1677-09-22", "2262-04-11"], "datetime64[s]")
 
 
@@ -35,6 +35,10 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
                 f"variable {name!r} is a MultiIndex; convert it with reset_index({name!r})"
             )
     variables, attributes = conventions.encode_dataset_coordinates(dataset)
+    # Only the elements show what an object array holds.
+    variables = {
+        name: item.compute() if item.dtype.kind == "O" else item for name, item in variables.items()
+    }
     schema = Schema(attributes=dict(dataset.attrs))
     bounds_parents = {
         bounds_name: name
@@ -63,7 +67,14 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
 
 
 def _is_time(variable: xarray.Variable) -> bool:
-    return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
+    if variable.dtype.kind != "O":
+        return variable.dtype.kind in "mM"
+    # xarray examines only the first element.
+    return contains_cftime_datetimes(xarray.Variable("index", _select_valid_values(variable)))
+
+
+def _select_valid_values(variable: xarray.Variable) -> NDArray[Any]:
+    return np.asarray(variable.values[variable.notnull().values], variable.dtype)
 
 
 def _fill_masked_block(name: str, block: NDArray[Any]) -> NDArray[Any]:
@@ -85,8 +96,6 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
         meta = np.asarray(variable.data._meta)
         variable = variable.copy(data=variable.data.map_blocks(fill, meta=meta))
     if variable.dtype.kind in "OSTU" and not _is_time(variable):
-        if variable.dtype.kind == "O":
-            variable = variable.compute()
         numbers = _convert_number_objects(name, variable)
         if numbers is None:
             return _encode_strings(name, variable)
@@ -95,8 +104,8 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
         raise InvalidArgumentError(
             f"variable {name!r} has dtype {variable.dtype}; expected a NumPy dtype"
         )
-    if variable.dtype.kind == "M":
-        _check_missing_times(name, variable)
+    if _has_missing_cftime(variable):
+        return _encode_missing_cftimes(name, variable.compute(), slab_bytes)
     if variable.dtype.kind == "b":
         variable = _remove_value_encoding(variable)
     if _is_time(variable) and (variable.chunks is None or variable.nbytes <= slab_bytes):
@@ -106,29 +115,54 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
         except InvalidArgumentError:
             # Without an encoding, xarray chooses units in which every time is an integer.
             variable = _remove_value_encoding(variable)
+        if variable.dtype.kind == "M":
+            with contextlib.suppress(InvalidArgumentError):
+                return _encode_numbers(name, variable, slab_bytes)
+            # Readers compute offsets in nanoseconds. Only from this date do all of them fit.
+            unit_name = _UNIT_NAMES[np.datetime_data(variable.dtype)[0]]
+            variable.encoding.update(units=f"{unit_name} since 1970-01-01", dtype="int64")
     return _encode_numbers(name, variable, slab_bytes)
 
 
-def _check_missing_times(name: str, variable: xarray.Variable) -> None:
-    """xarray reads times beyond the range of datetime64[ns] as cftime objects, which lack NaT."""
-    if variable.dtype != "datetime64[ns]" and variable.isnull().any():
-        first, last = _NANOSECOND_RANGE
-        if ((variable < first) | (variable > last)).any():
-            raise InvalidArgumentError(
-                f"variable {name!r} has both NaT and a time outside {first} to {last}"
-            )
+def _has_missing_cftime(variable: xarray.Variable) -> bool:
+    """Times beyond the range of datetime64[ns] are also read as cftime objects, which lack NaT."""
+    if variable.dtype.kind == "O":
+        return bool(variable.isnull().any())
+    if variable.dtype.kind != "M" or variable.dtype == "datetime64[ns]":
+        return False
+    first, last = _NANOSECOND_RANGE
+    return bool(variable.isnull().any() and ((variable < first) | (variable > last)).any())
+
+
+def _encode_missing_cftimes(name: str, variable: xarray.Variable, slab_bytes: int) -> Variable:
+    """Uses integers, for which xarray's own coder raises an error instead of inventing a date."""
+    is_missing = variable.isnull().values
+    values = np.where(is_missing, _select_valid_values(variable)[:1], variable.values)
+    filled = variable.copy(deep=False, data=values)
+    for key in MASK_AND_SCALE_ATTRIBUTES:
+        filled.attrs.pop(key, None)
+        filled.encoding.pop(key, None)
+    filled.encoding["dtype"] = "int64"
+    result = _encode_variable(name, filled, slab_bytes)
+    marker = result.data.dtype.type(np.iinfo("int64").min)
+    result.data = np.where(is_missing, marker, result.data)
+    result.attributes["_FillValue"] = marker
+    return result
 
 
 def _encode_time_bounds(
     name: str, variable: xarray.Variable, parent: Variable, slab_bytes: int
 ) -> Variable:
     """CF requires the units of the time coordinate `parent`, which are used if they are exact."""
-    inherited = {key: parent.attributes[key] for key in parent.attributes.keys() & _TIME_KEYS}
+    inherited = {key: parent.attributes[key] for key in parent.attributes.keys() & TIME_KEYS}
     variable.encoding = inherited | variable.encoding
     result = _encode_variable(name, variable, slab_bytes)
     # xarray changes the spelling of the units that it is given.
-    own = {key: result.attributes[key] for key in result.attributes.keys() & _TIME_KEYS}
-    samples = [_decode_block(name, item, np.arange(2), np.dtype("O")) for item in (own, inherited)]
+    own = {key: result.attributes[key] for key in result.attributes.keys() & TIME_KEYS}
+    samples = [
+        _decode_block(name, item, np.arange(2), ExactDatetimeCoder(use_cftime=True))
+        for item in (own, inherited)
+    ]
     if variable.dtype.kind != "m" and repr(samples[0]) == repr(samples[1]):
         result.attributes.update(inherited)
     return result
@@ -216,7 +250,7 @@ def _encode_numbers(name: str, variable: xarray.Variable, slab_bytes: int) -> Va
         key == "_FillValue" and np.isnan(value) for key, value in added.items()
     )
     if not is_unchanged:
-        verify = functools.partial(_verify_block, name, added)
+        verify = functools.partial(_verify_block, name, dict(variable.attrs), added)
         if variable.chunks is not None:
             data = data.map_blocks(verify, variable.data, meta=data._meta)
         else:
@@ -237,16 +271,45 @@ def _encode_numbers(name: str, variable: xarray.Variable, slab_bytes: int) -> Va
 
 
 def _verify_block(
-    name: str, attributes: Mapping[str, Any], encoded: NDArray[Any], expected: NDArray[Any]
+    name: str,
+    own_attributes: dict[str, Any],
+    added_attributes: dict[str, Any],
+    encoded: NDArray[Any],
+    expected: NDArray[Any],
 ) -> NDArray[Any]:
-    """Returns `encoded` if `attributes` decode it to `expected`, up to the declared precision."""
+    """Returns `encoded` if readers decode it to `expected`, up to the declared precision."""
     if encoded.size == 0:
         return encoded
-    subject = f"variable {name!r} is encoded as {encoded.dtype} with {dict(attributes)}"
     expected = np.ravel(expected)
+    own = {key: own_attributes[key] for key in own_attributes.keys() & MASK_AND_SCALE_ATTRIBUTES}
+    if expected.dtype.kind in "mMO":
+        # The exports are read with xarray's own coder.
+        for coder in [True] if expected.dtype.kind == "m" else [True, ExactDatetimeCoder()]:
+            _check_decoded_values(name, own | added_attributes, encoded, expected, coder)
+        return encoded
+    _check_decoded_values(name, added_attributes, encoded, expected, decode_times=False)
+    if own:
+        expected = _decode_block(name, own, expected, decode_times=False)
+        _check_decoded_values(name, own | added_attributes, encoded, expected, decode_times=False)
+    return encoded
+
+
+def _check_decoded_values(
+    name: str,
+    attributes: Mapping[str, Any],
+    encoded: NDArray[Any],
+    expected: NDArray[Any],
+    decode_times: Any,
+) -> None:
+    subject = f"variable {name!r} is encoded as {encoded.dtype} with {dict(attributes)}"
     try:
-        actual = _decode_block(name, attributes, np.ravel(encoded), expected.dtype)
-        is_kept = (actual == expected) | ((actual != actual) & (expected != expected))
+        actual = _decode_block(name, attributes, np.ravel(encoded), decode_times)
+        if {actual.dtype.kind, expected.dtype.kind} == {"M", "O"}:
+            actual, expected = _convert_to_datetime64(actual), _convert_to_datetime64(expected)
+        is_kept = actual == expected
+        if expected.dtype.kind in "mM":  # The comparison can overflow in the finer resolution.
+            is_kept &= actual.astype(expected.dtype) == expected
+        is_kept |= (actual != actual) & (expected != expected)
         if expected.dtype.kind in "fc" and not is_kept.all():
             with np.errstate(all="ignore"):
                 tolerance = _get_tolerance(attributes, np.ravel(encoded), expected, actual.dtype)
@@ -262,20 +325,18 @@ def _verify_block(
             f"{subject}, which changes the value {expected[index]} to {actual[index]}; "
             "correct the variable's encoding, or remove it with drop_encoding()"
         )
-    return encoded
+
+
+def _convert_to_datetime64(times: NDArray[Any]) -> NDArray[Any]:
+    return times if times.dtype.kind == "M" else cftime_to_nptime(times, time_unit="us")
 
 
 def _decode_block(
-    name: str, attributes: Mapping[str, Any], encoded: NDArray[Any], dtype: np.dtype[Any]
+    name: str, attributes: Mapping[str, Any], encoded: NDArray[Any], decode_times: Any
 ) -> NDArray[Any]:
-    """`dtype` is that of the values before encoding."""
-    unit: Any = np.datetime_data(dtype)[0] if dtype.kind in "mM" else "ns"
-    time_coder = xarray.coders.CFDatetimeCoder(use_cftime=dtype.kind == "O" or None, time_unit=unit)
-    return conventions.decode_cf_variable(
-        name,
-        xarray.Variable("index", encoded, attributes),
-        decode_times=dtype.kind in "mMO" and time_coder,
-    ).values
+    markers = Variable(("index",), encoded, dict(attributes), {}).convert_markers()
+    variable = xarray.Variable("index", encoded, {**attributes, **markers})
+    return conventions.decode_cf_variable(name, variable, decode_times=decode_times).values
 
 
 def _get_tolerance(

@@ -13,8 +13,11 @@ from .errors import InvalidArgumentError
 Handle = ctypes.c_int64
 _DEFAULTS = Handle(0)
 _MAX_DIMENSION_COUNT = 32
-# The constants of H5Tpublic.h.
-_H5T_INTEGER, _H5T_STRING = 0, 3
+# The constants of hdf5.h.
+_H5T_INTEGER, _H5T_FLOAT, _H5T_STRING = 0, 1, 3
+_H5I_DATASET = 5
+_H5_INDEX_NAME, _H5_ITER_NATIVE = 0, 2
+_NUMBER_SIZES = {_H5T_INTEGER: [1, 2, 4, 8], _H5T_FLOAT: [4, 8]}
 _DIMENSION_SCALE_ATTRIBUTES = ("DIMENSION_LIST", "REFERENCE_LIST")
 
 
@@ -29,6 +32,10 @@ def _open_handle(function: str, close_function: str, *arguments: Any) -> Iterato
 
 def open_file(path: bytes) -> contextlib.AbstractContextManager[Handle]:
     return _open_handle("H5Fopen", "H5Fclose", path, 0, _DEFAULTS)
+
+
+def _open_group(file: Handle, group: str) -> contextlib.AbstractContextManager[Handle]:
+    return _open_handle("H5Gopen2", "H5Gclose", file, f"/{group}", _DEFAULTS)
 
 
 def _open_dataset(file: Handle, name: str) -> contextlib.AbstractContextManager[Handle]:
@@ -49,13 +56,24 @@ def query_stored_shape(file: Handle, variable_name: str) -> tuple[int, ...]:
         return tuple(lengths[:dimension_count])
 
 
-def check_variable(
-    file: Handle, name: str, is_string: bool, attribute_names: Collection[str]
-) -> None:
-    """The library reports unknown numeric types, such as float16, as NC_STRING."""
+def check_number_types(file: Handle, group: str) -> None:
+    """Call it before any query about a variable of `group`.
+
+    The library takes other numbers, such as float16, for the pointers of NC_STRING, and frees them.
+    """
+    with _open_group(file, group) as handle:
+        for name in _list_member_names(handle):
+            with _open_handle("H5Oopen", "H5Oclose", handle, name, _DEFAULTS) as member:
+                if nc.call_hdf5("H5Iget_type", member) != _H5I_DATASET:
+                    continue
+                type_class, size = _query_type("H5Dget_type", member)
+            if size not in _NUMBER_SIZES.get(type_class, [size]):
+                raise _make_type_error(f"variable {join_path(group, name)!r}")
+
+
+def check_variable(file: Handle, name: str, attribute_names: Collection[str]) -> None:
+    """Refuses the attributes that the library omits because of their types."""
     with _open_dataset(file, name) as dataset:
-        if is_string and _query_type_class("H5Dget_type", dataset) != _H5T_STRING:
-            raise _make_type_error(f"variable {name!r}")
         _check_attributes(dataset, name, attribute_names)
 
 
@@ -63,14 +81,9 @@ def check_group(
     file: Handle, group: str, member_names: Collection[str], attribute_names: Collection[str]
 ) -> None:
     """Refuses the variables and attributes that the library omits because of their types."""
-    with _open_handle("H5Gopen2", "H5Gclose", file, f"/{group}", _DEFAULTS) as handle:
+    with _open_group(file, group) as handle:
         _check_attributes(handle, group, attribute_names)
-        group_info = (ctypes.c_uint64 * 4)()  # An H5G_info_t, whose second field is `nlinks`.
-        nc.call_hdf5("H5Gget_info", handle, group_info)
-        if group_info[1] <= len(member_names):
-            return
-        for index in range(group_info[1]):
-            name = _query_name("H5Lget_name_by_idx", handle, index)
+        for name in _list_member_names(handle):
             if name.removeprefix(nc.NON_COORDINATE_PREFIX) not in member_names:
                 raise _make_type_error(f"variable {join_path(group, name)!r}")
 
@@ -82,20 +95,37 @@ def _check_attributes(owner: Handle, owner_name: str, known_names: Collection[st
             continue
         with _open_handle("H5Aopen", "H5Aclose", owner, name, _DEFAULTS) as attribute:
             # The library's other hidden attributes have these classes.
-            if _query_type_class("H5Aget_type", attribute) not in (_H5T_INTEGER, _H5T_STRING):
+            if _query_type("H5Aget_type", attribute)[0] not in (_H5T_INTEGER, _H5T_STRING):
                 raise _make_type_error(describe_attribute(owner_name, name))
 
 
 def _query_name(function: str, owner: Handle, index: int) -> str:
     name = nc.create_name_buffer()
     size = ctypes.c_size_t(len(name))
-    nc.call_hdf5(function, owner, ".", 0, 0, ctypes.c_uint64(index), name, size, _DEFAULTS)
+    nc.call_hdf5(
+        function,
+        owner,
+        ".",
+        _H5_INDEX_NAME,
+        _H5_ITER_NATIVE,
+        ctypes.c_uint64(index),
+        name,
+        size,
+        _DEFAULTS,
+    )
     return name.value.decode(errors="replace")
 
 
-def _query_type_class(function: str, handle: Handle) -> int:
+def _query_type(function: str, handle: Handle) -> tuple[int, int]:
+    """Returns the type's class and size."""
     with _open_handle(function, "H5Tclose", handle) as data_type:
-        return nc.call_hdf5("H5Tget_class", data_type)
+        return nc.call_hdf5("H5Tget_class", data_type), nc.call_hdf5("H5Tget_size", data_type)
+
+
+def _list_member_names(group: Handle) -> list[str]:
+    group_info = (ctypes.c_uint64 * 4)()  # An H5G_info_t, whose second field is `nlinks`.
+    nc.call_hdf5("H5Gget_info", group, group_info)
+    return [_query_name("H5Lget_name_by_idx", group, index) for index in range(group_info[1])]
 
 
 def _make_type_error(subject: str) -> InvalidArgumentError:

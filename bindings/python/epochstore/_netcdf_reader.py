@@ -125,6 +125,9 @@ class _SchemaReader:
 
     def read_schema(self) -> Schema:
         group_ids = dict(_list_groups("", self._file_id))
+        if self._hdf5_file is not None:
+            for group in group_ids:
+                _hdf5.check_number_types(self._hdf5_file, group)
         # A variable may use a type of any group.
         for index, (group, group_id) in enumerate(group_ids.items()):
             if not _is_key_value_group(group_id):
@@ -212,7 +215,7 @@ class _SchemaReader:
         data = _VariableData(name, ids, shape, dtype, is_string)
         if self._hdf5_file is not None:
             with nc.translate_errors(f"cannot read variable {name!r}"):
-                _hdf5.check_variable(self._hdf5_file, name, is_string, attributes)
+                _hdf5.check_variable(self._hdf5_file, name, attributes)
                 data.fill_value = _read_fill_value(data, attributes.get("_FillValue"))
                 if any(self._schema.dimensions[item]["is_unlimited"] for item, _ in dimensions[1:]):
                     data.stored_shape = _hdf5.query_stored_shape(self._hdf5_file, name)

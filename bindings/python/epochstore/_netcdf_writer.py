@@ -236,6 +236,15 @@ class _FileWriter:
             attributes.setdefault("dtype", "bool")  # The convention of xarray.
         if _is_text(variable) and "_Encoding" not in imported_names:
             attributes.pop("_Encoding", None)
+        markers = variable.convert_markers()
+        # An imported attribute keeps its type, so that the export reproduces the file.
+        markers = {key: value for key, value in markers.items() if key not in imported_names}
+        attributes.update(markers)
+        if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:
+            attributes["scale_factor"] = np.promote_types(dtype, "f4").type(1)
+        # Readers return a `char` attribute as text, which matches no element, except for this one.
+        if isinstance(markers.get("missing_value"), bytes):
+            attributes.setdefault("_FillValue", markers["missing_value"])
         has_other_type = imported_names.get("_FillValue", {}).get("has_other_type")
         if "_FillValue" in attributes and dtype.kind != "S" and not has_other_type:
             subject = describe_attribute(name, "_FillValue")

@@ -21,6 +21,8 @@ Slab: TypeAlias = tuple[slice, ...]
 
 # The attributes that mark missing values, in order of precedence.
 MISSING_VALUE_ATTRIBUTES = ("_FillValue", "missing_value")
+MASK_AND_SCALE_ATTRIBUTES = (*MISSING_VALUE_ATTRIBUTES, "scale_factor", "add_offset", "_Unsigned")
+_MISSING_VALUE_RULE_ATTRIBUTES = (*MASK_AND_SCALE_ATTRIBUTES, "units", "dtype")
 _VARIABLE_LAYOUT_ATTRIBUTE = f"{RESERVED_PREFIX}layout"
 _DIMENSION_PREFIX = f"{RESERVED_PREFIX}dimension/"
 _GROUP_PREFIX = f"{RESERVED_PREFIX}group/"
@@ -80,6 +82,7 @@ class MissingValues(NamedTuple):
     attributes: dict[str, Any]  # The MISSING_VALUE_ATTRIBUTES that the dtype represents, in it.
     is_fill_value_implied: bool
     marker: Any  # The element that stands for a missing value, or None.
+    needs_unit_scale_factor: bool
 
 
 @dataclasses.dataclass
@@ -98,13 +101,13 @@ class Variable:
     def find_missing_values(self, fill_value: Any = None) -> MissingValues:
         """`fill_value` is that of the stored array."""
         data_type, dtype = encode_dtype("a variable", self.data.dtype)
-        fill_values, missing_values, is_implied, marker = _core.find_missing_values(
+        fill_values, missing_values, is_implied, marker, needs_scale = _core.find_missing_values(
             data_type,
             dtype.itemsize,
             b"" if fill_value is None else np.array(fill_value, dtype).tobytes(),
             {
                 name: encode_attribute("", name, self.attributes[name])
-                for name in self.attributes.keys() & MISSING_VALUE_ATTRIBUTES
+                for name in self.attributes.keys() & _MISSING_VALUE_RULE_ATTRIBUTES
             },
         )
         attributes = {}
@@ -113,7 +116,22 @@ class Variable:
                 values = np.frombuffer(data, dtype).copy()
                 attributes[name] = values if np.ndim(self.attributes.get(name, 0)) else values[0]
         element = np.frombuffer(marker, dtype)[0] if marker else None
-        return MissingValues(attributes, is_implied, element)
+        return MissingValues(attributes, is_implied, element, needs_scale)
+
+    def convert_markers(self) -> dict[str, Any]:
+        """Returns the MISSING_VALUE_ATTRIBUTES such that they equal the elements that they mark.
+
+        Readers compare by value: 1e20 differs in float32 and float64, and "NA" from b"NA".
+        """
+        markers = self.find_missing_values().attributes
+        if self.data.dtype.kind != "S":
+            return markers
+        if encoding := self.attributes.get("_Encoding"):
+            markers = {
+                name: np.char.decode(value, encoding, "surrogateescape")
+                for name, value in markers.items()
+            }
+        return {name: value.tolist() for name, value in markers.items()}
 
 
 @dataclasses.dataclass

@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 from . import _core
 from ._conversion import check_limit, check_name, encode_attribute, encode_dtype
 from ._schema import Schema, Slab, Variable, list_slabs
+from ._time_bounds import find_inherited_attributes
 from .writer import ArrayWriter, AttributeWriter, Epoch
 
 # The number of slabs' worth of Dask blocks that is fetched from other processes at once.
@@ -27,8 +28,12 @@ def write_schema(
     `write_dask_arrays` is called last. By default, this process writes all blocks.
     """
     _check_schema(schema)
+    inherited_attributes = find_inherited_attributes(epoch, schema)
 
     def write_objects() -> None:
+        for name, attributes in inherited_attributes.items():
+            epoch.open_array(name).attrs.update(attributes)
+            epoch._dataset_attributes[name] = attributes
         dask_writes = []
         for name, variable in schema.variables.items():
             array, data = _declare_variable(epoch, name, variable), variable.data
@@ -89,6 +94,7 @@ def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWrite
         dimension_names=variable.dimensions,
     )
     epoch._dataset_dimensions.update(variable.dimensions)
+    epoch._dataset_attributes[name] = variable.attributes
     # Unlike array.attrs, this accepts a _FillValue that is not one element of the array's dtype.
     AttributeWriter(epoch, name).update(variable.encode_attributes())
     return array

@@ -28,13 +28,13 @@ class Checkpoint(Epoch):
 
     def __init__(
         self,
+        container: "Container",
         number: int,
         handle: _core.Epoch,
         is_full: bool,
         writer_count: int,
-        container_identity: str,
     ) -> None:
-        super().__init__(number, handle, writer_count, container_identity)
+        super().__init__(container, number, handle, writer_count)
         self.is_full = is_full
         """The job must write its whole state, not only what has changed."""
 
@@ -74,9 +74,9 @@ class Checkpointer:
         rank 0 prints the reason to standard error.
         """
         return Checkpoint(
+            self._container,
             *self._get_handle().open_checkpoint(bool(incremental)),
             self._writer_count,
-            self._container._identity,
         )
 
     def wait_for_checkpoint(self) -> CheckpointOutcome:

@@ -145,7 +145,7 @@ class Container(HandleOwner[_core.Container]):
             check_optional_unsigned("base_epoch", base_epoch),
             check_unsigned("owner_generation", owner_generation),
         )
-        return Epoch(number, handle, writer_count, self._identity)
+        return Epoch(self, number, handle, writer_count)
 
     def acquire_snapshot(
         self,

@@ -36,6 +36,8 @@ from .errors import Error, InvalidArgumentError
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
+    from .client import Container
+
 _Result = TypeVar("_Result")
 
 
@@ -221,15 +223,16 @@ class Epoch:
     """
 
     def __init__(
-        self, number: int, handle: _core.Epoch, writer_count: int, container_identity: str
+        self, container: "Container", number: int, handle: _core.Epoch, writer_count: int
     ) -> None:
-        self._container_identity = container_identity
+        self._container = container
         self.number = number
         self._writer_count = writer_count
         self._handle = handle
         self._lock = threading.RLock()
         self._resize_count = 0
         self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
+        self._dataset_attributes: dict[str, dict[str, Any]] = {}  # By variable name.
         self._is_aborted = False  # By abort(). Leaving the `with` block reports any other abort.
         self._is_finished = False
         # The running operations: a lock that each holds until it ends, and its thread.
@@ -305,7 +308,7 @@ class Epoch:
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         return CommitFuture(
-            self._finish_rank(self._handle.commit_async), self._container_identity, self.number
+            self._finish_rank(self._handle.commit_async), self._container._identity, self.number
         )
 
     def abort(self, reason: str = "abort() was called") -> None:
@@ -415,7 +418,7 @@ class Epoch:
 
     def _abort_if_blocking(self, epoch_numbers: Mapping[str, int]) -> None:
         """`epoch_numbers` has the highest pending commit of each container."""
-        if self.number <= epoch_numbers.get(self._container_identity, 0):
+        if self.number <= epoch_numbers.get(self._container._identity, 0):
             self._close_at_exit()
 
     def _reset_after_fork(self) -> None:

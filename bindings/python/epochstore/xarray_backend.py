@@ -17,11 +17,14 @@ from xarray.backends import (
     BackendEntrypoint,
     StoreBackendEntrypoint,
 )
+from xarray.coders import CFDatetimeCoder
+from xarray.conventions import decode_cf_variable
 from xarray.core import indexing
 
 from ._casting import cast_values
 from ._dask_worker import hold_snapshot, is_in_dask_task
 from ._schema import Schema, Variable, read_snapshot_schema
+from ._time_decoding import ExactDatetimeCoder, is_date_unit
 from ._vectorized_read import read_vectorized
 from .client import Container, connect
 from .errors import InvalidArgumentError
@@ -47,7 +50,13 @@ class _LazyArray(BackendArray):
         if self._masked_integers:
             subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
             is_valid = np.isin(values, self._masked_integers, invert=True)
-            cast_values(subject, values[is_valid], np.dtype("float64"))
+            numbers = cast_values(subject, values[is_valid], np.dtype("float64"))
+            is_marker = np.isin(numbers, np.array(self._masked_integers, "float64"))
+            if is_marker.any():
+                raise InvalidArgumentError(
+                    f"{subject} has dtype float64, in which the value "
+                    f"{values[is_valid][is_marker][0]} equals its marker of missing values"
+                )
         return values
 
     async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
@@ -141,9 +150,7 @@ def _open_variable(variable: Variable, array: _LazyArray) -> xarray.Variable:
     encoding: dict[str, Any] = {
         "preferred_chunks": dict(zip(dimensions, _choose_dask_chunk_shape(reader), strict=True))
     }
-    if reader.dtype.kind in "fc":
-        # xarray compares by value, and 1e20 in float64 differs from 1e20 in float32.
-        attributes = attributes | variable.find_missing_values().attributes
+    attributes = attributes | variable.convert_markers()
     user_type = variable.layout.get("user_type")
     if user_type is not None and "members" in user_type:
         metadata = {"enum": user_type["members"], "enum_name": user_type["name"]}
@@ -227,6 +234,40 @@ def _refuse_options(source: Container | Snapshot, **options: object) -> None:
             raise InvalidArgumentError(f"{name} is {value!r}, but does not apply to {source!r}")
 
 
+def _choose_time_decoders(schema: Schema, decoders: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns the options of open_dataset() for times, each by variable name."""
+    defaults = {"decode_times": True, "use_cftime": None, "decode_timedelta": None}
+    result: dict[str, Any] = {key: {} for key in defaults}
+    for name, variable in schema.variables.items():
+        options = {
+            key: decoders[key].get(name, default)
+            if isinstance(decoders[key], Mapping)
+            else decoders[key]
+            for key, default in defaults.items()
+        }
+        units, coder = variable.attributes.get("units"), options["decode_times"]
+        if isinstance(units, str) and not is_date_unit(units):
+            # xarray masks integers with the bits of NaT, even if it then decodes no durations.
+            if variable.data.dtype.kind in "iu" and not _is_duration(name, variable, options):
+                options["decode_timedelta"] = False
+        elif type(coder) is CFDatetimeCoder:
+            options["decode_times"] = ExactDatetimeCoder(coder.use_cftime, coder.time_unit)
+        elif coder and not isinstance(coder, CFDatetimeCoder):
+            options["decode_times"] = ExactDatetimeCoder(options["use_cftime"])
+            options["use_cftime"] = None
+        for key, value in options.items():
+            result[key][name] = value
+    return result
+
+
+def _is_duration(name: str, variable: Variable, options: Mapping[str, Any]) -> bool:
+    attributes = {
+        key: variable.attributes[key] for key in variable.attributes.keys() & {"units", "dtype"}
+    }
+    sample = xarray.Variable("index", [0], attributes)
+    return bool(decode_cf_variable(name, sample, **options).dtype.kind == "m")
+
+
 def _decode_snapshot(
     snapshot: Snapshot,
     drop_variables: str | Iterable[str] | None,
@@ -242,7 +283,9 @@ def _decode_snapshot(
         should_concatenate.update(concat_characters)
     store = _SchemaStore(schema)
     dataset = StoreBackendEntrypoint().open_dataset(
-        store, concat_characters=should_concatenate, **decoders
+        store,
+        concat_characters=should_concatenate,
+        **decoders | _choose_time_decoders(schema, decoders),
     )
     for name, array in store.arrays.items():
         if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":

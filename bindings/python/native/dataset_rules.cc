@@ -41,13 +41,13 @@ nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
     attributes[name] = {.is_scalar = is_scalar, .bytes = to_string(bytes)};
     if (attribute_type != 0) attributes[name].data_type = static_cast<DataType>(attribute_type);
   }
-  const archive::MissingValues values =
-      archive::find_missing_values({.data_type = static_cast<DataType>(data_type),
-                                    .fill_value = to_string(fill_value),
-                                    .element_bytes = element_bytes},
-                                   attributes);
+  const ArraySpec spec{.data_type = static_cast<DataType>(data_type),
+                       .fill_value = to_string(fill_value),
+                       .element_bytes = element_bytes};
+  const archive::MissingValues values = archive::find_missing_values(spec, attributes);
   return nb::make_tuple(join_elements(values.fill_values), join_elements(values.missing_values),
-                        values.is_fill_value_implied, join_elements({values.marker.value_or("")}));
+                        values.is_fill_value_implied, join_elements({values.marker.value_or("")}),
+                        archive::needs_unit_scale_factor(spec, attributes));
 }
 
 }  // namespace

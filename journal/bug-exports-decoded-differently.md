@@ -1,0 +1,20 @@
+# The engine and the exports disagreed on missing values and packing
+
+Status: open for what xarray decodes differently without the engine. Found by the model tester `connectors`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `missing_value = 1e20` on `float32` was data in NetCDF, and `_FillValue = "NA"` on bytes was data in the engine. | Each reader converted other markers to the array's type. | All convert every marker by one rule, which also covers `_Unsigned`. |
+| `_FillValue = -99999999` on `float32` was ignored. | Only floating-point markers could round. | Integers round too. |
+| Missing integers with `units = "days"` read as the minimum of int64 in both exports. | xarray masks them for a conversion to durations that does not follow, unless they are packed. | The exports add a `scale_factor` of 1. An imported variable keeps its attributes in NetCDF. |
+| An `int64` next to its marker was masked. | xarray compares in `float64`. | The engine raises an error. |
+
+Archives of earlier releases are [brought to these rules](bug-export-confirms-unsynced-archive.md) when an export resumes. No other cost.
+
+**What remains.** The exported bytes are exact, but xarray's own coders read them. JSON has no `float32`, so a Zarr export is
+unpacked in `float64`: 271.3499939 instead of 271.3500061. xarray takes the dtype from the Python type of the attribute, so no
+attribute can select it. Unpacking in `float64` in the engine would change the results of existing programs, and disagree with the
+NetCDF export instead. Zarr's scaling codecs divide where CF multiplies, so they round differently too. It also keeps its [defects with missing times](bug-engine-invents-times.md) and masked `int64`. Exporting
+decoded values would avoid this, but `import` could then not restore the stored ones from the same files.
+
+**Tests.** `bindings/tests/test_dataset_round_trips.py`; `test_xarray_decodes_the_zarr_export_like_the_engine` is expected to fail.
