@@ -63,12 +63,16 @@ def test_forked_child_completes_its_own_futures_and_exit_runs_callbacks(containe
         container = epochstore.connect().open_container(sys.argv[1])
         options = {"run_id": "run", "writer_count": 2}
         future = container.open_epoch(1, rank=0, **options).commit_async()
+
+        def report_commit(role, future):  # The writes of two print() calls can interleave.
+            os.write(1, f"{role} {future.result(60).epoch}\\n".encode())
+
         if os.fork() == 0:
             container = epochstore.connect().open_container(sys.argv[1])
             epoch = container.open_epoch(1, rank=1, **options)
-            print("child", epoch.commit_async().result(60).epoch, flush=True)
+            report_commit("child", epoch.commit_async())
             os._exit(0)
-        future.add_done_callback(lambda future: print("parent", future.result().epoch))
+        future.add_done_callback(lambda future: report_commit("parent", future))
     """
     output = run_command(sys.executable, "-W", "ignore", "-c", source, container.name)
     assert sorted(output.splitlines()) == ["child 1", "parent 1"]
