@@ -39,6 +39,7 @@ class NullDisk final : public Disk {
     return disk_.remove_file(name);
   }
   Completion<Status> sync_directory() override { return disk_.sync_directory(); }
+  void close_file(const std::string& name) override { disk_.close_file(name); }
   Completion<Result<std::vector<FileInfo>>> list_files() override { return disk_.list_files(); }
   Completion<Result<DiskSpace>> get_space() override {
     constexpr uint64_t kCapacityBytes = uint64_t{1} << 50;

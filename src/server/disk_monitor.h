@@ -34,6 +34,7 @@ class DiskMonitor final : public Disk {
   Completion<Status> rename_file(const std::string& source, const std::string& target) override;
   Completion<Status> remove_file(const std::string& name) override;
   Completion<Status> sync_directory() override;
+  void close_file(const std::string& name) override { disk_.close_file(name); }
   Completion<Result<std::vector<FileInfo>>> list_files() override;
   Completion<Result<DiskSpace>> get_space() override;
 

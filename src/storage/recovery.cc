@@ -5,13 +5,13 @@
 
 #include "common/error.h"
 #include "protocol/data/placement.h"
+#include "runtime/disk/read_retry.h"
 #include "storage/format/segment_name.h"
 #include "storage/write/batch_reader.h"
+#include "storage/write/segment_scan.h"
 
 namespace epochstore::storage {
 namespace {
-
-constexpr size_t kScanWindowBytes = size_t{4} << 20;
 
 struct Recovery {
   StoreContext& context;
@@ -19,58 +19,6 @@ struct Recovery {
   SegmentReader& reader;
   PendingBatches& pending;
 };
-
-struct ScanResult {
-  // Both cover only the verbatim batches.
-  IndexBuilder index;
-  BatchTable table;
-  uint64_t end_offset = 0;  // Of the last valid batch or frame.
-  std::optional<Trailer> trailer;
-};
-
-// Returns whether `bytes`, a whole batch or frame, is valid.
-bool scan_element(const Buffer& bytes, const disk::SegmentInfo& info, FrameChain& chain,
-                  ScanResult& scan) {
-  if (const std::optional<Frame> frame = chain.decode_frame(bytes.view())) {
-    if (frame->type != FrameType::kTrailer) return true;
-    scan.trailer = decode_trailer(frame->body, info);
-    return scan.trailer.has_value();
-  }
-  const Result<Batch> batch = decode_batch(bytes);
-  if (!batch.is_ok() || batch->header.container.value != info.container() ||
-      batch->header.epoch != info.batch_epoch()) {
-    return false;
-  }
-  chain.add_batch(*batch);
-  index_batch({batch->get_view()}, scan.end_offset, scan.index, scan.table);
-  return true;
-}
-
-// Reads the segment up to its trailer, or to the first invalid batch or frame: a crash may have
-// torn the rest, and peers supply whatever is missing.
-Task<Result<ScanResult>> scan_segment(StoreContext& context, std::shared_ptr<Segment> segment) {
-  ScanResult scan;
-  FrameChain chain(segment->info.id());
-  Buffer window;
-  while (!scan.trailer) {
-    const std::optional<size_t> size = get_element_size(window.view());
-    if (window.size() >= kFramePrefixBytes && !size) break;
-    const size_t needed_bytes = size.value_or(kFramePrefixBytes);
-    if (scan.end_offset + needed_bytes > segment->get_size()) break;
-    if (window.size() < needed_bytes) {
-      Result<Buffer> data = co_await context.disk.read_file(
-          segment->get_name(), scan.end_offset, std::max(needed_bytes, kScanWindowBytes));
-      CO_RETURN_IF_ERROR(data);
-      window = *std::move(data);
-      if (window.size() < needed_bytes) break;
-      continue;
-    }
-    if (!scan_element(window.slice(0, needed_bytes), segment->info, chain, scan)) break;
-    scan.end_offset += needed_bytes;
-    window = window.slice(needed_bytes, window.size() - needed_bytes);
-  }
-  co_return scan;
-}
 
 Task<Status> append_index(StoreContext& context, Segment& segment, IndexBuilder& builder) {
   const uint64_t offset = round_up(segment.get_size(), kDiskBlockBytes);
@@ -120,15 +68,29 @@ Task<Status> subtract_duplicates(Recovery& recovery, const Segment& segment, Gro
   co_return Status();
 }
 
+bool is_installed(const Recovery& recovery, const Segment& segment, GroupId group) {
+  const Replica& replica =
+      recovery.table.get_replica({ContainerId(segment.info.container()), group});
+  return segment.info.batch_epoch() <= replica.state.installed_through;
+}
+
+// Whether `status` is that of a checksum mismatch or a bad sector.
+Task<bool> is_damage(StoreContext& context, Status status) {
+  if (status.code() != ErrorCode::kIoError) co_return status.code() == ErrorCode::kCorruption;
+  co_return co_await ManifestFile::can_read_any_file(context.disk);
+}
+
 // Registers the batches of a durable segment that are neither installed nor already pending.
 Task<Status> register_batches(Recovery& recovery, std::shared_ptr<Segment> segment,
                               BatchTable batches) {
   for (auto& [group, section] : batches) {
-    const Replica& replica =
-        recovery.table.get_replica({ContainerId(segment->info.container()), group});
-    if (segment->info.batch_epoch() <= replica.state.installed_through) continue;
+    if (is_installed(recovery, *segment, group)) continue;
+    const Digest digest = section.digest;
     const Status status = co_await subtract_duplicates(recovery, *segment, group, section);
-    if (status.code() == ErrorCode::kCorruption) continue;
+    if (co_await is_damage(recovery.context, status)) {
+      recovery.pending.add_damaged_batches(segment, group, digest);
+      continue;
+    }
     CO_RETURN_IF_ERROR(status);
     if (section.digest.batch_count == 0) continue;
     recovery.context.runtime.get_metrics().increment(
@@ -146,8 +108,11 @@ Task<Status> recover_listed_segment(Recovery& recovery, std::shared_ptr<Segment>
   if (segment->get_size() < info.directory_offset() + info.directory_size()) co_return Status();
   if (info.batch_table_size() != 0) {
     Result<BatchTable> table = co_await load_batch_table(context, *segment);
+    for (int count = 1; count < kMaxReadAttemptCount && !table.is_ok(); ++count) {
+      table = co_await load_batch_table(context, *segment);
+    }
     if (table.is_ok()) co_return co_await register_batches(recovery, segment, *std::move(table));
-    if (table.status().code() != ErrorCode::kCorruption) co_return table.status();
+    if (!co_await is_damage(context, table.status())) co_return table.status();
     segment->info.clear_batch_table_size();
   }
   Result<ScanResult> scan = co_await scan_segment(context, segment);
@@ -178,6 +143,26 @@ Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& 
   co_return co_await append_index(context, segment, scan.index);
 }
 
+size_t count_batches(const BatchTable& table) {
+  size_t batch_count = 0;
+  for (const auto& [group, section] : table) batch_count += section.batches.size();
+  return batch_count;
+}
+
+// The segment was either torn, or damaged after it was certified. In the second case, its intact
+// extents can be the last copy of committed data.
+void register_damaged_segment(Recovery& recovery, const std::shared_ptr<Segment>& segment,
+                              Trailer trailer) {
+  recovery.context.runtime.log(LogLevel::kWarning, "{} is torn or damaged; only a salvage reads it",
+                               segment->get_name());
+  segment->info = std::move(trailer.info);
+  segment->mark_durable();
+  for (const auto& [group, section] : trailer.table) {
+    if (is_installed(recovery, *segment, group)) continue;
+    recovery.pending.add_damaged_batches(segment, group, section.digest);
+  }
+}
+
 // Recovers a segment of batches that the manifest does not list.
 Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segment) {
   StoreContext& context = recovery.context;
@@ -188,6 +173,13 @@ Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segmen
     scan->table = std::move(trailer->table);
     CO_RETURN_IF_ERROR(co_await context.disk.sync_file(segment->get_name()));
   } else {
+    auto found = co_await search_trailer(context, *segment, scan->end_offset);
+    CO_RETURN_IF_ERROR(found);
+    if (std::optional<Trailer>& unverified = *found;
+        unverified && count_batches(unverified->table) > count_batches(scan->table)) {
+      register_damaged_segment(recovery, segment, *std::move(unverified));
+      co_return Status();
+    }
     if (scan->table.empty()) co_return Status();
     const Status status = co_await restore_index(context, *segment, *scan);
     // The server must start on a full disk. Without an index, the segment was never durable.

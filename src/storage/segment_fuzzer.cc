@@ -61,7 +61,7 @@ void prepare_disk(simulation::Simulation& simulation, simulation::SimulatedNode&
   StoreContext context{node, node.get_disk(), make_options()};
   ManifestFile file(context);
   EPOCHSTORE_CHECK(simulation.run_task(file.load_manifest({})).is_ok());
-  EPOCHSTORE_CHECK(simulation.run_task(file.write_snapshot(manifest, {})).is_ok());
+  EPOCHSTORE_CHECK(simulation.run_task(file.write_snapshot(manifest)).is_ok());
 }
 
 Task<> use_store(Store& store, std::string_view input) {

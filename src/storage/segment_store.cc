@@ -1,4 +1,6 @@
+#include "common/coding.h"
 #include "common/error.h"
+#include "common/lookup.h"
 #include "storage/aggregation/aggregator.h"
 #include "storage/read/view_cache.h"
 #include "storage/recovery.h"
@@ -12,6 +14,9 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kScrubPartBytes = size_t{1} << 20;
+constexpr int64_t kMinScrubStepCount = 16;  // Per scrub_interval.
+constexpr auto kMaxScrubSleep = std::chrono::minutes(1);
+constexpr char kScrubPositionKey[] = "scrub_position";  // In the metadata.
 constexpr auto kDamageRecheckInterval = std::chrono::minutes(1);
 constexpr auto kReaderTimeout = std::chrono::seconds(10);
 // Until the next measurement and heartbeat, the leader refuses pins although space has been freed.
@@ -131,6 +136,11 @@ class SegmentStore final : public Store {
     last_read_time_ = context_.runtime.get_time();
     return views_.open_view(replica, epoch);
   }
+  void prepare_verification(ReplicaId replica) override {
+    drop_cached_segments(replica);
+    table_.request_verification();
+  }
+
   BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const override {
     if (epoch > get_replica_state(replica).installed_through) {
       return {count_batches(replica, epoch), pending_.count_appended_bytes(replica, epoch)};
@@ -234,14 +244,18 @@ class SegmentStore final : public Store {
     }
   }
 
+  void drop_cached_segments(ReplicaId id) {
+    for (const auto& segment : table_.get_replica(id).segments) {
+      reader_.forget_segment(segment->info.id());
+      context_.disk.close_file(segment->get_name());
+    }
+  }
+
   // An export verifies every checksum, and flags the replica on a mismatch.
   Task<> verify_replica(ReplicaId id) {
     const uint64_t generation = table_.get_replica(id).generation;
     const bool was_damaged = table_.get_replica(id).state.is_damaged;
-    // A cached index would hide damage on the disk.
-    for (const auto& segment : table_.get_replica(id).segments) {
-      reader_.forget_segment(segment->info.id());
-    }
+    drop_cached_segments(id);
     const std::unique_ptr<Export> source =
         make_export(context_.runtime, {table_, reader_, id}, 0, AccessPattern::kBackgroundScan);
     while (true) {
@@ -266,17 +280,38 @@ class SegmentStore final : public Store {
     }
   }
 
+  // Returns the replica after the one that the scrubber verified last, or null if there is none.
+  const ReplicaId* find_next_scrubbed_replica() const {
+    const auto& replicas = table_.get_replicas();
+    if (const std::string* const position = find_or_null(get_metadata(), kScrubPositionKey)) {
+      ByteReader reader(*position);
+      const auto next = replicas.upper_bound(
+          {ContainerId(reader.read_fixed<uint64_t>()), GroupId(reader.read_fixed<uint32_t>())});
+      if (next != replicas.end()) return &next->first;
+    }
+    return replicas.empty() ? nullptr : &replicas.begin()->first;
+  }
+
   // Verifies one replica after another, spread over scrub_interval.
   Task<> scrub_replicas() {
-    // A random start lets a server that restarts often still cover all its replicas.
-    for (uint64_t turn = context_.runtime.generate_random() >> 1;; ++turn) {
-      const auto& replicas = table_.get_replicas();
-      co_await context_.runtime.sleep_for(context_.options.scrub_interval /
-                                          std::max<size_t>(replicas.size(), 16));
-      if (replicas.empty()) continue;
-      const auto replica =
-          std::next(replicas.begin(), static_cast<ptrdiff_t>(turn % replicas.size()));
-      co_await verify_replica(replica->first);
+    const auto& replicas = table_.get_replicas();
+    for (Time start_time = context_.runtime.get_time();;) {
+      const Duration delay = start_time - context_.runtime.get_time() +
+                             context_.options.scrub_interval /
+                                 std::max<int64_t>(std::ssize(replicas), kMinScrubStepCount);
+      // The replica count can grow meanwhile.
+      co_await context_.runtime.sleep_for(std::clamp<Duration>(delay, {}, kMaxScrubSleep));
+      if (delay > kMaxScrubSleep) continue;
+      start_time = context_.runtime.get_time();
+      const ReplicaId* const next = find_next_scrubbed_replica();
+      if (next == nullptr) continue;
+      const ReplicaId id = *next;
+      if (id == replicas.begin()->first) table_.request_verification();
+      co_await verify_replica(id);
+      std::string position;
+      append_fixed(position, id.container.value);
+      append_fixed(position, id.group.value);
+      table_.set_metadata(kScrubPositionKey, std::move(position));
     }
   }
 

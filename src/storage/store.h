@@ -210,6 +210,9 @@ class Store {
 
   // The caller guarantees that `epoch` is retained and that the replica is complete through it.
   virtual std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) = 0;
+  // Drops the cached blocks and descriptors of the replica's segments, so that the next reads find
+  // what a restart would. Also schedules a check of the manifest files.
+  virtual void prepare_verification(ReplicaId replica) = 0;
   // The batches that an export would find: the pending ones, or all of an installed epoch.
   virtual BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const = 0;
   virtual std::unique_ptr<BatchExport> open_batch_export(ContainerId container) = 0;

@@ -94,6 +94,11 @@ class TestStore {
     open_store();
   }
 
+  Status try_restart_node() {
+    node_.restart();
+    return try_open();
+  }
+
   void flip_bit_in(std::string_view text) const {
     for (const auto& [name, contents] : get_disk().capture_image()) {
       if (const size_t offset = contents.find(text); offset != std::string::npos) {

@@ -59,6 +59,14 @@ Status ServerFixture::shut_down_server(uint32_t server) {
   return status;
 }
 
+void ServerFixture::corrupt_value(uint32_t server, std::string_view value) {
+  auto& disk = get_node(server).get_disk();
+  for (const auto& [name, contents] : disk.capture_image()) {
+    const size_t offset = contents.find(value);
+    if (offset != std::string::npos) disk.flip_bit(name, offset);
+  }
+}
+
 double ServerFixture::get_metric(uint32_t server, std::string_view name) {
   return get_node(server).get_metrics().get_series(name);
 }

@@ -35,6 +35,8 @@ class ServerFixture : public testing::Test {
   void start_server(uint32_t server);
   void crash_server(uint32_t server);
   Status shut_down_server(uint32_t server);
+  // Flips a bit in the first occurrence of `value` in each of the server's files.
+  void corrupt_value(uint32_t server, std::string_view value);
   double get_metric(uint32_t server, std::string_view name);
   [[nodiscard]] bool wait_for_metric(uint32_t server, std::string_view name);
 

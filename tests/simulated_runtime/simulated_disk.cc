@@ -90,7 +90,9 @@ Completion<Result<Buffer>> SimulatedDisk::read_file(const std::string& name, uin
   return start_operation<Result<Buffer>>([this, name, offset, size]() -> Result<Buffer> {
     const auto file = find_file(name);
     RETURN_IF_ERROR(file);
-    if (queue_.get_random().generate_bool(options_.read_failure_probability)) {
+    const auto unreadable = (*file)->unreadable_offsets.lower_bound(offset);
+    if (queue_.get_random().generate_bool(options_.read_failure_probability) ||
+        (unreadable != (*file)->unreadable_offsets.end() && *unreadable - offset < size)) {
       return make_injected_error("read", name);
     }
     const FileContents& contents = (*file)->contents;
@@ -232,6 +234,10 @@ void SimulatedDisk::flip_bit(const std::string& name, uint64_t offset, unsigned 
     const auto byte = static_cast<char>(contents->read_bytes(offset, 1)[0] ^ (1 << bit_index));
     contents->write_bytes(offset, {&byte, 1});
   }
+}
+
+void SimulatedDisk::add_bad_sector(const std::string& name, uint64_t offset) {
+  (*find_file(name))->unreadable_offsets.insert(offset);
 }
 
 void SimulatedDisk::interrupt_operations() {

@@ -56,6 +56,7 @@ class SimulatedDisk final : public Disk {
   Completion<Status> rename_file(const std::string& source, const std::string& target) override;
   Completion<Status> remove_file(const std::string& name) override;
   Completion<Status> sync_directory() override;
+  void close_file(const std::string& /*name*/) override {}  // It keeps no descriptors.
   Completion<Result<std::vector<FileInfo>>> list_files() override;
   Completion<Result<DiskSpace>> get_space() override;
 
@@ -74,6 +75,8 @@ class SimulatedDisk final : public Disk {
   void restore_image(const DiskImage& image);
   // Changes the current and the durable contents. `offset` is below the size of the file.
   void flip_bit(const std::string& name, uint64_t offset, unsigned bit_index = 0);
+  // Makes every read of this file that includes `offset` fail with kIoError.
+  void add_bad_sector(const std::string& name, uint64_t offset);
 
   // For SimulatedNode::crash(). Each operation in flight takes effect or not.
   void interrupt_operations();
@@ -92,6 +95,7 @@ class SimulatedDisk final : public Disk {
     FileContents durable_contents;
     std::deque<FileChange> unsynced_changes;
     std::set<uint64_t> hole_offsets;  // Of the deallocated blocks.
+    std::set<uint64_t> unreadable_offsets;
   };
   using Directory = std::map<std::string, std::shared_ptr<File>>;
   // An empty `source` is a creation, and an empty `target` a removal.

@@ -46,7 +46,8 @@ class Disk {
   // for a missing file.
   virtual Completion<Result<Buffer>> read_file(const std::string& name, uint64_t offset,
                                                size_t size) = 0;
-  // Makes the writes durable that completed before this call.
+  // Makes the writes durable that completed before this call. Fails with kNotFound if another
+  // program has removed or replaced the file.
   virtual Completion<Status> sync_file(const std::string& name) = 0;
   // Extends a shorter file with allocated zero blocks. It never removes or changes a byte, so it
   // may run concurrently with writes. Fails where the file system cannot allocate.
@@ -60,6 +61,8 @@ class Disk {
   virtual Completion<Status> rename_file(const std::string& source, const std::string& target) = 0;
   virtual Completion<Status> remove_file(const std::string& name) = 0;
   virtual Completion<Status> sync_directory() = 0;
+  // Makes the next operation look up `name` again, as it would after a restart.
+  virtual void close_file(const std::string& name) = 0;
   // Sorted by name.
   virtual Completion<Result<std::vector<FileInfo>>> list_files() = 0;
   virtual Completion<Result<DiskSpace>> get_space() = 0;

@@ -129,6 +129,10 @@ class SystemDisk final : public Disk {
     return run_on_thread([this] { return check_result(fsync(directory_.get()), "sync", path_); });
   }
 
+  void close_file(const std::string& name) override {
+    if (const auto position = file_positions_.extract(name)) open_files_.erase(position.mapped());
+  }
+
   Completion<Result<std::vector<FileInfo>>> list_files() override {
     return run_on_thread([this] { return read_directory(path_); });
   }
@@ -209,10 +213,6 @@ class SystemDisk final : public Disk {
     return open_files_.back().file;
   }
 
-  void close_file(const std::string& name) {
-    if (const auto position = file_positions_.extract(name)) open_files_.erase(position.mapped());
-  }
-
   Completion<int64_t> submit_request(IoRequest::Kind kind, const std::string& name, uint64_t offset,
                                      BufferList buffers) {
     ++request_count_;
@@ -274,8 +274,22 @@ class SystemDisk final : public Disk {
                                   : buffer.slice(head_bytes, std::min(size, *read - head_bytes));
   }
 
+  // Whether the open descriptor of `name` refers to a file that no longer has that name.
+  bool has_stale_descriptor(const std::string& name) const {
+    const auto cached = file_positions_.find(name);
+    if (cached == file_positions_.end()) return false;
+    struct stat named{};
+    if (fstatat(directory_.get(), name.c_str(), &named, 0) != 0) return errno == ENOENT;
+    struct stat opened{};
+    return fstat(cached->second->file->get(), &opened) == 0 && opened.st_ino != named.st_ino;
+  }
+
   Task<Status> sync_data(std::string name) {
     const int64_t result = co_await submit_request(IoRequest::Kind::kSync, name, 0, {});
+    if (result >= 0 && has_stale_descriptor(name)) {
+      close_file(name);
+      co_return make_file_error(ENOENT, "sync", name);
+    }
     co_return result >= 0 ? Status() : make_file_error(static_cast<int>(-result), "sync", name);
   }
 

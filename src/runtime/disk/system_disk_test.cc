@@ -202,6 +202,16 @@ TEST_P(SystemDiskTest, NewParentDirectorySpreadsItsSubdirectories) {
   EXPECT_FALSE(has_flag(path_));
 }
 
+TEST_P(SystemDiskTest, SyncAndReopenedReadDetectAFileThatAnotherProgramRemoved) {
+  for (const char* name : {"synced", "read"}) {
+    store_file(name, generate_blocks(1, 1));
+    std::filesystem::remove(path_ / name);
+  }
+  EXPECT_EQ(wait_for(disk_->sync_file("synced")).code(), ErrorCode::kNotFound);
+  disk_->close_file("read");
+  EXPECT_EQ(wait_for(disk_->read_file("read", 0, 1)).status().code(), ErrorCode::kNotFound);
+}
+
 INSTANTIATE_TEST_SUITE_P(IoUringAndThreads, SystemDiskTest, ::testing::Bool());
 
 }  // namespace

@@ -430,6 +430,8 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
   CO_RETURN_IF_ERROR(scope);
   const ViewResult& view = scope->views.at(request.group());
   CO_RETURN_IF_ERROR(view);
+  context_.store.prepare_verification(
+      {ContainerId(request.view().container()), GroupId(request.group())});
   const Result<storage::ViewSummary> summary = co_await (*view)->compute_summary();
   if (!summary.is_ok()) co_return convert_store_error(summary.status());
   const Result<bool> has_loss = co_await (*view)->has_lost_key_range();

@@ -32,14 +32,6 @@ class CatchUpTest : public ServerFixture {
     }
   }
 
-  void corrupt_value(uint32_t server, std::string_view value) {
-    auto& disk = get_node(server).get_disk();
-    for (const auto& [name, contents] : disk.capture_image()) {
-      const size_t offset = contents.find(value);
-      if (offset != std::string::npos) disk.flip_bit(name, offset);
-    }
-  }
-
   void set_disk_latency(const ServerList& servers, Duration latency) {
     for (const uint32_t server : servers) {
       auto& disk_options = get_node(server).get_disk().get_options();

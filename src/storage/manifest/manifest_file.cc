@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "protocol/disk_frame.h"
+#include "runtime/disk/read_retry.h"
 #include "storage/manifest/manifest_edit.h"
 
 // A manifest file is a series of block-aligned disk frames, whose prefix is the update's sequence.
@@ -18,12 +19,14 @@ constexpr uint32_t kStorageVersion = 5;
 constexpr uint32_t kMinStorageVersion = 3;
 constexpr size_t kSequenceBytes = 8;
 constexpr size_t kHeaderBytes = kDiskFrameHeaderBytes + kSequenceBytes;
+constexpr char kNewFileName[] = "MANIFEST-NEW";
 
 std::string get_file_name(size_t file_index) { return fmt::format("MANIFEST-{}", file_index); }
 
 struct StoredLog {
   uint32_t version = 0;
   uint64_t sequence = 0;  // Of the last intact frame; 0 if there is none.
+  uint64_t last_checksum = 0;
   BufferList messages;
 };
 
@@ -44,18 +47,23 @@ Buffer encode_frame(const disk::Manifest& message, uint64_t sequence, uint64_t c
 
 StoredLog decode_log(const Buffer& file) {
   StoredLog log;
-  uint64_t checksum_seed = 0;
   for (size_t offset = 0; offset < file.size();) {
     const std::string_view bytes = file.view().substr(offset);
-    const auto frame = decode_disk_frame(bytes, kSequenceBytes, checksum_seed);
+    const auto frame = decode_disk_frame(bytes, kSequenceBytes, log.last_checksum);
     if (!frame) break;
     log.version = frame->version;
     log.sequence = ByteReader(frame->prefix).read_fixed<uint64_t>();
     log.messages.push_back(file.slice(offset + kHeaderBytes, frame->message.size()));
-    checksum_seed = get_frame_checksum(bytes);
+    log.last_checksum = get_frame_checksum(bytes);
     offset += get_frame_bytes(frame->message.size());
   }
   return log;
+}
+
+void report_damage(StoreContext& context, size_t file_index, std::string_view cause) {
+  context.count_event("storage_damaged_manifests_total");
+  context.runtime.log(LogLevel::kWarning, "{} is damaged, and will be rewritten: {}",
+                      get_file_name(file_index), cause);
 }
 
 Status make_version_error(uint32_t version) {
@@ -85,26 +93,32 @@ Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileI
   CO_RETURN_IF_ERROR(co_await prepare_files(files));
   std::array<Buffer, 2> contents;
   std::array<StoredLog, 2> stored_logs;
+  Status read_status;
   for (size_t index = 0; index < logs_.size(); ++index) {
     if (logs_[index].file_bytes == 0) continue;
     const Result<Buffer> file =
-        co_await context_.disk.read_file(get_file_name(index), 0, logs_[index].file_bytes);
-    CO_RETURN_IF_ERROR(file);
+        co_await read_with_retries(context_.disk, get_file_name(index), 0, logs_[index].file_bytes);
+    if (!file.is_ok()) {
+      read_status = file.status();
+      logs_[index].needs_new_file = true;
+      report_damage(context_, index, read_status.message());
+      continue;
+    }
     stored_logs[index] = decode_log(contents[index] = *file);
     nonce_ = compute_hash64(file->view(), nonce_);
   }
   next_file_index_ = stored_logs[0].sequence > stored_logs[1].sequence ? 1 : 0;
   const StoredLog& newest = stored_logs[1 - next_file_index_];
   sequence_ = newest.sequence;
+  // The unreadable file may have the only state, and an empty one would delete segments.
+  if (sequence_ == 0) CO_RETURN_IF_ERROR(read_status);
   for (size_t index = 0; index < logs_.size(); ++index) {
     const uint64_t sequence = stored_logs[index].sequence;
     if ((sequence != 0 && sequence + 1 >= sequence_) ||
         contents[index].view().find_first_not_of('\0') == std::string_view::npos) {
       continue;
     }
-    context_.count_event("storage_damaged_manifests_total");
-    context_.runtime.log(LogLevel::kWarning, "{} fails its checksum; using update {}",
-                         get_file_name(index), sequence_);
+    report_damage(context_, index, "checksum mismatch");
   }
   if (sequence_ != 0 && (newest.version < kMinStorageVersion || newest.version > kStorageVersion)) {
     co_return make_version_error(newest.version);
@@ -126,29 +140,84 @@ Task<> ManifestFile::reserve_space(size_t file_index, uint64_t byte_count) {
   }
 }
 
+// Without space for a new file, the old one stays: a drive remaps a bad sector that is overwritten.
+Task<Status> ManifestFile::replace_file(size_t file_index, uint64_t byte_count) {
+  Disk& disk = context_.disk;
+  const Buffer zeros = Buffer::allocate_aligned(round_up(byte_count, kDiskBlockBytes));
+  std::fill_n(zeros.data(), zeros.size(), '\0');
+  Status status = co_await disk.create_file(kNewFileName);
+  if (status.is_ok()) status = co_await disk.write_file(kNewFileName, 0, {zeros});
+  if (status.is_ok()) status = co_await disk.rename_file(kNewFileName, get_file_name(file_index));
+  if (!status.is_ok()) {
+    std::ignore = co_await disk.remove_file(kNewFileName);  // The next attempt replaces it.
+    co_return status.code() == ErrorCode::kNoSpace ? Status() : status;
+  }
+  Log& log = logs_[file_index];
+  context_.space.record_resize(std::exchange(log.file_bytes, zeros.size()), zeros.size());
+  CO_RETURN_IF_ERROR(co_await disk.sync_directory());
+  log.needs_new_file = false;
+  co_return Status();
+}
+
 bool ManifestFile::can_append_edit(const disk::Manifest& edit) const {
-  const Log& log = logs_[next_file_index_];
-  const uint64_t frame_bytes = get_frame_bytes(previous_edit_.ByteSizeLong() + edit.ByteSizeLong());
-  return log.end_offset != 0 && frame_bytes < log.snapshot_bytes &&
-         log.end_offset + frame_bytes <= log.file_bytes;
+  const uint64_t frame_bytes = get_frame_bytes(edit.ByteSizeLong());
+  return std::ranges::all_of(logs_, [frame_bytes](const Log& log) {
+    return log.end_offset != 0 && frame_bytes < log.snapshot_bytes &&
+           log.end_offset + frame_bytes <= log.file_bytes;
+  });
 }
 
 Task<Status> ManifestFile::append_edit(const disk::Manifest& edit) {
   EPOCHSTORE_CHECK(can_append_edit(edit));
-  disk::Manifest edits = std::exchange(previous_edit_, edit);
-  edits.MergeFrom(edit);
-  co_return co_await write_frame(edits);
+  for (size_t count = 0; count < logs_.size(); ++count) {
+    CO_RETURN_IF_ERROR(co_await write_frame(edit));
+  }
+  co_return Status();
 }
 
-Task<Status> ManifestFile::write_snapshot(disk::Manifest& snapshot, const disk::Manifest& edit) {
+Task<Status> ManifestFile::write_snapshot(disk::Manifest& snapshot) {
   context_.count_event("storage_manifest_snapshots_total");
-  previous_edit_ = edit;
   snapshot.set_nonce(nonce_);
   const uint64_t byte_count = kHeaderBytes + snapshot.ByteSizeLong();
-  for (size_t index = 0; index < logs_.size(); ++index) co_await reserve_space(index, byte_count);
-  Log& log = logs_[next_file_index_];
-  log = {.file_bytes = log.file_bytes, .snapshot_bytes = byte_count};
-  co_return co_await write_frame(snapshot);
+  for (Log& log : logs_) {
+    log.snapshot_bytes = byte_count;
+    log.end_offset = log.last_checksum = 0;
+  }
+  for (size_t count = 0; count < logs_.size(); ++count) {
+    if (logs_[next_file_index_].needs_new_file) {
+      CO_RETURN_IF_ERROR(co_await replace_file(next_file_index_, byte_count));
+    }
+    co_await reserve_space(next_file_index_, byte_count);
+    CO_RETURN_IF_ERROR(co_await write_frame(snapshot));
+  }
+  co_return Status();
+}
+
+Task<bool> ManifestFile::verify_files() {
+  // After a failed write, the file that is not torn must not be the next one.
+  if (std::ranges::count(logs_, 0, &Log::end_offset) != 0) co_return true;
+  bool are_intact = true;
+  for (size_t index = 0; index < logs_.size(); ++index) {
+    Log& log = logs_[index];
+    const std::string name = get_file_name(index);
+    context_.disk.close_file(name);
+    const Result<Buffer> file = co_await read_with_retries(context_.disk, name, 0, log.end_offset);
+    if (file.is_ok() && decode_log(*file).last_checksum == log.last_checksum) continue;
+    report_damage(context_, index, file.is_ok() ? "checksum mismatch" : file.status().message());
+    log.needs_new_file |= !file.is_ok();
+    next_file_index_ = index;
+    are_intact = false;
+  }
+  if (are_intact) co_return true;
+  for (Log& log : logs_) log.end_offset = 0;
+  co_return false;
+}
+
+Task<bool> ManifestFile::can_read_any_file(Disk& disk) {
+  for (const size_t index : {0, 1}) {
+    if ((co_await disk.read_file(get_file_name(index), 0, 1)).is_ok()) co_return true;
+  }
+  co_return false;
 }
 
 Task<Status> ManifestFile::write_frame(const disk::Manifest& message) {
@@ -165,7 +234,8 @@ Task<Status> ManifestFile::write_frame(const disk::Manifest& message) {
     status = co_await context_.disk.sync_file(name);
   }
   if (!status.is_ok()) {
-    // This file's contents are undefined, and the other one will lack more than one edit.
+    log.needs_new_file |= status.code() == ErrorCode::kNotFound;
+    // This file's contents are undefined, and the other one may lack the edit.
     for (Log& outdated_log : logs_) outdated_log.end_offset = 0;
     co_return status;
   }

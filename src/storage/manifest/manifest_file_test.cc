@@ -22,24 +22,25 @@ TEST(ManifestFileTest, PreallocationKeepsManifestThatExtendedItsFileOnFullDisk) 
   ManifestFile file(context);
   const auto write_snapshot = [&](int entry_count) {
     disk::Manifest snapshot = make_manifest(entry_count);
-    return simulation.run_task(file.write_snapshot(snapshot, {}));
+    return simulation.run_task(file.write_snapshot(snapshot));
   };
   ASSERT_TRUE(simulation.run_task(file.load_manifest({})).is_ok());
   ASSERT_TRUE(write_snapshot(1).is_ok());
 
-  // The manifest of 30,000 bytes fits, but the preallocation of twice that size fails.
-  disk.get_options().capacity_bytes = 48 << 10;
-  ASSERT_TRUE(write_snapshot(10'000).is_ok());
+  // Both files fit 32,400 bytes, but the preallocation of twice that size fails.
+  disk.get_options().capacity_bytes = 64 << 10;
+  ASSERT_TRUE(write_snapshot(10'800).is_ok());
   EXPECT_EQ(context.space.get_used_bytes(), disk.get_used_bytes());
   // The next one is smaller, but exceeds the last successful preallocation.
   disk.get_options() = {.write_failure_probability = 1};
   ASSERT_FALSE(write_snapshot(2'000).is_ok());
 
+  disk.flip_bit("MANIFEST-0", 0);  // The failed write may have reached the disk.
   const auto files = simulation.run_task(disk.list_files());
   ManifestFile reopened_file(context);
   const auto loaded = simulation.run_task(reopened_file.load_manifest(*files));
   ASSERT_TRUE(loaded.is_ok());
-  EXPECT_EQ(loaded->released_segments_size(), 10'000);
+  EXPECT_EQ(loaded->released_segments_size(), 10'800);
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kMinSyncedDeletionBytes = uint64_t{1} << 20;
 // A commit changes the metadata of every server, and must not cost a sync where it wrote nothing.
 constexpr auto kMetadataDelay = std::chrono::seconds(1);
+// The verifications of a container's replicas share one read of the manifest files.
+constexpr auto kVerificationDelay = std::chrono::seconds(1);
 // Beyond this many failed deletions, the next restart deletes the files.
 constexpr size_t kMaxUndeletedFileCount = size_t{1} << 17;
 constexpr auto kPunchRetryDelay = std::chrono::minutes(60);
@@ -283,6 +285,15 @@ Task<Status> ReplicaTable::persist_changes() {
   co_return co_await completion;
 }
 
+void ReplicaTable::request_verification() {
+  if (verification_timer_) return;
+  verification_timer_ = context_.runtime.start_timer(kVerificationDelay, [this] {
+    verification_timer_.reset();
+    needs_verification_ = true;
+    start_persisting();
+  });
+}
+
 void ReplicaTable::start() {
   // Recovery accounts for holes after it has added the segments.
   for (auto& [container, segments] : segments_) {
@@ -297,7 +308,10 @@ void ReplicaTable::start_persisting() {
 
 Task<> ReplicaTable::run_persistence() {
   co_await context_.runtime.sleep_for({});
-  while (is_dirty_ || !released_files_.empty() || !waiters_.empty()) {
+  while (is_dirty_ || !released_files_.empty() || !waiters_.empty() || needs_verification_) {
+    if (std::exchange(needs_verification_, false) && !co_await manifest_file_.verify_files()) {
+      is_dirty_ = true;
+    }
     std::vector<ReleasedFile> files = std::exchange(released_files_, {});
     std::vector<Callback<Status>> waiters = std::exchange(waiters_, {});
     Status status;
@@ -386,7 +400,7 @@ Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& relea
     // Also after a failure, so that `durable_through` covers the replicas of the failed edit.
     const disk::Manifest edit = std::exchange(manifest, make_snapshot());
     manifest.mutable_released_segments()->MergeFrom(edit.released_segments());
-    CO_RETURN_IF_ERROR(co_await manifest_file_.write_snapshot(manifest, edit));
+    CO_RETURN_IF_ERROR(co_await manifest_file_.write_snapshot(manifest));
   }
 
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {

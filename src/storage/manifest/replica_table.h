@@ -82,6 +82,8 @@ class ReplicaTable {
   }
   // Waits for the next attempt to make the changes so far durable.
   Task<Status> persist_changes();
+  // Schedules a check of the manifest files, which rewrites a damaged or missing one.
+  void request_verification();
 
  private:
   // Creates the replica if needed, and adds it to the next manifest edit.
@@ -124,6 +126,8 @@ class ReplicaTable {
     std::set<std::string> metadata_keys;
   } changes_;
   uint64_t next_generation_ = 1;
+  std::unique_ptr<Timer> verification_timer_;
+  bool needs_verification_ = false;
   bool is_dirty_ = false;
   bool is_persisting_ = true;                 // Until start().
   std::vector<ReleasedFile> released_files_;  // Wait for the next manifest.

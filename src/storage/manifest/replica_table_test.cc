@@ -141,11 +141,10 @@ TEST_P(ManifestLogTest, EditsReproduceTheTableAcrossFailedWrites) {
   EXPECT_LT(node_.get_metrics().get_series("storage_manifest_snapshots_total"), 50);
 }
 
-TEST_P(ManifestLogTest, DamageAnywhereLosesAtMostOneUpdate) {
-  std::string previous_state;
+TEST_P(ManifestLogTest, DamageAnywhereLosesNoUpdate) {
   std::string state;
   while (update_count_ < 20 + 3 * GetParam()) {
-    previous_state = std::exchange(state, start_random_update());
+    state = start_random_update();
     ASSERT_TRUE(simulation_.run_task(table_.persist_changes()).is_ok());
   }
   std::set<std::string> loaded_states;
@@ -156,7 +155,7 @@ TEST_P(ManifestLogTest, DamageAnywhereLosesAtMostOneUpdate) {
       disk_.flip_bit(name, offset);
     }
   }
-  EXPECT_EQ(loaded_states, (std::set{previous_state, state}));
+  EXPECT_EQ(loaded_states, std::set{state});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ManifestLogTest, ::testing::Range(1, 9));

@@ -58,7 +58,7 @@ class SalvageExport final : public Export {
     // The pending batches of a committed epoch above a missing one can be its last copy.
     for (const auto& [epoch, digest] : request.commit_digests) {
       if (epoch <= installed_through) continue;
-      if (const auto segments = pending.find_matching_segments(source_.id, epoch, digest)) {
+      if (const auto segments = pending.find_salvageable_segments(source_.id, epoch, digest)) {
         segments_.insert(segments_.end(), segments->begin(), segments->end());
       } else {
         add_gap(all_keys_, {epoch, epoch});

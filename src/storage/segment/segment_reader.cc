@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "runtime/disk/read_retry.h"
 
 namespace epochstore::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 32;
-constexpr int kMaxReadAttemptCount = 3;
 constexpr uint64_t kMaxPrefetchedIndexBytes = uint64_t{512} << 10;
 
 CacheKey get_directory_key(const Segment& segment) {

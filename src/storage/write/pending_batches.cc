@@ -209,17 +209,30 @@ void PendingBatches::add_recovered_batches(const std::shared_ptr<Segment>& segme
   }
 }
 
+void PendingBatches::add_damaged_batches(const std::shared_ptr<Segment>& segment, GroupId id,
+                                         const Digest& digest) {
+  const disk::SegmentInfo& info = segment->info;
+  auto& parts = damaged_parts_[{{ContainerId(info.container()), id}, info.batch_epoch()}];
+  if (parts.emplace(info.id(), Part{segment, digest}).second) segment->add_pending_group();
+}
+
 void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSection* section) {
   const ReplicaId replica{ContainerId(segment.info.container()), id};
   const EpochNumber epoch = segment.info.batch_epoch();
   Group* const group = find_group(replica, epoch);
-  if (group == nullptr || group->parts.erase(segment.info.id()) == 0) return;
-  remove_pending_group(segment);
+  if (group == nullptr || !group->parts.contains(segment.info.id())) return;
   const bool can_erase_keys = section != nullptr && !group->has_duplicates;
+  for (const auto& [segment_id, part] : group->parts) {
+    if (part.segment->is_durable() && (!can_erase_keys || segment_id == segment.info.id())) {
+      add_damaged_batches(part.segment, id, part.digest);
+    }
+  }
+  group->parts.erase(segment.info.id());
+  remove_pending_group(segment);
   if (can_erase_keys) {
     for (const StoredBatch& batch : section->batches) group->keys.erase_key(batch.key);
   }
-  if (!can_erase_keys || group->keys.is_empty()) discard_epochs(replica, epoch, epoch);
+  if (!can_erase_keys || group->keys.is_empty()) erase_groups(replica, epoch, epoch);
   table_.report_change(replica.container);
 }
 
@@ -321,6 +334,12 @@ std::map<EpochNumber, std::vector<GroupId>> PendingBatches::list_epochs(
        epoch != epochs_.end() && epoch->first.first == container; ++epoch) {
     for (const auto& [id, group] : epoch->second.groups) result[epoch->first.second].push_back(id);
   }
+  for (const auto& [key, parts] : damaged_parts_) {
+    const auto [replica, epoch] = key;
+    if (replica.container == container && find_group(replica, epoch) == nullptr) {
+      result[epoch].push_back(replica.group);
+    }
+  }
   return result;
 }
 
@@ -329,6 +348,7 @@ std::set<ReplicaId> PendingBatches::list_replicas() const {
   for (const auto& [key, epoch] : epochs_) {
     for (const auto& [id, group] : epoch.groups) replicas.insert({key.first, id});
   }
+  for (const auto& [key, parts] : damaged_parts_) replicas.insert(key.first);
   return replicas;
 }
 
@@ -385,7 +405,38 @@ std::optional<SegmentList> PendingBatches::find_matching_segments(ReplicaId repl
   return list_segments(list_sources(replica, epoch));
 }
 
+// The parts that were complete before the damage precede those of the batches fetched since.
+std::optional<SegmentList> PendingBatches::find_salvageable_segments(ReplicaId replica,
+                                                                     EpochNumber epoch,
+                                                                     const Digest& expected) const {
+  if (auto segments = find_matching_segments(replica, epoch, expected)) return segments;
+  const auto damaged = damaged_parts_.find({replica, epoch});
+  if (damaged == damaged_parts_.end()) return std::nullopt;
+  std::map<uint64_t, Part> parts = damaged->second;
+  if (const Group* const group = find_group(replica, epoch)) {
+    parts.insert(group->parts.begin(), group->parts.end());
+  }
+  SegmentList segments;
+  Digest digest;
+  for (const auto& [segment_id, part] : parts) {
+    if (!part.segment->is_durable()) continue;
+    segments.push_back(part.segment);
+    digest += part.digest;
+    if (digest == expected) return segments;
+  }
+  return std::nullopt;
+}
+
 void PendingBatches::discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last) {
+  erase_groups(replica, first, last);
+  for (auto damaged = damaged_parts_.lower_bound({replica, first});
+       damaged != damaged_parts_.end() && damaged->first <= std::pair(replica, last);
+       damaged = damaged_parts_.erase(damaged)) {
+    for (const auto& [segment_id, part] : damaged->second) remove_pending_group(*part.segment);
+  }
+}
+
+void PendingBatches::erase_groups(ReplicaId replica, EpochNumber first, EpochNumber last) {
   auto epoch = epochs_.lower_bound({replica.container, first});
   while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
     if (const auto group = epoch->second.groups.extract(replica.group)) {

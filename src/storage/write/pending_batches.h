@@ -21,6 +21,10 @@ class PendingBatches {
   // The digest and catalog updates of `section` leave out the batches that are already pending.
   void add_recovered_batches(const std::shared_ptr<Segment>& segment, GroupId id,
                              BatchSection section);
+  // Keeps one group's batches in a damaged segment until its epoch is installed or discarded. They
+  // count as absent, except for find_salvageable_segments(), list_epochs() and list_replicas().
+  void add_damaged_batches(const std::shared_ptr<Segment>& segment, GroupId id,
+                           const Digest& digest);
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal = {});
   std::string find_seal(ContainerId container, EpochNumber epoch) const;
   Task<Status> flush_all();
@@ -42,8 +46,12 @@ class PendingBatches {
   // Returns the segments of the replica's durable batches if those match `expected`.
   std::optional<SegmentList> find_matching_segments(ReplicaId replica, EpochNumber epoch,
                                                     const Digest& expected) const;
+  // The same, but the segments may be damaged.
+  std::optional<SegmentList> find_salvageable_segments(ReplicaId replica, EpochNumber epoch,
+                                                       const Digest& expected) const;
   // Forgets the group's batches in a segment that could not be made durable, or is damaged.
-  // Without their `section`, it forgets all of the group's batches of that epoch.
+  // Without their `section`, it forgets all of the group's batches of that epoch. Durable ones are
+  // kept as by add_damaged_batches().
   void forget_part(GroupId id, Segment& segment, const BatchSection* section);
   // Both bounds are inclusive.
   void discard_epochs(ReplicaId replica, EpochNumber first, EpochNumber last);
@@ -85,6 +93,8 @@ class PendingBatches {
   const Group* find_group(ReplicaId replica, EpochNumber epoch) const;
   Group* find_group(ReplicaId replica, EpochNumber epoch);
   Group& get_or_add_group(ReplicaId replica, EpochNumber epoch);
+  // Both bounds are inclusive. Keeps `damaged_parts_`.
+  void erase_groups(ReplicaId replica, EpochNumber first, EpochNumber last);
   void add_to_window(Group& group, const NumberedBatch& batch);
   BatchWindow take_window(Group& group);
   // Returns the epoch's writer, whose segment becomes a part of `group`.
@@ -101,6 +111,8 @@ class PendingBatches {
   StoreContext& context_;
   ReplicaTable& table_;
   std::map<EpochKey, Epoch> epochs_;
+  std::map<std::pair<ReplicaId, EpochNumber>, std::map<uint64_t /*segment id*/, Part>>
+      damaged_parts_;
   // The segments being finished, each with the calls of flush_epoch() that wait for it.
   std::map<std::pair<EpochKey, uint64_t>, std::vector<Callback<Status>>> closing_segments_;
   std::deque<WindowStart> window_starts_;  // Ascending. A window may have ended early.

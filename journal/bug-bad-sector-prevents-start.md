@@ -1,0 +1,13 @@
+# One bad sector kept a server from starting
+
+- **Found by:** the model tester `storage`.
+- **Symptom:** the server exited with `io_error` although one manifest and all segments were readable.
+- **Cause:** recovery returned every read error.
+- **Fix:** a read that fails three times while a manifest is readable counts as damage. An unreadable manifest is replaced, or
+  overwritten in place if a new file finds no space.
+- **What failed:** removing the unreadable file first. Where the file system then allocated no block, no manifest could be written again.
+- **Cost:** none.
+- **Remaining:** an unreadable `IDENTITY` still prevents the start.
+- **Tests:** the bad sector tests of `DiskDamageTest`.
+- **The tester's script** moves a block with `debugfs` and leaves the free block counts wrong, so ext4 then has 0 bytes available and
+  the cluster rightly is not healthy. It passes with `e2fsck` after that step.

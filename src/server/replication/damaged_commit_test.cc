@@ -1,0 +1,64 @@
+#include "server_fixture/server_fixture.h"
+
+namespace epochstore::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The parameter is the value size, which decides whether batches are packed or stored verbatim.
+class DamagedCommitTest : public ServerFixture, public testing::WithParamInterface<size_t> {
+ protected:
+  static std::string make_value(uint32_t index) {
+    return std::string(GetParam(), static_cast<char>('a' + index));
+  }
+
+  // Epoch 1 has one key per member.
+  void certify_epoch(const ServerList& servers) {
+    for (const uint32_t index : kMembers) {
+      write_to_servers(servers, make_put(1, std::to_string(index), make_value(index)));
+    }
+    seal_epoch(1);
+    for (const uint32_t server : servers) ASSERT_TRUE(wait_for_certificate(server, 1));
+  }
+
+  void expect_intact_replicas() {
+    simulation.run_for(kTimeout);
+    for (const uint32_t server : kMembers) {
+      for (const uint32_t index : kMembers) {
+        EXPECT_TRUE(read_value(server, 1, std::to_string(index)) == make_value(index))
+            << "server " << server << ", key " << index;
+      }
+    }
+  }
+};
+
+TEST_P(DamagedCommitTest, SurvivesDifferentBitFlipsOnAllMembersBeforeTheInstallation) {
+  certify_epoch(kMembers);
+  for (const uint32_t server : kMembers) crash_server(server);
+  commit_epoch(1);
+  for (const uint32_t server : kMembers) corrupt_value(server, make_value(server));
+  for (const uint32_t server : kMembers) start_server(server);
+  expect_intact_replicas();
+}
+
+TEST_P(DamagedCommitTest, SurvivesDamageToEitherManifestAfterItsDigestWasDropped) {
+  certify_epoch(kMembers);
+  commit_epoch(1);
+  for (const uint32_t server : kMembers) ASSERT_TRUE(wait_for_install(server, 1));
+  for (const uint32_t server : kMembers) crash_server(server);
+  drop_digests();
+  const simulation::DiskImage image = get_node(0).get_disk().capture_image();
+  for (const char* name : {"MANIFEST-0", "MANIFEST-1"}) {
+    get_node(0).get_disk().restore_image(image);
+    get_node(0).get_disk().flip_bit(name, 0);
+    start_server(0);
+    simulation.run_for(1s);
+    EXPECT_TRUE(read_value(0, 1, "0") == make_value(0)) << name;
+    crash_server(0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ValueBytes, DamagedCommitTest, testing::Values(100, 20'000));
+
+}  // namespace
+}  // namespace epochstore::server
