@@ -151,7 +151,7 @@ Task<Status> RankWriter::punch(WritableObject& array, const Selection& selection
 }
 
 Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& selection,
-                                       const MemoryView* source) {
+                                       const MemoryView* source) try {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(array));
   const auto layout = source != nullptr ? std::optional(MemoryLayout(*source)) : std::nullopt;
@@ -195,6 +195,8 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   }
   guard.dismiss();
   co_return Status();
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::string_view key,
@@ -208,7 +210,8 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
                       choose_layout(value));
 }
 
-Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::string_view value) {
+Task<Status> RankWriter::put(WritableObject& object, std::string_view key,
+                             std::string_view value) try {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
   CO_RETURN_IF_ERROR(validate_pair(key, value));
@@ -219,9 +222,11 @@ Task<Status> RankWriter::put(WritableObject& object, std::string_view key, std::
   add_key_record(object, RecordKind::kPut, key, value);
   guard.dismiss();
   co_return Status();
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
-Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyValuePair> pairs) {
+Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyValuePair> pairs) try {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
   for (const KeyValuePair& pair : pairs) {
@@ -236,9 +241,12 @@ Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyVal
   }
   guard.dismiss();
   co_return Status();
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
-Task<Status> RankWriter::delete_keys(WritableObject& object, std::span<const std::string> keys) {
+Task<Status> RankWriter::delete_keys(WritableObject& object,
+                                     std::span<const std::string> keys) try {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
   for (const std::string& key : keys) CO_RETURN_IF_ERROR(validate_key(key));
@@ -249,6 +257,8 @@ Task<Status> RankWriter::delete_keys(WritableObject& object, std::span<const std
   }
   guard.dismiss();
   co_return Status();
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 void RankWriter::finish() {

@@ -256,7 +256,7 @@ Task<Result<bool>> SnapshotReader::read_if_written(const ReadableObject& array,
 Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const ArraySpec& spec,
                                                const Selection& selection,
                                                const MutableMemoryView& destination,
-                                               bool should_always_fill) const {
+                                               bool should_always_fill) const try {
   CO_RETURN_IF_ERROR(check_held());
   const ObjectId object = target.object;
   const auto splitter = split_selection(spec, selection, MemoryLayout(destination));
@@ -296,6 +296,8 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const ArraySpe
   if (!should_fill) co_return false;
   for (const auto& [number, piece] : pieces) store_piece(piece, std::nullopt);
   co_return true;
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Task<Status> SnapshotReader::run_reads(std::vector<Task<Status>> reads) const {
@@ -314,7 +316,7 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
 }
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
-    ReadTarget target, std::span<const std::string> keys) const {
+    ReadTarget target, std::span<const std::string> keys) const try {
   CO_RETURN_IF_ERROR(check_held());
   const ObjectId object = target.object;
   for (const std::string& key : keys) CO_RETURN_IF_ERROR(validate_key(key));
@@ -337,6 +339,8 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
         co_await context_.dispatcher.call(legacy_view_->remove_attributes(object, keys, values)));
   }
   co_return values;
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Task<Result<Page<KeyValuePair>>> SnapshotReader::list_keys(const ReadableObject& object,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <new>
 
 #include "common/coding.h"
 #include "common/error.h"
@@ -15,7 +16,7 @@ Buffer Buffer::allocate(size_t size) {
 
 Buffer Buffer::allocate_aligned(size_t size) {
   void* storage = std::aligned_alloc(kDiskBlockBytes, round_up(size, kDiskBlockBytes));
-  EPOCHSTORE_CHECK(storage != nullptr);
+  if (storage == nullptr) throw std::bad_alloc();
   return {std::shared_ptr<char>(static_cast<char*>(storage), std::free), size};
 }
 

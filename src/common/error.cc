@@ -42,6 +42,8 @@ Status make_system_error(int error_number, std::string_view operation) {
                     std::generic_category().message(error_number));
 }
 
+Status make_allocation_error() { return make_system_error(ENOMEM, "allocate a buffer"); }
+
 void abort_on_missing_value(const Status& status) {
   fmt::print(stderr, "epochstore: access to the value of a failed Result: {}\n",
              status.to_string());

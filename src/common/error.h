@@ -18,6 +18,10 @@ Status make_error(ErrorCode code, fmt::format_string<Arguments...> format,
 // Returns kNoSpace or kIoError with the message "<operation>: <strerror(error_number)>".
 Status make_system_error(int error_number, std::string_view operation);
 
+// For a std::bad_alloc. Only code that is exception-safe catches one; elsewhere it ends the
+// process.
+Status make_allocation_error();
+
 inline const Status& get_status(const Status& status) { return status; }
 template <typename T>
 Status get_status(const Result<T>& result) {

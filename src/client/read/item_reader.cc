@@ -38,7 +38,7 @@ struct ItemReader::Batch {
 };
 
 Task<Status> ItemReader::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
-                                    ItemSink sink) {
+                                    ItemSink sink) try {
   const auto operation = std::make_shared<Operation>(std::move(target));
   size_t window_bytes = 0;
   bool has_more = true;
@@ -67,6 +67,8 @@ Task<Status> ItemReader::read_items(Dispatcher& dispatcher, ReadTarget target, I
       sink(done.number, bytes->view());
     }
   }
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Task<Result<std::optional<std::string>>> ItemReader::get_value(Dispatcher& dispatcher,
@@ -132,7 +134,8 @@ void ItemReader::complete_item(Batch& batch, uint32_t index, std::optional<Regio
   const std::shared_ptr<Operation> operation = batch.operation.lock();
   if (!operation) return;
   --operation->unfinished_count;
-  operation->done_bytes += item.get_cost();
+  // The cost of a key omits its value.
+  operation->done_bytes += std::max(item.get_cost(), data ? data->bytes.size() : 0);
   operation->done_items.push_back({batch.first_number + index, {call, &item}, std::move(data)});
   if (operation->is_ready()) operation->on_ready.notify_all();
 }

@@ -135,7 +135,7 @@ Digest RankBuffer::flush() {
   return digest_;
 }
 
-void RankBuffer::flush_staged() {
+void RankBuffer::flush_staged() noexcept {
   sort_by_integer_key(entries_, [](const StagedEntry& entry) { return entry.group.value; });
   for (Entries entries = entries_; !entries.empty();) {
     entries = entries.subspan(submit_staged(entries));

@@ -61,7 +61,8 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   void add_compressed(GroupId group, Record record, const CompressedPayload& compressed);
   // Returns the address of the payload.
   char* stage_record(GroupId group, const Record& record, size_t payload_bytes);
-  void flush_staged();
+  // A partial flush cannot be resumed, and may run for another rank's call.
+  void flush_staged() noexcept;
   // Encodes and submits a prefix of `entries`, which are sorted by group; returns its length.
   size_t submit_staged(Entries entries);
   uint32_t take_batch_sequence(GroupId group);

@@ -58,7 +58,11 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(std::string_view& input)
       return make_error(ErrorCode::kCorruption, "frame header of {} bytes fails its checksum",
                         header_bytes_);
     }
-    if (payload_bytes_ != 0) payload_ = payload_pool_.allocate(payload_bytes_);
+    try {
+      if (payload_bytes_ != 0) payload_ = payload_pool_.allocate(payload_bytes_);
+    } catch (const std::bad_alloc&) {
+      return make_allocation_error();
+    }
     part_ = Part::kPayload;
   }
 

@@ -29,7 +29,7 @@ class FrameDecoder {
   explicit FrameDecoder(BufferPool& payload_pool) : payload_pool_(payload_pool) {}
 
   // Consumes `input` up to the end of the next frame, and returns that frame once it is complete.
-  // Fails for an oversized or corrupt frame.
+  // Fails for an oversized or corrupt frame, and if its payload cannot be allocated.
   Result<std::optional<Frame>> decode_frame(std::string_view& input);
 
   // The part of the current payload that has not arrived, for receiving without a copy. Report

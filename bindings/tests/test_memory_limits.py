@@ -1,0 +1,52 @@
+"""A call whose data exceeds the process's address space limit fails, and the process continues."""
+
+from harness import make_python_command, run_command
+
+PREAMBLE = """
+import resource
+import numpy as np
+import pytest
+
+def limit_address_space(free_bytes):
+    used_bytes = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (used_bytes + free_bytes, resource.RLIM_INFINITY))
+
+def remove_limit():
+    resource.setrlimit(resource.RLIMIT_AS, (resource.RLIM_INFINITY,) * 2)
+"""
+
+
+def run_script(container, source):
+    run_command(*make_python_command(container, PREAMBLE + source))
+
+
+def test_values_that_exceed_the_limit_raise_an_error(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("tiles")["tile"] = bytes(4 << 20)
+    source = """
+tiles = container.acquire_snapshot().open_key_value("tiles")
+limit_address_space(400 << 20)
+with pytest.raises(epochstore.Error, match="Cannot allocate memory"):
+    tiles.get_many(["tile"] * 250)
+remove_limit()
+assert tiles["tile"] == bytes(4 << 20)
+"""
+    run_script(container, source)
+
+
+def test_record_that_exceeds_the_limit_aborts_its_epoch(container):
+    source = """
+data = np.random.default_rng(1).random(7 << 20)
+epoch = container.open_epoch(1)
+array = epoch.require_array("field", shape=data.shape, dtype="f8", chunk_shape=data.shape)
+limit_address_space(16 << 20)
+with pytest.raises(epochstore.IoError, match="Cannot allocate memory"):
+    array[:] = data
+remove_limit()
+with pytest.raises(epochstore.EpochAbortedError):
+    epoch.commit()
+with container.open_epoch(2) as epoch:
+    epoch.require_array("field", shape=data.shape, dtype="f8", chunk_shape=data.shape)[:] = data
+np.testing.assert_array_equal(container.acquire_snapshot().open_array("field")[:], data)
+"""
+    run_script(container, source)
