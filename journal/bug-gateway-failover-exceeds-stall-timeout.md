@@ -1,6 +1,6 @@
 # A paused coordinator aborted an epoch with a short stall_timeout
 
-**Found by** the simulator (seed 20105679 of 0.4.0).
+**Found by** the simulator (seed 20105679 of 0.4.0, and later seed 695, in which a writer waited over 4 s for a coordinator without power).
 
 **Symptom.** `stall_timeout` aborted an epoch whose ranks were alive, while one coordinator was paused.
 
@@ -8,10 +8,11 @@
 gateway only after `stall_timeout`.
 
 **Fix.** A connection limits that timeout to a quarter of the shortest `writer_timeout` or `stall_timeout` in its
-responses, and at least `suspect_timeout`. An agent's connection sees the same responses.
+responses, and at least `suspect_timeout`. An agent's connection sees the same responses. With five
+coordinators, the same quarter limits the wait for the first probe, whose target may be silent too.
 
 **Cost.** None with the defaults. With timeouts below 16 `suspect_timeout`s, clients probe overloaded coordinators more
 often.
 
-**Test.** `CommitWaitTest.RankLeavesAPausedGatewayWithinAShortStallTimeout`. Two cut-off coordinators of five have no
-test.
+**Test.** `CommitWaitTest.RankLeavesAPausedGatewayWithinAShortStallTimeout`, and
+`LeaderChannelTest.PassesTwoSilentCoordinatorsWithinAShortWriterTimeout`.

@@ -13,17 +13,6 @@ wire::Message make_probe(Duration leader_wait) {
   return request;
 }
 
-// A failover must end well before the timeouts of the containers that the client uses.
-void limit_silence(const wire::Message& response, PeerConnection& connection) {
-  constexpr int kSilencesPerTimeout = 4;
-  const auto& settings = response.container_info().settings();
-  for (const uint64_t timeout_ms : {settings.writer_timeout_ms(), settings.stall_timeout_ms(),
-                                    response.join_epoch_response().writer_timeout_ms()}) {
-    if (timeout_ms == 0 || timeout_ms > UINT32_MAX) continue;
-    connection.limit_silence_timeout(std::chrono::milliseconds(timeout_ms / kSilencesPerTimeout));
-  }
-}
-
 }  // namespace
 
 GatewaySearch::GatewaySearch(Runtime& runtime, const ClusterDefinition& cluster, Handlers handlers)
@@ -75,12 +64,25 @@ void GatewaySearch::send_call(wire::Message request, Callback<Response> on_respo
           move_to(coordinators_.find_next(target_));
           return;
         }
-        if (response.is_ok()) limit_silence(response->message, *connections_[target_]);
+        if (response.is_ok()) limit_failover_time(response->message);
         has_answer_ = true;
         has_only_probe_answer_ = false;
         forget_failures();
         on_response(std::move(response));
       });
+}
+
+// A failover must end well before the timeouts of the containers that the client uses.
+void GatewaySearch::limit_failover_time(const wire::Message& response) {
+  constexpr int kSilencesPerTimeout = 4;
+  const auto& settings = response.container_info().settings();
+  for (const uint64_t timeout_ms : {settings.writer_timeout_ms(), settings.stall_timeout_ms(),
+                                    response.join_epoch_response().writer_timeout_ms()}) {
+    if (timeout_ms == 0 || timeout_ms > UINT32_MAX) continue;
+    const Duration silence = std::chrono::milliseconds(timeout_ms / kSilencesPerTimeout);
+    connections_[target_]->limit_silence_timeout(silence);
+    max_first_probe_interval_ = std::min(max_first_probe_interval_, silence);
+  }
 }
 
 // The backoff passes on the connection, so that a new leader ends it at once.
@@ -148,7 +150,10 @@ void GatewaySearch::probe_next_coordinator() {
   } while (probe_index_ == target_);
   const Duration interval =
       connections_[target_]->get_silence_timeout() * (1 << std::min(probe_count_, 2U));
-  next_probe_time_ = runtime_.get_time() + interval;
+  // If a majority runs, one of the first half of the others answers.
+  const bool is_first_half = 2 * (probe_count_ + 1) < connections_.size();
+  next_probe_time_ = runtime_.get_time() +
+                     (is_first_half ? std::min(interval, max_first_probe_interval_) : interval);
   runtime_.get_metrics().increment("leader_probes_total");
   // A refusal of the last probe would leave none open during the backoff, when an election may end.
   const bool is_last = probe_count_ + 1 >= connections_.size();

@@ -33,6 +33,7 @@ class GatewaySearch {
  private:
   PeerConnection& get_connection(size_t index);
   void send_call(wire::Message request, Callback<Response> on_response);
+  void limit_failover_time(const wire::Message& response);
   void request_leader_wait();
   void forget_failures();
   void handle_close(size_t index, const Status& reason);
@@ -56,6 +57,7 @@ class GatewaySearch {
   bool has_only_probe_answer_ = false;  // The target has answered a probe, and no call since.
   bool is_awaiting_leader_ = false;     // The target was asked to hold the calls until it has one.
   uint32_t leaderless_count_ = 0;       // Refusals since the last answer from a leader.
+  Duration max_first_probe_interval_ = Duration::max();
 
   // These belong to one silence of the target.
   uint32_t probe_count_ = 0;

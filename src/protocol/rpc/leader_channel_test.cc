@@ -33,6 +33,7 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
 
   void accept(SimulatedNode& node, std::unique_ptr<Connection> connection) {
     last_accepting_node_ = &node;
+    if (std::exchange(is_pausing_next_node_, false)) node.pause();
     std::optional<Channel>& channel = channels_.emplace_back();
     const auto answer = [this, &node, &channel](const Envelope& request) {
       const uint64_t request_id = request.message.request_id();
@@ -88,6 +89,7 @@ class LeaderChannelTest : public ::testing::TestWithParam<int> {
   ClusterDefinition cluster_;
   bool has_leader_ = true;
   bool is_holding_calls_ = false;
+  bool is_pausing_next_node_ = false;  // The next one that accepts a connection.
   Duration call_stall_{};  // A coordinator is silent for this long after any call but a probe.
   SimulatedNode* last_accepting_node_ = nullptr;
   std::vector<std::string> results_;
@@ -107,6 +109,18 @@ TEST_P(LeaderChannelTest, FailsOverFromAPausedLeader) {
 
 TEST_P(LeaderChannelTest, FailsOverFromAnIsolatedLeader) {
   check_failover([this](SimulatedNode& node) { simulation_.isolate_node(node); });
+}
+
+TEST_P(LeaderChannelTest, PassesTwoSilentCoordinatorsWithinAShortWriterTimeout) {
+  constexpr auto kWriterTimeout = 3s;
+  wire::Message request;  // The coordinators echo it.
+  request.mutable_join_epoch_response()->set_writer_timeout_ms(kWriterTimeout / 1ms);
+  client_->call(request, 5s, [this](const Response& /*response*/) { results_.emplace_back(); });
+  ASSERT_TRUE(wait_for_results(1, 50ms));
+  last_accepting_node_->pause();
+  is_pausing_next_node_ = true;
+  call_leader("after");
+  EXPECT_TRUE(wait_for_results(2, Duration(kWriterTimeout) * 55 / 100));
 }
 
 TEST_P(LeaderChannelTest, NeverTimesOutACallThatALiveLeaderHolds) {
