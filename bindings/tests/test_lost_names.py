@@ -139,13 +139,18 @@ def test_discard_keeps_what_is_readable_and_deletes_lost_definitions(ocean, outp
 def test_new_file_tree_has_no_lost_data(ocean, output_directory):
     tree = output_directory / "tree"
     tree.mkdir()
-    for index in range(8):
-        (tree / str(index)).write_bytes(np.random.default_rng(index).bytes(4 << 20))
-    put_files = (EXECUTABLE, "put-files", "ocean", tree)
-    run_command(*put_files)
+
+    def upload_tree(version):
+        for index in range(8):
+            (tree / str(index)).write_bytes(np.random.default_rng([version, index]).bytes(4 << 20))
+        run_command(EXECUTABLE, "put-files", "ocean", tree)
+
+    upload_tree(1)
     with lose_epoch(output_directory, 2):
-        run_command(*put_files)
-    run_command(*put_files)
+        upload_tree(2)
+    upload_tree(3)
+    run_command(EXECUTABLE, "get-files", "ocean", output_directory / "before_discard")
+    run_command("diff", "-r", tree, output_directory / "before_discard")
     with ocean.acquire_snapshot() as snapshot:
         assert len(list(snapshot.open_key_value("_epochstore/file_blocks"))) == 32
     run_command(EXECUTABLE, "loss", "discard", "ocean")
@@ -154,3 +159,29 @@ def test_new_file_tree_has_no_lost_data(ocean, output_directory):
     run_command(EXECUTABLE, "container", "rollback", "ocean", "--target", "clone")
     run_command(EXECUTABLE, "get-files", "clone", output_directory / "restored")
     run_command("diff", "-r", tree, output_directory / "restored")
+
+
+def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
+    run_command(EXECUTABLE, "put", "ocean", "log", "step", "1")
+    with lose_epoch(output_directory, 2):
+        run_command(EXECUTABLE, "put", "ocean", "log", "step", "2", "--replace")
+    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    snapshot = epochstore.connect().open_container("ocean").take_over().snapshot
+    assert dict(snapshot.open_key_value("log").items()) == {"step": b"1"}
+
+
+@pytest.mark.parametrize("lengths", [[1], [8, 1]], ids=["small", "shrunk"])
+def test_deletion_ends_the_loss_of_an_array_that_was_declared_again(
+    ocean, output_directory, lengths
+):
+    ocean = lose_creation(ocean, output_directory)
+    for length in lengths:
+        with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+            field = epoch.require_array("field", lengths[:1], np.int8, chunk_shape=(1,))
+            field.resize((length,))
+    with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+        epoch.delete_object("field")
+    with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+        epoch.require_array("field", (64,), np.int8, chunk_shape=(1,))
+    with ocean.acquire_snapshot() as snapshot:
+        assert snapshot.open_array("field")[...].tolist() == [0] * 64

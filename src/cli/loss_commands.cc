@@ -8,6 +8,7 @@
 #include "cli/loss_survey.h"
 #include "client/api/library_thread.h"
 #include "client/copy/work_share.h"
+#include "protocol/current_loss.h"
 
 namespace epochstore::cli {
 namespace {
@@ -155,6 +156,23 @@ Status run_accept(Session& session, const LossArguments& arguments) {
   return run_command(session, arguments, /*should_accept=*/true);
 }
 
+// The epoch of a discard lacks objects without any read error, so a restart must count it as a
+// loss.
+Status keep_epoch_before_discard(Session& session, const std::string& container_name,
+                                 EpochNumber base_epoch, EpochNumber discard_epoch) {
+  const auto container = session.get_container(container_name);
+  RETURN_IF_ERROR(container);
+  const auto pins = session.list_pins(container->id());
+  RETURN_IF_ERROR(pins);
+  const auto is_current = [&](const wire::PinInfo& pin) {
+    return is_loss_current(pin, container->last_full_epoch(), base_epoch);
+  };
+  if (std::ranges::none_of(pins->pins(), is_current)) return {};
+  return keep_epoch(session, *container, base_epoch,
+                    {.last_epoch = discard_epoch, .has_lost_names = true})
+      .status();
+}
+
 Status run_discard(Session& session, const LossArguments& arguments) {
   const auto container = open_container(session, arguments.container);
   RETURN_IF_ERROR(container);
@@ -167,6 +185,9 @@ Status run_discard(Session& session, const LossArguments& arguments) {
                 .base_epoch = *base_epoch,
                 .yields_to_active_run = true});
   RETURN_IF_ERROR(epoch);
+  if (!arguments.skip_snapshot) {
+    RETURN_IF_ERROR(keep_epoch_before_discard(session, arguments.container, *base_epoch, *number));
+  }
   const Epoch::State& rank = epoch->get_state();
   const auto commit = client::finish_thread_ranks(
       {&*epoch, 1}, rank.client->run(rank.object->discard_lost_names()));
@@ -189,8 +210,10 @@ void add_loss_commands(CommandTable& table) {
   for (const auto& command : {show, accept, discard}) {
     command.parser.add_option("container", command.options.container, "Container name")->required();
   }
-  accept.parser.add_flag("--no-snapshot", accept.options.skip_snapshot,
-                         "Do not keep the epoch before each loss as a named snapshot");
+  for (const auto& command : {accept, discard}) {
+    command.parser.add_flag("--no-snapshot", command.options.skip_snapshot,
+                            "Do not keep the epoch before each loss as a named snapshot");
+  }
 }
 
 }  // namespace epochstore::cli

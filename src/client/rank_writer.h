@@ -139,7 +139,9 @@ class RankWriter {
   CatalogEntry& add_catalog_entry(const Object& object);
   void declare_object(WritableObject& object);
   std::vector<Declaration> list_declarations();
-  Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
+  // If the object continues as `remaining_array`, the groups without a chunk of that are erased.
+  Task<Status> add_tombstones(const WritableObject& object, Record tombstone,
+                              std::optional<ArraySpec> remaining_array = std::nullopt);
   Task<Status> update_attribute(std::string_view object_name, Record record);
   Task<Status> rewrite_container_attributes();
   Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);

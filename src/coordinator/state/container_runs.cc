@@ -6,6 +6,7 @@
 #include "coordinator/state/container.h"
 #include "coordinator/state/validation.h"
 #include "protocol/container_record.h"
+#include "protocol/current_loss.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -98,16 +99,13 @@ void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch) {
   if (epoch.get_writes()) ownership_.record_lost_epoch(epoch.get_run_id(), number);
 }
 
-// A full checkpoint replaces what the job needs of lost data. If no owner has written one, later
-// epochs may have replaced the data, and an error is better than discarding them unnoticed.
 std::vector<EpochNumber> Container::list_restart_candidates(const ApplyContext& context) const {
-  const EpochNumber full_epoch =
-      info_.last_full_epoch() != 0 ? info_.last_full_epoch() : get_committed_epoch();
   std::vector<EpochNumber> epochs = retention_.list_retained_epochs();
   EpochNumber oldest = get_committed_epoch();
   bool has_current_loss = false;
   for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
-    const bool is_current = snapshot.last_lost_epoch() >= full_epoch;
+    const bool is_current =
+        is_loss_current(snapshot, info_.last_full_epoch(), get_committed_epoch());
     // The epochs before a current loss can have an earlier one.
     if (!is_current && (snapshot.last_lost_epoch() == 0 || context.format_version < 4)) continue;
     has_current_loss |= is_current && snapshot.epoch() < get_committed_epoch();

@@ -1,0 +1,10 @@
+# After `loss discard`, a restart loaded a checkpoint without the lost objects
+
+- **Found by** the model tester `upgrades`, in the fix of [lost data that read as absent](bug-lost-data-reads-as-absent.md).
+- **Symptom:** the relaunch silently restarted from the discard's epoch, which lacked an array, although an intact epoch was retained.
+- **Cause:** a restart takes the newest epoch that reads without `data_lost`, and the discard deletes whatever would fail.
+- **Fix:** if a takeover would go back, the discard first records itself as a loss of names, with the same kind of named snapshot as
+  `loss accept`. The restart then skips its epoch, and later ones until a full checkpoint.
+- **Rejected:** refusing the discard while such a snapshot exists, which would make operators delete the only intact epoch.
+- **Cost:** one more named snapshot, which shares all its data with the discard's epoch apart from the deleted objects.
+- **Test:** `test_restart_skips_the_epoch_of_a_discard` in `bindings/tests/test_lost_names.py`.
