@@ -1,8 +1,14 @@
-# The history of one chunk can block or crash all its replicas
+# The history of one chunk blocked or crashed all its replicas
 
 - **Found by:** the model testers `guards` and `storage`.
-- **Symptom:** many writes with a shrink, or many punches, in one chunk block the servers for minutes. Hundreds of strided punches
-  exhaust their memory.
-- **Cause:** `find_kept_runs` expands a truncation for each record, `hides_older_version` is quadratic, `find_visible_parts`
-  copies every expanded region, and scans yield only between keys.
-- **Status: open.** No fix was attempted. It has no test yet.
+- **Symptom:** many writes with a shrink, or many punches, in one chunk blocked the servers for minutes. Hundreds of strided punches
+  exhausted their memory, again at each start.
+- **Cause:** each record was tested against each range tombstone, which was expanded for that. Each punch was intersected with all
+  older versions. Every visible part kept a copy of its record's whole run list. Scans yielded only between keys.
+- **Fix:** `ChunkOverlay` passes versions and range tombstones once, newest first, and each claims the bytes that are left. It
+  expands regions in slices, and its callers yield between steps. Concurrent reads take turns. `ChunkLiveness` overlays each record
+  only in its first view, and keeps the visible bytes in a bitmap. Reads and `verify` copy payloads every 131,072 runs, and a
+  compaction every 48 MiB, also within a key. No format changed, so a server that stores such a chunk recovers at its next start.
+- **Cost:** a write whose visible part has over 2^20 runs is not trimmed. A compressed record of over 32,768 runs is decoded on
+  the server. The bytes that a snapshot holds in a partly overwritten chunk assume one compression ratio per chunk.
+- **Tests:** `ChunkHistoryTest`, which limits the processor time of each event and the heap, and compares sliced regions with the model.

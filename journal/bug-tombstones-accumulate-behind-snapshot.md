@@ -1,23 +1,12 @@
-# Range tombstones accumulate behind a snapshot, and slow every read
+# Range tombstones accumulated behind a snapshot, and slowed every read
 
-Status: open
-
-Found by the model tester `core`.
-
-## How it shows
-
-A named snapshot holds epoch 1 of a (4096, 4096) float32 array with (32, 32) chunks; `retain_count` is 2. Each of 150 later epochs punches the
-same eight slabs of 256 rows, and writes ten elements. After 10 s without writes, reading the newest epoch takes 15 to 23 s instead of 0.3 s, and the
-leader has suspected servers (2 of 2 runs). Without the snapshot it takes 0.35 s. Shrinking and growing an array in each epoch has the same effect.
-
-## Cause
-
-From reading: A range tombstone is kept if it affects any stored version (`src/storage/aggregation/liveness.cc:267`), even if another tombstone between the
-same two retained epochs hides the same bytes. So those of all released epochs stay. Each read and analysis decodes each of them for every chunk
-(`ChunkOverlay::apply_truncations`, `src/storage/read/visibility.cc:174`).
-
-Probable siblings: seen once each: `delete_object` in each epoch slows a listing of 10 keys from 0.01 s to 0.35 s after 500 epochs; repeated shrinking also slowed commits without a snapshot.
-
-## Test
-
-`test_read_time_does_not_grow_with_released_punches` in `bindings/tests/test_known_issues_core.py`.
+- **Found by:** the model tester `core`.
+- **Symptom:** a named snapshot held epoch 1, and each of 150 later epochs punched the same eight slabs. Reading the newest epoch
+  took 15 to 23 s instead of 0.3 s.
+- **Cause:** a range tombstone was kept if it affected any stored version, even if another one hid the same bytes.
+- **Fix:** a tombstone is kept only if it is the newest record above such data in its first view, and no earlier view hides that
+  data already. The same holds for the erasure of a key. In an object with a lost key range, all later range tombstones stay;
+  a punched box used to be dropped there, although it hid the loss.
+- **Cost:** the tombstone horizon rises more often, so a replica that missed such epochs more often gets a full copy.
+- **Test:** `ChunkHistoryTest.TombstonesOfReleasedEpochsDoNotAccumulateBehindASnapshot`. It replaces a test on real processes that
+  passed after the fix, but depended on timing.

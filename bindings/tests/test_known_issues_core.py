@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import random
 import signal
 import socket
 import subprocess
@@ -11,7 +10,6 @@ import threading
 import time
 import tomllib
 
-import numpy
 import pytest
 from harness import EXECUTABLE
 
@@ -50,46 +48,6 @@ def cluster_directory(output_directory, monkeypatch):
     monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
     yield output_directory / "cluster"
     run_cluster_command(output_directory / "cluster", "down", check=False)
-
-
-@expect_bug("retained-clears-block-all-servers", strict=False)
-def test_retained_epochs_that_clear_an_array_do_not_block_commits(cluster_directory):
-    client = connect_to_new_cluster(cluster_directory)
-    container = client.create_container("ocean", retain_count=1000)
-    generator = random.Random(1)
-    for number in range(1, 161):
-        with container.open_epoch(number) as epoch:
-            array = epoch.require_array("temperature", (10_000,), chunk_shape=(10_000,))
-            array.clear()
-            for index in generator.sample(range(10_000), 1000):
-                array[index] = number
-            start_time = time.monotonic()
-        assert time.monotonic() - start_time < 1, f"the commit of epoch {number} took over 1 s"
-
-
-@expect_bug("tombstones-accumulate-behind-snapshot", strict=False)
-def test_read_time_does_not_grow_with_released_punches(cluster_directory):
-    def measure_read_seconds():
-        with container.acquire_snapshot() as snapshot:
-            start_time = time.monotonic()
-            snapshot.open_array("temperature")[...]
-            return time.monotonic() - start_time
-
-    container = connect_to_new_cluster(cluster_directory).create_container("ocean")
-    with container.open_epoch(1) as epoch:
-        array = epoch.require_array("temperature", (256, 128), chunk_shape=(4, 4))
-        array[...] = numpy.random.default_rng(1).random((256, 128))
-    container.create_named_snapshot("spin-up")
-    limit_seconds = 4 * min(measure_read_seconds() for _ in range(3))
-    deadline = time.monotonic() + 10
-    for number in range(2, 202):
-        if time.monotonic() > deadline:
-            break
-        with container.open_epoch(number) as epoch:
-            array = epoch.open_array("temperature")
-            for first_row in range(128, 256, 8):
-                array.punch(numpy.s_[first_row : first_row + 8])
-    assert poll_condition(lambda: measure_read_seconds() < limit_seconds, 5)
 
 
 @expect_bug("deleted-values-stay-for-minutes", strict=False)

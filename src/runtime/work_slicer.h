@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "common/task.h"
-#include "runtime/runtime.h"
+#include "runtime/semaphore.h"
 
 namespace epochstore {
 
@@ -13,7 +14,10 @@ class WorkSlicer {
  public:
   static constexpr uint64_t kEntryCost = 1024;  // Of handling one index entry.
 
-  explicit WorkSlicer(Runtime& runtime) : runtime_(runtime) {}
+  // Slicers that share a `slice_queue` of capacity 1 start one slice at a time, so that the delay
+  // does not grow with their number.
+  explicit WorkSlicer(Runtime& runtime, Semaphore* slice_queue = nullptr)
+      : runtime_(runtime), slice_queue_(slice_queue) {}
 
   // Returns whether the slice has ended, in which case the caller awaits start_next_slice().
   bool add_cost(uint64_t cost) {
@@ -23,6 +27,8 @@ class WorkSlicer {
 
   // The slice grows with the other work that preceded it, so that writes cannot starve it.
   Task<> start_next_slice() {
+    std::optional<Semaphore::Permit> permit;
+    if (slice_queue_ != nullptr) permit.emplace(co_await slice_queue_->acquire_permit());
     const Time start_time = runtime_.get_time();
     co_await runtime_.sleep_for({});
     const int64_t factor = (runtime_.get_time() - start_time) / kOtherWorkPerSlice;
@@ -35,6 +41,7 @@ class WorkSlicer {
   static constexpr int64_t kMaxSliceFactor = 16;
 
   Runtime& runtime_;
+  Semaphore* const slice_queue_;
   uint64_t remaining_cost_ = kMinSliceCost;
 };
 

@@ -71,6 +71,10 @@ class GroupModel {
     return records == records_.end() ? no_records_ : records->second;
   }
 
+  static RunList expand_region(const std::string& region) {
+    return region.empty() ? RunList() : *decode_region(region);
+  }
+
   static bool does_apply(const OwnedRecord& range_tombstone, const OwnedRecord& record,
                          EpochNumber epoch) {
     return range_tombstone.order.epoch <= epoch &&
@@ -97,7 +101,8 @@ class GroupModel {
         OwnedRecord punch = range_tombstone;
         punch.key = record.key;
         const std::vector<bool> is_punched = get_kept_bytes(punch, chunk_bytes, epoch);
-        for (const Run& run : get_punched_runs(range_tombstone.region, record.key)) {
+        for (const Run& run :
+             expand_region(get_punched_region(range_tombstone.region, record.key))) {
           for (uint32_t offset = run.offset; offset < run.get_end(); ++offset) {
             if (is_punched[offset]) is_kept[offset] = false;
           }
@@ -106,8 +111,8 @@ class GroupModel {
       if (range_tombstone.kind != RecordKind::kTruncate ||
           !does_apply(range_tombstone, record, epoch))
         continue;
-      for (const Run& run :
-           subtract_runs(whole_chunk, get_kept_runs(range_tombstone.region, record.key))) {
+      for (const Run& run : subtract_runs(
+               whole_chunk, expand_region(get_kept_region(range_tombstone.region, record.key)))) {
         std::fill_n(is_kept.begin() + run.offset, run.length, false);
       }
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <memory>
 #include <string>
@@ -19,6 +20,12 @@ inline std::string generate_bytes(simulation::Random& random, size_t size) {
   while (bytes.size() < size) append_fixed(bytes, random.generate());
   bytes.resize(size);
   return bytes;
+}
+
+// Returns 0 if a sanitizer replaces the allocator.
+inline int64_t get_heap_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<int64_t>(heap.uordblks + heap.hblkhd);
 }
 
 // Sets the order keys of `records`, counting sequences from `first_sequence`.

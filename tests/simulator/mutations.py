@@ -342,7 +342,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "key_tombstone_dropped_early": [
         Edit(
             "src/storage/aggregation/liveness.cc",
-            "hides_older_version(entry, runs), key",
+            "hides_value || has_lost_keys_, key",
             "false, key",
         )
     ],

@@ -1,5 +1,7 @@
 #include "protocol/data/record.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -12,9 +14,9 @@ namespace {
 
 struct ElementBox {
   uint32_t element_bytes = 0;
-  Shape start;
-  Shape stop;  // Exclusive.
-  std::vector<uint32_t> chunk_shape;
+  absl::InlinedVector<uint64_t, 4> start;
+  absl::InlinedVector<uint64_t, 4> stop;  // Exclusive.
+  absl::InlinedVector<uint32_t, 4> chunk_shape;
 };
 
 std::optional<ElementBox> decode_truncation(std::string_view encoded) {
@@ -41,9 +43,9 @@ std::optional<ElementBox> decode_punched_box(std::string_view encoded) {
   return reader.has_failed() || !reader.is_at_end() ? std::nullopt : box;
 }
 
-RunList intersect_chunk(const ElementBox& box, std::string_view chunk_key) {
+std::string intersect_chunk(const ElementBox& box, std::string_view chunk_key) {
   ByteReader key_reader(chunk_key);
-  std::vector<Stride> strides(box.stop.size());
+  absl::InlinedVector<Stride, 4> strides(box.stop.size());
   uint64_t first_element = 0;
   for (size_t dimension = 0; dimension < strides.size(); ++dimension) {
     const uint64_t coordinate = key_reader.read_varint();
@@ -65,7 +67,7 @@ RunList intersect_chunk(const ElementBox& box, std::string_view chunk_key) {
     step *= box.chunk_shape[dimension];
   }
   const auto offset = static_cast<uint32_t>(first_element * box.element_bytes);
-  return *decode_region(encode_box_region({offset, box.element_bytes}, strides));
+  return encode_box_region({offset, box.element_bytes}, {strides.data(), strides.size()});
 }
 
 }  // namespace
@@ -116,8 +118,8 @@ std::string encode_epoch_limit(EpochNumber last_epoch) {
   return encoded;
 }
 
-bool is_within_epoch_limit(std::string_view epoch_limit, EpochNumber epoch) {
-  return epoch_limit.empty() || epoch <= ByteReader(epoch_limit).read_fixed<EpochNumber>();
+EpochNumber decode_epoch_limit(std::string_view epoch_limit) {
+  return epoch_limit.empty() ? ~EpochNumber{0} : ByteReader(epoch_limit).read_fixed<EpochNumber>();
 }
 
 std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates) {
@@ -155,9 +157,17 @@ bool is_valid_truncation(std::string_view truncation) {
   return decode_truncation(truncation).has_value();
 }
 
-RunList get_kept_runs(std::string_view truncation, std::string_view chunk_key) {
+std::string get_kept_region(std::string_view truncation, std::string_view chunk_key) {
   const std::optional<ElementBox> kept = decode_truncation(truncation);
-  return kept ? intersect_chunk(*kept, chunk_key) : RunList();
+  return kept ? intersect_chunk(*kept, chunk_key) : std::string();
+}
+
+bool is_truncation_within(std::string_view inner, std::string_view outer) {
+  const std::optional<ElementBox> inner_box = decode_truncation(inner);
+  const std::optional<ElementBox> outer_box = decode_truncation(outer);
+  return inner_box && outer_box && inner_box->element_bytes == outer_box->element_bytes &&
+         inner_box->chunk_shape == outer_box->chunk_shape &&
+         std::ranges::equal(inner_box->stop, outer_box->stop, std::less_equal());
 }
 
 std::string encode_punched_box(const Shape& start, const Shape& stop, const Shape& chunk_shape,
@@ -168,9 +178,9 @@ std::string encode_punched_box(const Shape& start, const Shape& stop, const Shap
   return encoded;
 }
 
-RunList get_punched_runs(std::string_view box, std::string_view chunk_key) {
+std::string get_punched_region(std::string_view box, std::string_view chunk_key) {
   const std::optional<ElementBox> punched = decode_punched_box(box);
-  return punched ? intersect_chunk(*punched, chunk_key) : RunList();
+  return punched ? intersect_chunk(*punched, chunk_key) : std::string();
 }
 
 }  // namespace epochstore

@@ -70,7 +70,10 @@ inline bool is_erased_by(const OrderKey& record, const OrderKey& range_tombstone
 // The optional region of a kEraseKey, which then spares the records of epochs above `last_epoch`.
 std::string encode_epoch_limit(EpochNumber last_epoch);
 // An empty `epoch_limit` includes every epoch.
-bool is_within_epoch_limit(std::string_view epoch_limit, EpochNumber epoch);
+EpochNumber decode_epoch_limit(std::string_view epoch_limit);
+inline bool is_within_epoch_limit(std::string_view epoch_limit, EpochNumber epoch) {
+  return epoch <= decode_epoch_limit(epoch_limit);
+}
 
 std::string encode_chunk_key(std::span<const uint64_t> chunk_coordinates);
 
@@ -82,14 +85,16 @@ bool is_in_key_range(std::string_view key_range, std::string_view key);
 std::string encode_truncation(const Shape& kept_shape, const Shape& chunk_shape,
                               uint32_t element_bytes);
 bool is_valid_truncation(std::string_view truncation);
-// Returns the bytes of the chunk that a valid `truncation` keeps. A key that does not belong to
-// its chunk grid keeps nothing.
-RunList get_kept_runs(std::string_view truncation, std::string_view chunk_key);
+// Returns the encoded box of the chunk that a valid `truncation` keeps, or an empty string for no
+// bytes. A key that does not belong to its chunk grid keeps nothing.
+std::string get_kept_region(std::string_view truncation, std::string_view chunk_key);
+// Whether both have one chunk grid, and `outer` keeps every element that `inner` keeps.
+bool is_truncation_within(std::string_view inner, std::string_view outer);
 
 // The elements from `start` up to, but excluding, `stop`.
 std::string encode_punched_box(const Shape& start, const Shape& stop, const Shape& chunk_shape,
                                uint32_t element_bytes);
-// Returns the bytes of the chunk that a valid `box` covers.
-RunList get_punched_runs(std::string_view box, std::string_view chunk_key);
+// Like get_kept_region(), for the bytes that a valid `box` covers.
+std::string get_punched_region(std::string_view box, std::string_view chunk_key);
 
 }  // namespace epochstore

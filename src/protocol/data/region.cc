@@ -1,5 +1,7 @@
 #include "protocol/data/region.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 #include <optional>
@@ -25,6 +27,15 @@ Status make_region_error(std::string_view encoded) {
   return make_error(ErrorCode::kInvalidArgument, "malformed region of {} bytes", encoded.size());
 }
 
+// Reads the run that follows `previous_end`. Its length is 0 if it is malformed.
+[[gnu::always_inline]] inline Run read_run(ByteReader& reader, uint32_t previous_end,
+                                           unsigned shift) {
+  const uint64_t offset = previous_end + (uint64_t{reader.read_short_varint<uint32_t>()} << shift);
+  const uint64_t length = uint64_t{reader.read_varint<uint32_t>()} << shift;
+  if (offset + length > kMaxChunkBytes) return {};
+  return {static_cast<uint32_t>(offset), static_cast<uint32_t>(length)};
+}
+
 // Calls `visit_run` for each run of a list, or for the first run of a box, followed by
 // `visit_stride` for each of its strides from the innermost. Both see only valid input.
 template <typename RunVisitor, typename StrideVisitor>
@@ -37,10 +48,8 @@ Result<RegionBounds> parse_region(std::string_view encoded, RunVisitor visit_run
 
   RegionBounds bounds;
   do {
-    const uint64_t offset = bounds.end + (uint64_t{reader.read_short_varint<uint32_t>()} << shift);
-    const uint64_t length = uint64_t{reader.read_varint<uint32_t>()} << shift;
-    if (length == 0 || offset + length > kMaxChunkBytes) return make_region_error(encoded);
-    const Run run{static_cast<uint32_t>(offset), static_cast<uint32_t>(length)};
+    const Run run = read_run(reader, bounds.end, shift);
+    if (run.length == 0) return make_region_error(encoded);
     if (bounds.byte_count == 0) bounds.begin = run.offset;
     bounds.end = run.get_end();
     bounds.byte_count += run.length;
@@ -84,7 +93,7 @@ std::optional<std::vector<Stride>> find_box_strides(const RunList& runs) {
 std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, size_t max_run_count,
                                          RunList& runs) {
   Run first_run;
-  std::vector<Stride> strides;  // Innermost first.
+  absl::InlinedVector<Stride, 4> strides;  // Innermost first.
   const Result<RegionBounds> bounds = parse_region(
       encoded, [&](Run run) { first_run = run; },
       [&](Stride stride) { strides.push_back(stride); });
@@ -97,15 +106,20 @@ std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, si
     }
     return offset;
   };
-  const auto count_runs_while = [&](auto condition) {
-    const auto indexes = std::views::iota(uint32_t{0}, bounds->byte_count / first_run.length);
-    return static_cast<uint32_t>(std::ranges::partition_point(indexes, condition, get_offset) -
-                                 indexes.begin());
+  // Counts the runs for which `first_offset`, moved by the strides, is below `limit`.
+  const auto count_runs_below = [&](uint32_t first_offset, uint32_t limit) -> uint32_t {
+    if (limit <= first_offset) return 0;
+    uint32_t distance = limit - 1 - first_offset;
+    uint32_t last_index = 0;
+    for (const Stride& stride : std::views::reverse(strides)) {
+      const uint32_t repetition = std::min(distance / stride.step, stride.count - 1);
+      distance -= repetition * stride.step;
+      last_index = last_index * stride.count + repetition;
+    }
+    return last_index + 1;
   };
-  const uint32_t first_index =
-      count_runs_while([&](uint32_t offset) { return offset + first_run.length <= range.offset; });
-  const uint32_t end_index =
-      count_runs_while([&](uint32_t offset) { return offset < range.get_end(); });
+  const uint32_t first_index = count_runs_below(first_run.get_end() - 1, range.offset);
+  const uint32_t end_index = count_runs_below(first_run.offset, range.get_end());
 
   // Within the innermost stride, an addition replaces the divisions of get_offset().
   const Stride row = strides.empty() ? Stride{1, 0} : strides.front();
@@ -119,6 +133,32 @@ std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, si
     append_run(runs, offset, first_run.length);
   }
   return first_index * first_run.length;
+}
+
+std::optional<uint32_t> decode_list_slice(std::string_view encoded, Run range, size_t max_run_count,
+                                          RunList& runs, ListPosition& position) {
+  if (encoded.size() < 2 || static_cast<uint8_t>(encoded[0]) > kListTag + kMaxShift) {
+    return std::nullopt;
+  }
+  const unsigned shift = static_cast<uint8_t>(encoded[0]) - kListTag;
+  ListPosition next = position;
+  uint32_t data_offset = next.data_offset;
+  ByteReader reader(encoded.substr(next.encoded_offset));
+  while (max_run_count != 0 && !reader.is_at_end()) {
+    const Run run = read_run(reader, next.chunk_offset, shift);
+    if (run.length == 0) return std::nullopt;
+    if (run.offset >= range.get_end()) break;
+    next = {static_cast<uint32_t>(encoded.size() - reader.get_remaining().size()), run.get_end(),
+            next.data_offset + run.length};
+    if (run.get_end() <= range.offset) {
+      data_offset = next.data_offset;
+    } else {
+      append_run(runs, run.offset, run.length);
+      --max_run_count;
+    }
+  }
+  position = next;
+  return data_offset;
 }
 
 }  // namespace
@@ -250,20 +290,23 @@ size_t estimate_run_count(std::string_view encoded) {
 }
 
 std::optional<uint32_t> decode_region_slice(std::string_view encoded, Run range,
-                                            size_t max_run_count, RunList& runs) {
+                                            size_t max_run_count, RunList& runs,
+                                            ListPosition* position) {
   runs.clear();
   if (is_box_region(encoded)) return decode_box_slice(encoded, range, max_run_count, runs);
-  uint32_t data_offset = 0;
-  const auto add_run = [&](Run run) {
-    if (run.get_end() <= range.offset) {
-      data_offset += run.length;
-    } else if (run.offset < range.get_end() && max_run_count != 0) {
-      append_run(runs, run.offset, run.length);
-      --max_run_count;
-    }
-  };
-  if (!parse_region(encoded, add_run, [](Stride) {}).is_ok()) return std::nullopt;
-  return data_offset;
+  ListPosition start;
+  return decode_list_slice(encoded, range, max_run_count, runs, position ? *position : start);
+}
+
+bool RegionCursor::read_slice(RunList& runs) {
+  if (range_.length == 0) return false;
+  const std::optional<uint32_t> data_offset =
+      decode_region_slice(encoded_, range_, kMaxSliceRunCount, runs, &position_);
+  if (!data_offset || runs.empty()) return false;
+  data_offset_ = *data_offset;
+  const uint32_t offset = std::min(runs.back().get_end(), range_.get_end());
+  range_ = {offset, range_.get_end() - offset};
+  return true;
 }
 
 }  // namespace epochstore

@@ -85,7 +85,8 @@ TEST(Region, RefusesRegionBeyondChunkLimit) {
 TEST(Truncation, KeepsOnlyElementsInsideTheShape) {
   const std::string truncation = encode_truncation({6, 5}, {4, 4}, 2);
   const auto get_runs = [&](const Shape& coordinates) {
-    return get_kept_runs(truncation, encode_chunk_key(coordinates));
+    const std::string region = get_kept_region(truncation, encode_chunk_key(coordinates));
+    return region.empty() ? RunList() : *decode_region(region);
   };
   EXPECT_EQ(get_runs({0, 0}), (RunList{{0, 32}}));
   EXPECT_EQ(get_runs({1, 1}), (RunList{{0, 2}, {8, 2}}));

@@ -19,19 +19,17 @@ Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, Obje
   const Buffer output = runtime.get_buffer_pool().allocate(bounds->byte_count);
   size_t output_offset = 0;
   bool is_written = false;
-  for (uint32_t begin = 0; begin < bounds->end;) {
-    RunList runs;
-    decode_region_slice(region, {begin, bounds->end - begin}, kMaxSliceRunCount, runs);
-    EPOCHSTORE_CHECK(!runs.empty());
-    begin = runs.back().get_end();
+  RunList runs;
+  for (RegionCursor cursor(region, {0, bounds->end}); cursor.read_slice(runs);) {
     const Buffer slice = output.slice(output_offset, count_bytes(runs));
     output_offset += slice.size();
     runtime.get_metrics().increment("read_slices_total");
-    const Result<Buffer> data = co_await view.read_chunk(object, key, std::move(runs), fill_value);
+    const Result<Buffer> data = co_await view.read_chunk(object, key, runs, fill_value);
     CO_RETURN_IF_ERROR(data);
     is_written |= !data->empty();
     if (data->empty()) fill_with_pattern(slice, fill_value);
     write_bytes(slice.data(), data->view());
+    co_await runtime.sleep_for({});
   }
   EPOCHSTORE_CHECK(output_offset == output.size());
   co_return RegionData{is_written ? output : Buffer()};

@@ -230,12 +230,9 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
     CO_RETURN_IF_ERROR(has_key);
     if (!*has_key) break;
     uint64_t cost = (1 + scan.get_entry_count() - entry_count) * WorkSlicer::kEntryCost;
-    for (const LiveVersion& version : key.versions) cost += version.entry.payload_bytes;
+    for (const LiveVersion& version : key.versions) cost += version.entry->payload_bytes;
     if (counter != nullptr) counter->add_key(id.group, key);
-    if (compactor != nullptr) {
-      compactor->add_key(id.group, key);
-      if (compactor->should_copy()) CO_RETURN_IF_ERROR(co_await compactor->copy_queued_versions());
-    }
+    if (compactor != nullptr) CO_RETURN_IF_ERROR(co_await compactor->add_key(id.group, key));
     if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
   }
   context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
@@ -269,7 +266,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     const Replica replica = table_.get_replica(id);
     if (replica.state.is_damaged) continue;
     const std::vector<EpochNumber> views = list_views(state, replica);
-    LivenessScan scan(reader_, replica.segments, id.group, views, &region_cache_);
+    LivenessScan scan(reader_, slicer_, replica.segments, id.group, views, &region_cache_);
     if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
 
     Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
@@ -355,7 +352,7 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
       // kept.
       std::erase_if(replica.segments, is_other);
     }
-    LivenessScan scan(reader_, replica.segments, id.group, std::move(views));
+    LivenessScan scan(reader_, slicer_, replica.segments, id.group, std::move(views));
     compactor.add_replica(id.group, replica);
     CO_RETURN_IF_ERROR(co_await scan_replica(id, scan, nullptr, &compactor));
     removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "storage/read/chunk_assembler.h"
 
 namespace epochstore::storage {
 namespace {
 
 // A live run's memory: in its version, in the output's region, and as a copy in the assembler.
 constexpr size_t kRunCost = 32;
+// The queue is normally copied between keys, since each copy ends the merge of a chunk's records.
+constexpr size_t kMaxQueuedBytes = size_t{48} << 20;
 
 struct AssembledRecord {
   Record* record = nullptr;
@@ -27,13 +28,12 @@ void Compactor::add_replica(GroupId group, const Replica& replica) {
 }
 
 size_t Compactor::estimate_memory_bytes(const LiveVersion& version, bool is_merged) {
-  size_t run_count = version.runs.size();
-  if (run_count == 0 && is_merged && decode_region(version.entry.region, decoded_runs_)) {
-    run_count = decoded_runs_.size();
-  }
-  const bool is_decoded = is_merged || !version.runs.empty();
-  return get_read_cost(version.entry) - version.entry.payload_bytes +
-         (is_decoded ? version.get_decoded_bytes() : version.payload_bytes) + run_count * kRunCost;
+  const Entry& entry = *version.entry;
+  const size_t overhead_bytes = get_read_cost(entry) - entry.payload_bytes;
+  if (!is_merged && version.region.empty()) return overhead_bytes + entry.payload_bytes;
+  const size_t run_count =
+      estimate_run_count(version.region.empty() ? entry.region : version.region);
+  return overhead_bytes + version.decoded_bytes + run_count * kRunCost;
 }
 
 std::string_view Compactor::copy_to_arena(std::string_view bytes) {
@@ -51,10 +51,10 @@ void Compactor::queue_output(GroupId group, const std::string& sort_key) {
   output.memory_bytes = 0;
 }
 
-void Compactor::add_key(GroupId group, const LiveKey& key) {
+Task<Status> Compactor::add_key(GroupId group, const LiveKey& key) {
   std::map<int, size_t> merge_indexes;  // By view.
   for (const LiveVersion& version : key.versions) {
-    if (!input_ids_.contains(version.entry.segment->info.id())) continue;
+    if (!input_ids_.contains(version.entry->segment->info.id())) continue;
     size_t index = queued_count_;
     if (is_mergeable(key, version)) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
@@ -63,11 +63,31 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
     const size_t memory_bytes = estimate_memory_bytes(version, is_mergeable(key, version));
     outputs_[index].memory_bytes += memory_bytes;
     queued_bytes_ += memory_bytes;
-    Entry& entry = outputs_[index].versions.emplace_back(version).entry;
-    for (std::string_view* bytes :
-         {&entry.region, &entry.checksums, &entry.inline_payload, &entry.block_table}) {
+    auto& [entry, live_region] =
+        outputs_[index].versions.emplace_back(*version.entry, version.region);
+    for (std::string_view* bytes : {&live_region, &entry.region, &entry.checksums,
+                                    &entry.inline_payload, &entry.block_table}) {
       *bytes = copy_to_arena(*bytes);
     }
+    if (queued_bytes_ >= kMaxQueuedBytes) {
+      CO_RETURN_IF_ERROR(co_await copy_queued_versions());
+      merge_indexes.clear();
+    }
+  }
+  if (queued_bytes_ >= kScanReadBytes) co_return co_await copy_queued_versions();
+  co_return Status();
+}
+
+// The region of a trimmed write can have far more runs than its live part.
+Task<> Compactor::add_trimmed_write(std::string_view sort_key, const QueuedVersion& version,
+                                    ChunkAssembler& assembler) {
+  const ObjectRangeTombstones no_range_tombstones;
+  ChunkOverlay overlay(sort_key, no_range_tombstones, kMaxEpoch,
+                       *decode_region(version.live_region));
+  overlay.add_versions({&version.entry, 1});
+  while (const VisiblePart* const part = overlay.run_step()) {
+    if (!part->runs.empty()) assembler.add_part(*part);
+    if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
   }
 }
 
@@ -76,26 +96,39 @@ void Compactor::add_key(GroupId group, const LiveKey& key) {
 Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs) {
   ChunkAssembler assembler;
   std::vector<AssembledRecord> records;
+  VisiblePart part;
   for (Output& output : outputs) {
     if (output.is_verbatim()) continue;
-    std::vector<VisiblePart> parts;
-    Record& record = output.record = {.kind = output.versions.front().entry.kind};
-    uint64_t cost = 0;
-    for (const LiveVersion& version : output.versions) {
-      VisiblePart& part = parts.emplace_back(&version.entry, get_runs(version.entry), version.runs);
-      if (part.runs.empty()) part.runs = part.entry_runs;
-      record.order = std::max(record.order, version.entry.order);
-      cost += WorkSlicer::kEntryCost + version.entry.get_decoded_bytes();
+    const QueuedVersion& first = output.versions.front();
+    Record& record = output.record = {
+        .kind = first.entry.kind, .order = first.entry.order, .region = first.live_region};
+    if (record.kind != RecordKind::kWrite) continue;
+    std::vector<Run> pieces;
+    const Entry* compressed_entry = nullptr;
+    for (const auto& [entry, live_region] : output.versions) {
+      std::ignore = decode_region(live_region.empty() ? entry.region : live_region, part.runs);
+      pieces.insert(pieces.end(), part.runs.begin(), part.runs.end());
+      record.order = std::max(record.order, entry.order);
+      if (compressed_entry == nullptr && !entry.block_table.empty()) compressed_entry = &entry;
     }
-    const bool is_write = record.kind == RecordKind::kWrite;
-    const RunList runs = is_write ? unite_written_runs(parts) : parts.front().runs;
+    const RunList runs = unite_runs(std::move(pieces));
     record.region = copy_to_arena(encode_region(runs));
-    if (is_write) {
-      assembler.begin_region(runs);
-      for (const VisiblePart& part : parts) assembler.add_part(part);
-      records.push_back({&record, count_bytes(runs), find_layout(parts, runs)});
+    records.push_back({&record, count_bytes(runs)});
+    if (compressed_entry != nullptr) records.back().layout = choose_layout(*compressed_entry, runs);
+    assembler.begin_region(runs);
+    for (const QueuedVersion& version : output.versions) {
+      if (version.live_region.empty()) {
+        part.entry = &version.entry;
+        std::ignore = decode_region(version.entry.region, part.entry_runs);
+        part.runs = part.entry_runs;
+        assembler.add_part(part);
+      } else {
+        co_await add_trimmed_write(output.sort_key, version, assembler);
+      }
+      if (slicer_.add_cost(WorkSlicer::kEntryCost + version.entry.get_decoded_bytes())) {
+        co_await slicer_.start_next_slice();
+      }
     }
-    if (slicer_.add_cost(cost)) co_await slicer_.start_next_slice();
   }
   const Buffer payloads = Buffer::allocate(assembler.get_output_bytes());
   CO_RETURN_IF_ERROR(co_await assembler.read_data(reader_, payloads.data(), pattern_));

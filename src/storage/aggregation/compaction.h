@@ -6,6 +6,7 @@
 #include "runtime/work_slicer.h"
 #include "storage/aggregation/liveness.h"
 #include "storage/manifest/replica_table.h"
+#include "storage/read/chunk_assembler.h"
 #include "storage/segment/segment_writer.h"
 
 namespace epochstore::storage {
@@ -26,30 +27,39 @@ class Compactor {
 
   // Precedes the replica's keys. The groups ascend.
   void add_replica(GroupId group, const Replica& replica);
-  // Takes the versions of `key` that are in the input segments.
-  void add_key(GroupId group, const LiveKey& key);
-  bool should_copy() const { return queued_bytes_ >= kScanReadBytes; }
+  // Takes the versions of `key` that are in the input segments, and copies the queue when it is
+  // full.
+  Task<Status> add_key(GroupId group, const LiveKey& key);
   // Copies what add_key() took. A failed read flags the replicas that it belongs to.
   Task<Status> copy_queued_versions();
   RecordSink& get_sink() { return sink_; }
 
  private:
+  struct QueuedVersion {
+    Entry entry;
+    std::string_view live_region;  // Empty if all of the entry is kept.
+  };
+
   struct Output {
     GroupId group;
     std::string sort_key;
-    std::vector<LiveVersion> versions;  // More than one are merged.
-    size_t memory_bytes = 0;            // While it is copied.
-    Record record;                      // Set by read_records().
+    std::vector<QueuedVersion> versions;  // More than one are merged.
+    size_t memory_bytes = 0;              // While it is copied.
+    Record record;                        // Set by read_records().
 
-    bool is_verbatim() const { return versions.size() == 1 && versions.front().runs.empty(); }
+    bool is_verbatim() const {
+      return versions.size() == 1 && versions.front().live_region.empty();
+    }
   };
 
-  size_t estimate_memory_bytes(const LiveVersion& version, bool is_merged);
+  static size_t estimate_memory_bytes(const LiveVersion& version, bool is_merged);
   std::string_view copy_to_arena(std::string_view bytes);
   void queue_output(GroupId group, const std::string& sort_key);
   Task<Status> copy_outputs(std::span<Output> outputs);
   // Returns the buffers that the payloads point into.
   Task<Result<BufferList>> read_records(std::span<Output> outputs);
+  Task<> add_trimmed_write(std::string_view sort_key, const QueuedVersion& version,
+                           ChunkAssembler& assembler);
   Task<Result<Buffer>> assemble_records(std::span<Output> outputs);
   Task<> flag_damaged_replicas(std::span<Output> outputs);
 
@@ -67,7 +77,6 @@ class Compactor {
   std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
   size_t queued_count_ = 0;
   size_t queued_bytes_ = 0;
-  RunList decoded_runs_;  // Reused, so that a version costs no allocation.
   // What the queued entries point to. Their index blocks would take far more memory.
   std::pmr::monotonic_buffer_resource arena_;
 };

@@ -23,21 +23,21 @@ LiveSpaceCounter::Counts& LiveSpaceCounter::keep_payload(const Entry& entry) {
 void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
   ++key_count_;
   for (const LiveVersion& version : key.versions) {
-    const Entry& entry = version.entry;
+    const Entry& entry = *version.entry;
     Counts& counts = keep_payload(entry);
     counts.last_live_group = group;
     const std::pair merge(key_count_, version.view_index);
     const bool is_merged =
         is_mergeable(key, version) && std::exchange(counts.last_merge, merge) == merge;
     if (!is_merged) ++counts.entry_count;
-    counts.user_bytes += version.payload_bytes;
+    counts.user_bytes += version.get_payload_bytes();
     if (entry.kind == RecordKind::kPut)
       counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
     if (is_merged || entry.inline_payload.empty())
-      counts.external_payload_bytes += version.payload_bytes;
+      counts.external_payload_bytes += version.get_payload_bytes();
   }
   // A hole must not remove a tombstone, since it does not raise the tombstone horizon.
-  for (const Entry& tombstone : key.dead_tombstones) keep_payload(tombstone);
+  for (const Entry* const tombstone : key.dead_tombstones) keep_payload(*tombstone);
 }
 
 bool LiveSpaceCounter::has_live_versions(const Segment& segment, GroupId group) const {

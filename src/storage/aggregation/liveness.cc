@@ -1,6 +1,7 @@
 #include "storage/aggregation/liveness.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/error.h"
@@ -8,28 +9,35 @@
 
 namespace epochstore::storage {
 
-bool DisjointRegionCache::are_disjoint(const KeyVersions& versions, size_t write_count) {
+Task<bool> DisjointRegionCache::are_disjoint(const KeyVersions& versions, size_t write_count,
+                                             WorkSlicer& slicer) {
   const auto writes = std::span(versions.entries).first(write_count);
   uint64_t hash = write_count;
   for (const Entry& write : writes) hash = compute_hash64(write.region, hash);
   hashes_.resize(slot_count_);
-  uint64_t& slot = hashes_[hash % slot_count_];
-  if (slot == hash) return true;
+  if (hashes_[hash % slot_count_] == hash) co_return true;
 
   const RunList enclosing_runs = get_enclosing_runs(writes);
-  if (enclosing_runs.empty()) return false;
-  size_t whole_count = 0;
-  ChunkOverlay({}, writes.front().order.epoch, enclosing_runs)
-      .add_versions(versions.get_key(), writes,
-                    [&](const VisiblePart& part) { whole_count += part.is_whole() ? 1 : 0; });
-  if (whole_count != write_count) return false;
-  slot = hash;
-  return true;
+  if (enclosing_runs.empty()) co_return false;
+  uint64_t hidden_bytes = 0;
+  for (const Entry& write : writes) hidden_bytes += write.get_decoded_bytes();
+  if (hidden_bytes > enclosing_runs.front().length) co_return false;
+  const ObjectRangeTombstones no_range_tombstones;
+  ChunkOverlay overlay(versions.sort_key, no_range_tombstones, kMaxEpoch, enclosing_runs);
+  overlay.add_versions(writes);
+  while (const VisiblePart* const part = overlay.run_step()) {
+    hidden_bytes -= count_bytes(part->runs);
+    if (slicer.add_cost(overlay.get_step_cost())) co_await slicer.start_next_slice();
+  }
+  if (hidden_bytes == 0) hashes_[hash % slot_count_] = hash;
+  co_return hidden_bytes == 0;
 }
 
-LivenessScan::LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
-                           std::vector<EpochNumber> views, DisjointRegionCache* region_cache)
-    : cursor_(reader, segments, make_group_scan(group, AccessPattern::kBackgroundScan)),
+LivenessScan::LivenessScan(SegmentReader& reader, WorkSlicer& slicer, const SegmentList& segments,
+                           GroupId group, std::vector<EpochNumber> views,
+                           DisjointRegionCache* region_cache)
+    : slicer_(slicer),
+      cursor_(reader, segments, make_group_scan(group, AccessPattern::kBackgroundScan)),
       views_(std::move(views)),
       region_cache_(region_cache),
       held_bytes_(views_.size()) {}
@@ -62,7 +70,18 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
         object_versions_.get_losses(),
         [this](const Entry& range_tombstone) { return is_live_loss(range_tombstone); });
   }
-  evaluate_key(key);
+  key.sort_key = versions_.sort_key;
+  key.can_merge = object_versions_.is_empty();
+  size_t entry_count = count_entries_per_replacement();
+  if (entry_count > 1) {
+    const bool are_disjoint = co_await region_cache_->are_disjoint(versions_, entry_count, slicer_);
+    if (!are_disjoint) entry_count = 0;
+  }
+  if (entry_count != 0) {
+    evaluate_replacements(entry_count, key);
+  } else {
+    co_await evaluate_history(key);
+  }
   co_return true;
 }
 
@@ -73,29 +92,36 @@ bool LivenessScan::is_live_loss(const Entry& range_tombstone) const {
 }
 
 void LivenessScan::finish_object(LiveKey& key) {
+  const std::vector<Entry>& entries = object_versions_.get_versions().entries;
   key.sort_key = object_versions_.get_versions().sort_key;
-  key.blocks = object_versions_.get_versions().blocks;
   key.can_merge = false;
-  std::set<std::pair<EpochNumber, std::string_view>> losses;  // Every rank may have sent the same.
-  for (size_t index = 0; index < object_versions_.get_versions().entries.size(); ++index) {
-    const Entry& range_tombstone = object_versions_.get_versions().entries[index];
-    const auto is_erased_box = [&](const Entry& other) {
-      return other.kind == RecordKind::kPunchBox && other.order < range_tombstone.order;
-    };
-    if (range_tombstone.kind != RecordKind::kPunchBox &&
-        std::ranges::any_of(object_versions_.get_sender_range_tombstones(range_tombstone.order),
-                            is_erased_box)) {
-      is_range_tombstone_needed_[index] = true;
+  // A tombstone also stays for its effect on a loss, or on an earlier box of its sender.
+  const Entry* loss = nullptr;
+  const Entry* box = nullptr;
+  if (!object_versions_.get_losses().empty()) loss = &object_versions_.get_losses().back();
+  for (const Entry& entry : std::views::reverse(entries)) {
+    if (entry.kind == RecordKind::kPunchBox) box = &entry;
+    if ((loss && entry.kind != RecordKind::kLostKeys && entry.order.epoch >= loss->order.epoch) ||
+        (box && box != &entry && box->order.epoch == entry.order.epoch &&
+         box->order.rank == entry.order.rank)) {
+      keep_range_tombstone(entry);
     }
-    const bool is_first_loss =
-        is_live_loss(range_tombstone) &&
-        losses.emplace(range_tombstone.order.epoch, range_tombstone.region).second;
-    keep_or_drop_tombstone(
-        {.entry = range_tombstone, .view_index = get_view_index(range_tombstone.order.epoch)},
-        is_range_tombstone_needed_[index] || is_first_loss, key);
   }
-  object_versions_ = {};
+  std::set<std::pair<EpochNumber, std::string_view>> losses;  // Every rank may have sent the same.
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const Entry& entry = entries[index];
+    const bool is_first_loss =
+        is_live_loss(entry) && losses.emplace(entry.order.epoch, entry.region).second;
+    keep_or_drop_tombstone(LiveVersion::keep_whole(entry, get_view_index(entry.order.epoch)),
+                           is_range_tombstone_needed_[index] || is_first_loss, key);
+  }
+  finished_object_versions_ = std::exchange(object_versions_, {});
   has_lost_keys_ = false;
+}
+
+void LivenessScan::keep_range_tombstone(const Entry& range_tombstone) {
+  is_range_tombstone_needed_[&range_tombstone - object_versions_.get_versions().entries.data()] =
+      true;
 }
 
 void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key) {
@@ -105,53 +131,18 @@ void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, L
     return;
   }
   key.dead_tombstones.push_back(version.entry);
-  EpochNumber& epoch = tombstone_epochs_[version.entry.segment->info.id()];
-  epoch = std::max(epoch, version.entry.order.epoch);
+  EpochNumber& epoch = tombstone_epochs_[version.entry->segment->info.id()];
+  epoch = std::max(epoch, version.entry->order.epoch);
 }
 
-// The views in which the key can look different from the view before.
-std::vector<int> LivenessScan::list_changing_views() const {
-  std::vector<int> indexes;
-  const auto add_view = [&](const Entry& entry) {
-    const int index = get_view_index(entry.order.epoch);
-    if (index >= 0 && (indexes.empty() || indexes.back() != index)) indexes.push_back(index);
-  };
-  std::ranges::for_each(versions_.entries, add_view);
-  for (const size_t index : object_versions_.get_distinct_indexes()) {
-    add_view(object_versions_.get_versions().entries[index]);
-  }
-  std::ranges::sort(indexes);
-  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
-  return indexes;
-}
-
-bool LivenessScan::hides_older_version(const Entry& tombstone, const RunList& runs) const {
-  const auto is_hidden = [&](const Entry& older) {
-    if (older.kind == tombstone.kind) return false;
-    if (tombstone.kind == RecordKind::kDeleteKey) return is_key_update(older);
-    return is_chunk_update(older) && !intersect_runs(runs, get_runs(older)).empty();
-  };
-  return std::any_of(&tombstone + 1, versions_.entries.data() + versions_.entries.size(),
-                     is_hidden) ||
-         has_lost_keys_;
-}
-
-// `entry` is the element of versions_.entries that `version` copies.
-void LivenessScan::add_visible_version(LiveVersion version, const Entry& entry, const RunList& runs,
-                                       LiveKey& key) {
-  if (entry.kind == RecordKind::kPunch || entry.kind == RecordKind::kDeleteKey) {
-    keep_or_drop_tombstone(std::move(version), hides_older_version(entry, runs), key);
-  } else {
-    key.versions.push_back(std::move(version));
-  }
-}
-
-// Most keys are replaced as a whole: a value by one entry, and a checkpoint's chunk by disjoint
-// writes to the same regions in each epoch. Returns 0 for any other history.
+// Most keys are replaced as a whole: a value by one entry, and a checkpoint's chunk by writes to
+// the same regions in each epoch, provided that those are disjoint. Returns 0 for any other
+// history.
 size_t LivenessScan::count_entries_per_replacement() const {
   const std::vector<Entry>& entries = versions_.entries;
   if (!object_versions_.is_empty()) return 0;
-  if (std::ranges::all_of(entries, is_key_update)) return 1;
+  const auto is_put = [](const Entry& entry) { return entry.kind == RecordKind::kPut; };
+  if (std::ranges::all_of(entries, is_put)) return 1;
   size_t count = 1;
   while (count < entries.size() && entries[count].order.epoch == entries[0].order.epoch) ++count;
   if (entries.size() % count != 0 || (count > 1 && region_cache_ == nullptr)) return 0;
@@ -164,7 +155,7 @@ size_t LivenessScan::count_entries_per_replacement() const {
       }
     }
   }
-  return count == 1 || region_cache_->are_disjoint(versions_, count) ? count : 0;
+  return count;
 }
 
 // Each view shows the newest replacement at or below it, which has `entry_count` entries.
@@ -175,111 +166,93 @@ void LivenessScan::evaluate_replacements(size_t entry_count, LiveKey& key) {
     const int view_index = get_view_index(entries.front().order.epoch);
     if (view_index == newer_view_index) continue;
     for (const Entry& entry : entries.first(entry_count)) {
-      add_visible_version({entry, {}, entry.payload_bytes, view_index}, entry, {}, key);
+      key.versions.push_back(LiveVersion::keep_whole(entry, view_index));
       if (view_index >= 0) held_bytes_[newer_view_index - 1] += entry.payload_bytes;
     }
     if (view_index >= 0) newer_view_index = view_index;
   }
 }
 
-// Without punches and range tombstones, a view's new versions compete only with each other, and
-// hide each older byte that they cover. So each version is overlaid once, rather than once per
-// later view.
-void LivenessScan::evaluate_writes(const RunList& enclosing_runs, LiveKey& key) {
-  UnclaimedBytes unwritten_bytes(enclosing_runs);
-  RunList first_written_runs;
-  std::span<const Entry> entries = versions_.entries;
-  for (const int view_index : list_changing_views()) {
-    const EpochNumber epoch = views_[view_index];
-    const auto is_later = [epoch](const Entry& entry) { return entry.order.epoch > epoch; };
-    const std::span new_entries(std::ranges::partition_point(entries, is_later), entries.end());
-    entries = entries.first(entries.size() - new_entries.size());
-    const auto add_part = [&](const VisiblePart& part) {
-      const uint64_t byte_count = part.entry->estimate_stored_bytes(count_bytes(part.runs));
-      key.versions.push_back(
-          {*part.entry, part.is_whole() ? RunList() : part.runs, byte_count, view_index});
-      first_written_runs.clear();
-      if (!unwritten_bytes.is_empty()) unwritten_bytes.claim_runs(part.runs, first_written_runs);
-      const uint64_t added_bytes =
-          part.entry->estimate_stored_bytes(count_bytes(first_written_runs));
-      held_bytes_.back() += added_bytes;
-      if (added_bytes != byte_count) held_bytes_[view_index - 1] += byte_count - added_bytes;
-    };
-    ChunkOverlay(object_versions_, epoch, enclosing_runs)
-        .add_versions(versions_.get_key(), new_entries, add_part);
+// Returns the kPut or kLostValue that the view shows, or null. `previous_value` is that of the view
+// before, which `new_entries` follow.
+const Entry* LivenessScan::evaluate_value(int view_index, std::span<const Entry> new_entries,
+                                          const Entry* previous_value, LiveKey& key) {
+  const Entry* update = nullptr;
+  std::set<const Entry*> needed_erasures;
+  visit_key_updates(versions_.get_key(), new_entries, previous_value, object_versions_,
+                    views_[view_index], [&](const Entry& entry, const Entry* erasure) {
+                      if (erasure == nullptr) {
+                        update = &entry;
+                      } else if (erasure->kind == RecordKind::kEraseKey) {
+                        needed_erasures.insert(erasure);
+                      } else {
+                        keep_range_tombstone(*erasure);
+                      }
+                      return update == nullptr;
+                    });
+  bool hides_value = previous_value != nullptr;
+  for (const Entry& entry : new_entries) {
+    hides_value |= is_key_update(entry) && entry.kind != RecordKind::kDeleteKey;
+    if (entry.kind != RecordKind::kEraseKey) continue;
+    keep_or_drop_tombstone(LiveVersion::keep_whole(entry, view_index),
+                           needed_erasures.contains(&entry) || has_lost_keys_, key);
   }
-  for (const Entry& entry : entries) key.versions.push_back({entry, {}, entry.payload_bytes, -1});
+  if (update == previous_value) return update;
+  if (previous_value != nullptr) held_bytes_[view_index - 1] += previous_value->payload_bytes;
+  if (update == nullptr) return nullptr;
+  if (update->kind == RecordKind::kDeleteKey) {
+    keep_or_drop_tombstone(LiveVersion::keep_whole(*update, view_index),
+                           hides_value || has_lost_keys_, key);
+    return nullptr;
+  }
+  key.versions.push_back(LiveVersion::keep_whole(*update, view_index));
+  return update;
 }
 
-// Adds the versions that first appear in the view, and charges what it hides to the view before.
-void LivenessScan::evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key) {
-  const EpochNumber epoch = views_[view_index];
-  previous_visible_bytes_.swap(visible_bytes_);
-  visible_bytes_.assign(versions_.entries.size(), 0);
-  const auto add_visible = [&](const Entry& entry, uint64_t payload_bytes, const RunList& runs,
-                               bool is_whole) {
-    visible_bytes_[&entry - versions_.entries.data()] = payload_bytes;
-    if (get_view_index(entry.order.epoch) != view_index) return;
-    add_visible_version({entry, is_whole ? RunList() : runs, payload_bytes, view_index}, entry,
-                        runs, key);
-  };
-
-  if (const Entry* const entry = find_visible_update(versions_, object_versions_, epoch)) {
-    add_visible(*entry, entry->payload_bytes, {}, true);
-  }
-  for (const VisiblePart& part :
-       find_visible_parts(versions_, object_versions_, epoch, enclosing_runs)) {
-    const uint64_t byte_count = part.entry->kind == RecordKind::kWrite ? count_bytes(part.runs) : 0;
-    add_visible(*part.entry, part.entry->estimate_stored_bytes(byte_count), part.runs,
-                part.is_whole());
-  }
-  for (size_t index = 0; index < previous_visible_bytes_.size(); ++index) {
-    if (previous_visible_bytes_[index] == 0) continue;
-    held_bytes_[view_index - 1] += previous_visible_bytes_[index] - visible_bytes_[index];
-  }
-}
-
-void LivenessScan::evaluate_key(LiveKey& key) {
-  key.sort_key = versions_.sort_key;
-  key.blocks.swap(versions_.blocks);
-  key.can_merge = object_versions_.is_empty();
-  const std::vector<Entry>& entries = versions_.entries;
-
-  if (const size_t entry_count = count_entries_per_replacement(); entry_count != 0) {
-    return evaluate_replacements(entry_count, key);
-  }
-  const RunList enclosing_runs = get_enclosing_runs(entries);
-  const auto is_write = [](const Entry& entry) { return entry.kind == RecordKind::kWrite; };
-  if (object_versions_.is_empty() && !enclosing_runs.empty() &&
-      std::ranges::all_of(entries, is_write)) {
-    return evaluate_writes(enclosing_runs, key);
-  }
-
-  const auto affects_any_version = [&](const Entry& range_tombstone) {
-    return std::ranges::any_of(entries, [&](const Entry& entry) {
-      return is_affected_by(entry, range_tombstone, versions_.get_key());
-    });
-  };
-  for (const Entry& entry : entries) {
-    object_versions_.visit_candidates(entry.order, [&](const Entry& range_tombstone) {
-      const size_t index = &range_tombstone - object_versions_.get_versions().entries.data();
-      if (is_range_tombstone_needed_[index]) return;
-      is_range_tombstone_needed_[index] =
-          is_affected_by(entry, range_tombstone, versions_.get_key());
-    });
-    const LiveVersion whole{entry, {}, entry.payload_bytes, get_view_index(entry.order.epoch)};
-    if (entry.kind == RecordKind::kEraseKey) {
-      keep_or_drop_tombstone(whole, affects_any_version(entry) || has_lost_keys_, key);
-    } else if (whole.view_index < 0 && !is_object_range_tombstone(entry)) {
-      key.versions.push_back(whole);
+// Visits the views in which the key can look different from the view before.
+Task<> LivenessScan::evaluate_history(LiveKey& key) {
+  const auto add_version = [&](LiveVersion version, bool hides_data) {
+    if (version.entry->kind == RecordKind::kPunch) {
+      keep_or_drop_tombstone(std::move(version), hides_data || has_lost_keys_, key);
+    } else {
+      key.versions.push_back(std::move(version));
     }
+  };
+  const auto keep_tombstone = [this](const Entry& entry) { keep_range_tombstone(entry); };
+  std::span<const Entry> entries = versions_.entries;  // Those above the last evaluated view.
+  std::optional<ChunkLiveness> chunk;
+  if (const RunList runs = get_enclosing_runs(entries); !runs.empty()) {
+    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_,
+                  ChunkLiveness::Visitors{add_version, keep_tombstone});
   }
-
-  const std::vector<int> view_indexes = list_changing_views();
-  if (view_indexes.empty()) return;
-  visible_bytes_.clear();
-  for (const int view_index : view_indexes) evaluate_view(view_index, enclosing_runs, key);
-  for (const uint64_t byte_count : visible_bytes_) held_bytes_.back() += byte_count;
+  const Entry* value = nullptr;
+  for (int view_index = get_view_index(entries.back().order.epoch); view_index >= 0;) {
+    const EpochRange epochs{view_index == 0 ? 0 : views_[view_index - 1] + 1, views_[view_index]};
+    const std::span<const Entry> new_entries = select_epochs(entries, epochs);
+    entries = entries.first(entries.size() - new_entries.size());
+    value = evaluate_value(view_index, new_entries, value, key);
+    if (chunk) {
+      const uint64_t hidden_bytes = co_await chunk->evaluate_view(view_index, epochs, new_entries);
+      if (hidden_bytes != 0) held_bytes_[view_index - 1] += hidden_bytes;
+    }
+    std::optional<EpochNumber> next_epoch;
+    if (value != nullptr || (chunk && chunk->has_visible_data())) {
+      next_epoch = object_versions_.find_next_epoch(epochs.last);
+    }
+    if (!entries.empty()) {
+      next_epoch = std::min(next_epoch.value_or(kMaxEpoch), entries.back().order.epoch);
+    }
+    view_index = next_epoch ? get_view_index(*next_epoch) : -1;
+    if (slicer_.add_cost(WorkSlicer::kEntryCost)) co_await slicer_.start_next_slice();
+  }
+  if (value != nullptr) held_bytes_.back() += value->payload_bytes;
+  if (chunk && !views_.empty()) held_bytes_.back() += chunk->get_visible_payload_bytes();
+  for (const Entry& entry : entries) {
+    if (is_object_range_tombstone(entry)) continue;
+    has_live_tombstones_ |=
+        entry.kind == RecordKind::kEraseKey || entry.kind == RecordKind::kDeleteKey;
+    key.versions.push_back(LiveVersion::keep_whole(entry, -1));
+  }
 }
 
 }  // namespace epochstore::storage

@@ -2,29 +2,16 @@
 
 #include <map>
 
+#include "storage/aggregation/chunk_liveness.h"
 #include "storage/read/visibility.h"
 
 namespace epochstore::storage {
 
-// A version, or the part of it, that must be kept.
-struct LiveVersion {
-  Entry entry;
-  RunList runs;                // The live part of a chunk update; empty if all of it is live.
-  uint64_t payload_bytes = 0;  // The live share of the stored payload.
-  // Versions with equal indexes first appear in the same preserved view; -1 above the last view.
-  int view_index = 0;
-
-  uint64_t get_decoded_bytes() const {
-    if (entry.block_table.empty()) return payload_bytes;
-    return runs.empty() ? entry.get_decoded_bytes() : count_bytes(runs);
-  }
-};
-
 struct LiveKey {
   std::string sort_key;
+  // The entries are valid until the scan's next result.
   std::vector<LiveVersion> versions;
-  std::vector<Entry> dead_tombstones;  // Those that hide nothing.
-  BufferList blocks;
+  std::vector<const Entry*> dead_tombstones;  // Those that hide nothing.
   // The live chunk updates may be merged: no erasing record could treat them differently.
   bool can_merge = false;
 };
@@ -33,8 +20,8 @@ struct LiveKey {
 // records gain little from a merge, in index size or in disk reads.
 inline bool is_mergeable(const LiveKey& key, const LiveVersion& version) {
   constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
-  return key.can_merge && version.entry.kind == RecordKind::kWrite && version.view_index >= 0 &&
-         version.get_decoded_bytes() <= kMaxMergedRecordBytes;
+  return key.can_merge && version.entry->kind == RecordKind::kWrite && version.view_index >= 0 &&
+         !version.has_hidden_bytes && version.decoded_bytes <= kMaxMergedRecordBytes;
 }
 
 // Remembers, by hash, lists of regions that do not overlap. Each checkpoint repeats a chunk's list,
@@ -44,7 +31,7 @@ class DisjointRegionCache {
   explicit DisjointRegionCache(size_t slot_count) : slot_count_(std::max<size_t>(slot_count, 1)) {}
 
   // Whether the first `write_count` of `versions`, which are the writes of one epoch, are disjoint.
-  bool are_disjoint(const KeyVersions& versions, size_t write_count);
+  Task<bool> are_disjoint(const KeyVersions& versions, size_t write_count, WorkSlicer& slicer);
 
  private:
   const size_t slot_count_;
@@ -54,15 +41,17 @@ class DisjointRegionCache {
 // Scans one replica and decides which versions the preserved views need.
 //
 // A version that is hidden in the first view at or after its epoch is hidden in every later one. A
-// tombstone is dropped only when nothing that it hides physically exists, so the result stays
-// right if only some of the dead versions are removed.
+// tombstone is kept while it is the newest record of that view above data that physically exists
+// and that no tombstone of an earlier view hides. So the result stays right if only some of the
+// dead records are removed.
 class LivenessScan {
  public:
   // `views` ascend; versions above the last are left alone. Unless `views` is empty,
   // `segments` are all of the replica's. A hash collision in `region_cache` keeps hidden bytes,
   // so a scan that merges records must not pass one.
-  LivenessScan(SegmentReader& reader, const SegmentList& segments, GroupId group,
-               std::vector<EpochNumber> views, DisjointRegionCache* region_cache = nullptr);
+  LivenessScan(SegmentReader& reader, WorkSlicer& slicer, const SegmentList& segments,
+               GroupId group, std::vector<EpochNumber> views,
+               DisjointRegionCache* region_cache = nullptr);
 
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
   // follow its other keys. Returns false at the end.
@@ -77,31 +66,27 @@ class LivenessScan {
 
  private:
   int get_view_index(EpochNumber epoch) const;
-  std::vector<int> list_changing_views() const;
-  void evaluate_key(LiveKey& key);
   size_t count_entries_per_replacement() const;
   void evaluate_replacements(size_t entry_count, LiveKey& key);
-  void evaluate_writes(const RunList& enclosing_runs, LiveKey& key);
-  void add_visible_version(LiveVersion version, const Entry& entry, const RunList& runs,
-                           LiveKey& key);
-  void evaluate_view(int view_index, const RunList& enclosing_runs, LiveKey& key);
-  bool hides_older_version(const Entry& tombstone, const RunList& runs) const;
+  Task<> evaluate_history(LiveKey& key);
+  const Entry* evaluate_value(int view_index, std::span<const Entry> new_entries,
+                              const Entry* previous_value, LiveKey& key);
+  void keep_range_tombstone(const Entry& range_tombstone);
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
   bool is_live_loss(const Entry& range_tombstone) const;
   void finish_object(LiveKey& key);
 
+  WorkSlicer& slicer_;
   VersionCursor cursor_;
   const std::vector<EpochNumber> views_;
   DisjointRegionCache* const region_cache_;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
   ObjectRangeTombstones object_versions_;
+  ObjectRangeTombstones finished_object_versions_;  // What the last result can point into.
   // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.
   bool has_lost_keys_ = false;
   std::vector<bool> is_range_tombstone_needed_;  // Parallel to the entries of `object_versions_`.
-  // Parallel to versions_.entries, for the view being evaluated and the one before it.
-  std::vector<uint64_t> visible_bytes_;
-  std::vector<uint64_t> previous_visible_bytes_;
   bool has_live_tombstones_ = false;
   uint64_t entry_count_ = 0;
   std::map<uint64_t, EpochNumber> tombstone_epochs_;

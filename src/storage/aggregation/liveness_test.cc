@@ -93,15 +93,12 @@ TEST(LivenessTest, VersionIsTestedAgainstFewOfTheTruncationsOfAllRanks) {
         {.kind = RecordKind::kTruncate, .order = {2, rank, 1}, .region = truncation});
   }
   const ObjectRangeTombstones range_tombstones(versions);
-  const auto list_candidate_ranks = [&](const OrderKey& order) {
-    std::vector<uint32_t> ranks;
-    range_tombstones.visit_candidates(
-        order, [&](const Entry& range_tombstone) { ranks.push_back(range_tombstone.order.rank); });
-    return ranks;
-  };
-  EXPECT_EQ(list_candidate_ranks({1, 7, 0}), std::vector({19'999U}));
-  EXPECT_EQ(list_candidate_ranks({2, 7, 0}), std::vector({19'999U, 7U}));
-  EXPECT_TRUE(list_candidate_ranks({3, 7, 0}).empty());
+  ASSERT_EQ(range_tombstones.get_erasures(2).size(), 1);
+  EXPECT_EQ(range_tombstones.get_erasures(2).front()->order.rank, 19'999);
+  ASSERT_EQ(range_tombstones.get_sender_range_tombstones({2, 7, 0}).size(), 1);
+  EXPECT_EQ(range_tombstones.get_sender_range_tombstones({2, 7, 0}).front().order.rank, 7);
+  EXPECT_TRUE(range_tombstones.get_sender_range_tombstones({1, 7, 0}).empty());
+  EXPECT_TRUE(range_tombstones.get_sender_range_tombstones({3, 7, 0}).empty());
 }
 
 }  // namespace

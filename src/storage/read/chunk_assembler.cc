@@ -63,8 +63,7 @@ void ChunkAssembler::add_part(const VisiblePart& part) {
   }
 }
 
-Task<Status> ChunkAssembler::read_data(SegmentReader& reader, char* output,
-                                       AccessPattern pattern) const {
+Task<Status> ChunkAssembler::read_data(SegmentReader& reader, char* output, AccessPattern pattern) {
   CO_RETURN_IF_ERROR(status_);
   const auto copy_range = [&](size_t range_index, std::string_view bytes, const Buffer&) {
     const size_t end_index =
@@ -74,7 +73,11 @@ Task<Status> ChunkAssembler::read_data(SegmentReader& reader, char* output,
       std::copy_n(bytes.data() + copy.range_offset, copy.length, output + copy.output_offset);
     }
   };
-  co_return co_await reader.visit_payloads(ranges_, pattern, copy_range);
+  status_ = co_await reader.visit_payloads(ranges_, pattern, copy_range);
+  ranges_.clear();
+  first_copy_indexes_.clear();
+  copies_.clear();
+  co_return status_;
 }
 
 Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,

@@ -2,13 +2,15 @@
 
 #include <vector>
 
-#include "storage/read/visibility.h"
+#include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
 
 // Copies the visible parts of a chunk's versions from their payloads into the data of a region.
 class ChunkAssembler {
  public:
+  static constexpr size_t kMaxCopyCount = size_t{1} << 17;
+
   // The region's data follows that of the earlier regions, with which it shares disk reads.
   // `output_runs` must be valid while its parts are added. All regions have less than 4 GiB.
   void begin_region(const RunList& output_runs);
@@ -19,8 +21,11 @@ class ChunkAssembler {
   bool is_empty() const { return written_bytes_ == 0 && status_.is_ok(); }
   uint64_t get_output_bytes() const { return output_bytes_; }
   uint64_t get_written_bytes() const { return written_bytes_; }
-  // `output` holds the data of all regions. The bytes that no part supplies stay unchanged.
-  Task<Status> read_data(SegmentReader& reader, char* output, AccessPattern pattern) const;
+  // Whether read_data() should precede further parts, to limit the memory.
+  bool is_full() const { return copies_.size() >= kMaxCopyCount; }
+  // Copies the parts that were added since the last call. `output` holds the data of all regions.
+  // The bytes that no part supplies stay unchanged.
+  Task<Status> read_data(SegmentReader& reader, char* output, AccessPattern pattern);
 
  private:
   struct Copy {

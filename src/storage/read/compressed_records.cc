@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kDescriptionOverheadBytes = 16;
 // Keeps the descriptions of the largest response far below the size limit of a frame's header.
 constexpr size_t kMinDataBytesPerDescriptionByte = 16;
+constexpr size_t kMaxRunCount = size_t{1} << 20;
 
 }  // namespace
 
@@ -27,7 +28,7 @@ bool CompressedRecords::try_add_part(const VisiblePart& part) {
       entry.region.size() + entry.block_table.size() + kDescriptionOverheadBytes;
   if (entry.payload_bytes + description_bytes >= decoded_bytes ||
       description_bytes * kMinDataBytesPerDescriptionByte > decoded_bytes || !part.is_whole() ||
-      count_bytes(part.runs) != decoded_bytes) {
+      count_bytes(part.runs) != decoded_bytes || runs_.size() >= kMaxRunCount) {
     return false;
   }
   entries_.push_back(entry);

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "protocol/compression/region_data.h"
-#include "storage/read/visibility.h"
+#include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
 

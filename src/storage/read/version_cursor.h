@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "storage/format/hole_map.h"
@@ -39,6 +40,14 @@ struct EpochRange {
     return segment.info.min_epoch() <= last && segment.get_max_epoch() >= first;
   }
 };
+
+// Returns those of a key's `versions` that are in `epochs`.
+inline std::span<const Entry> select_epochs(std::span<const Entry> versions, EpochRange epochs) {
+  const auto is_later = [&](const Entry& entry) { return entry.order.epoch > epochs.last; };
+  const auto is_not_earlier = [&](const Entry& entry) { return entry.order.epoch >= epochs.first; };
+  const auto begin = std::partition_point(versions.begin(), versions.end(), is_later);
+  return {begin, std::partition_point(begin, versions.end(), is_not_earlier)};
+}
 
 // Every reader of installed entries applies this filter.
 inline bool is_selected(const Entry& entry, const Segment& segment, EpochRange epochs) {

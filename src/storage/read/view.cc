@@ -7,9 +7,11 @@
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "storage/read/chunk_assembler.h"
+#include "storage/read/chunk_summary.h"
 #include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
 #include "storage/read/overlay_memory.h"
+#include "storage/read/visibility.h"
 
 namespace epochstore::storage {
 namespace {
@@ -35,6 +37,8 @@ EpochNumber find_newest_epoch(const SegmentList& segments, EpochNumber view_epoc
   return newest_epoch;
 }
 
+using SharedRangeTombstones = std::shared_ptr<const ObjectRangeTombstones>;
+
 // The versions that one lookup searches.
 struct SearchScope {
   EpochRange epochs;
@@ -43,8 +47,8 @@ struct SearchScope {
 
 class ReplicaView final : public View, public std::enable_shared_from_this<ReplicaView> {
  public:
-  ReplicaView(Runtime& runtime, ReplicaReader source, SegmentLocator& locator, EpochNumber epoch)
-      : runtime_(runtime), source_(std::move(source)), locator_(locator), epoch_(epoch) {
+  ReplicaView(ViewContext& context, ReplicaReader source, EpochNumber epoch)
+      : context_(context), source_(std::move(source)), epoch_(epoch) {
     std::string segment_ids;
     for (const auto& segment : source_.replica.segments) {
       if (segment->info.min_epoch() > epoch) continue;
@@ -84,10 +88,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
   Task<Result<bool>> has_lost_key_range() override {
     if (!has_lost_key_range_) {
-      const Result<ObjectRangeTombstones> losses =
+      const Result<SharedRangeTombstones> losses =
           co_await source_.watch_for_damage(find_object_range_tombstones(kGroupLossObject));
       CO_RETURN_IF_ERROR(losses);
-      has_lost_key_range_ = !losses->is_empty();
+      has_lost_key_range_ = !(*losses)->is_empty();
     }
     co_return has_lost_key_range_ == true;
   }
@@ -117,7 +121,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       return epochs.overlaps(segment) &&
              (!needs_object_range_tombstones || segment.info.has_object_range_tombstones());
     };
-    return {epochs, {locator_, source_.replica.segments, is_member}};
+    return {epochs, {context_.locator, source_.replica.segments, is_member}};
   }
 
   Task<Status> add_versions(SearchScope& scope, std::span<KeyVersions* const> keys,
@@ -133,12 +137,30 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return co_await add_versions(scope, {&key, 1}, versions.blocks);
   }
 
-  // Most objects have no erasing record in any segment, which avoids a lookup.
-  Task<Result<ObjectRangeTombstones>> find_object_range_tombstones(const ObjectId& object) {
-    if (!has_object_range_tombstones_) co_return ObjectRangeTombstones();
+  WorkSlicer make_slicer() const { return WorkSlicer(runtime_, &context_.slice_queue); }
+
+  // Most objects have no erasing record in any segment, which avoids a lookup. Others have
+  // thousands, so the concurrent reads of an object share one result.
+  Task<Result<SharedRangeTombstones>> find_object_range_tombstones(ObjectId object) {
+    static const ObjectRangeTombstones kNoRangeTombstones;
+    if (!has_object_range_tombstones_) {
+      co_return SharedRangeTombstones(SharedRangeTombstones(), &kNoRangeTombstones);
+    }
     KeyVersions versions = make_versions(object, {});
+    const auto find_shared_result = [&] {
+      SharedRangeTombstones last = last_range_tombstones_.lock();
+      return last && last->get_versions().sort_key == versions.sort_key ? last : nullptr;
+    };
+    if (SharedRangeTombstones result = find_shared_result()) co_return result;
     CO_RETURN_IF_ERROR(co_await add_versions(range_tombstone_scope_, versions));
-    co_return ObjectRangeTombstones(std::move(versions));
+    if (SharedRangeTombstones result = find_shared_result()) co_return result;
+    const uint64_t cost = versions.entries.size() * WorkSlicer::kEntryCost;
+    const auto result = std::make_shared<const ObjectRangeTombstones>(std::move(versions));
+    last_range_tombstones_ = result;
+    if (WorkSlicer slicer = make_slicer(); slicer.add_cost(cost)) {
+      co_await slicer.start_next_slice();
+    }
+    co_return result;
   }
 
   // `newest_versions` are those of `newest_scope_`. Returns false, and leaves `output`
@@ -147,67 +169,60 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                                    const RunList& runs, std::string_view fill_value,
                                    const Buffer& output, AccessPattern pattern,
                                    CompressedRecords* compressed = nullptr) {
-    const Result<ObjectRangeTombstones> object_versions =
+    const Result<SharedRangeTombstones> range_tombstones =
         co_await find_object_range_tombstones(object);
-    CO_RETURN_IF_ERROR(object_versions);
+    CO_RETURN_IF_ERROR(range_tombstones);
+    const ObjectRangeTombstones& object_versions = **range_tombstones;
+    const std::string& sort_key = newest_versions.sort_key;
     std::vector<Semaphore::Permit> permits;
-    if (const size_t byte_count = estimate_excess_overlay_bytes(newest_versions, output.size())) {
-      if (byte_count > kMaxOverlayBytes) {
-        co_return co_await assemble_halves(object, newest_versions, runs, fill_value, output,
-                                           pattern);
-      }
-      permits.push_back(co_await source_.reader.reserve_overlay_memory(0, byte_count));
-    }
-    ChunkOverlay overlay(*object_versions, epoch_, runs);
+    WorkSlicer slicer = make_slicer();
+    ChunkOverlay overlay(sort_key, object_versions, epoch_, runs, &context_.list_positions);
     ChunkAssembler assembler;
     assembler.begin_region(runs);
-    bool has_lost_region = false;
-    const auto add_part = [&](const VisiblePart& part) {
-      has_lost_region |= part.entry->kind == RecordKind::kLostRegion;
-      if (compressed == nullptr || !compressed->try_add_part(part)) assembler.add_part(part);
-    };
-    overlay.add_versions(newest_versions, add_part);
+    std::optional<ByteSet> unsupplied_bytes;
+    if (!object_versions.get_losses().empty()) unsupplied_bytes.emplace(runs);
+    bool is_filled = false;
     KeyVersions older_versions;
-    if (!overlay.is_complete()) {
-      older_versions.sort_key = newest_versions.sort_key;
-      CO_RETURN_IF_ERROR(co_await add_versions(older_scope_, older_versions));
-      if (const size_t byte_count = estimate_excess_overlay_bytes(older_versions, output.size())) {
-        if (byte_count > kMaxOverlayBytes) {
-          permits.clear();
-          if (compressed != nullptr) *compressed = {};
-          co_return co_await assemble_halves(object, newest_versions, runs, fill_value, output,
-                                             pattern);
-        }
-        permits.push_back(co_await source_.reader.reserve_overlay_memory(1, byte_count));
+    for (size_t stage = 0; stage < 2 && !overlay.is_complete(); ++stage) {
+      if (stage == 0) {
+        overlay.add_versions(newest_versions.entries, newest_scope_.epochs.first);
+      } else {
+        older_versions.sort_key = sort_key;
+        CO_RETURN_IF_ERROR(co_await add_versions(older_scope_, older_versions));
+        overlay.add_versions(older_versions.entries);
+        if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
       }
-      overlay.add_versions(older_versions, add_part);
-      if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
+      if (const size_t byte_count =
+              estimate_excess_overlay_bytes(stage == 0 ? newest_versions : older_versions,
+                                            object_versions, epoch_, output.size())) {
+        permits.push_back(co_await source_.reader.reserve_overlay_memory(stage, byte_count));
+      }
+      while (const VisiblePart* const part = overlay.run_step()) {
+        if (!part->runs.empty() && is_chunk_update(*part->entry)) {
+          if (part->entry->kind == RecordKind::kLostRegion) {
+            co_return make_loss_error("part of the selection");
+          }
+          if (unsupplied_bytes) unsupplied_bytes->remove_runs(part->runs);
+          if (compressed == nullptr || !compressed->try_add_part(*part)) assembler.add_part(*part);
+        }
+        if (assembler.is_full()) {
+          if (!std::exchange(is_filled, true)) fill_with_pattern(output, fill_value);
+          CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
+        }
+        if (slicer.add_cost(overlay.get_step_cost())) co_await slicer.start_next_slice();
+      }
     }
-    if (has_lost_region || overlay.claim_lost_bytes(newest_versions.get_key())) {
-      co_return make_loss_error("part of the selection");
+    if (unsupplied_bytes) {
+      const bool is_lost =
+          co_await has_lost_bytes(sort_key, object_versions, epoch_, *unsupplied_bytes, slicer);
+      if (is_lost) co_return make_loss_error("part of the selection");
     }
     if (assembler.is_empty()) co_return false;
     const uint64_t skipped_bytes = compressed != nullptr ? compressed->get_decoded_bytes() : 0;
-    if (assembler.get_written_bytes() + skipped_bytes != output.size()) {
+    if (!is_filled && assembler.get_written_bytes() + skipped_bytes != output.size()) {
       fill_with_pattern(output, fill_value);
     }
     CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
-    co_return true;
-  }
-
-  Task<Result<bool>> assemble_halves(const ObjectId& object, const KeyVersions& newest_versions,
-                                     const RunList& runs, std::string_view fill_value,
-                                     const Buffer& output, AccessPattern pattern) {
-    const size_t element_bytes = std::max<size_t>(fill_value.size(), 1);
-    size_t offset = 0;
-    for (const RunList& half : split_runs(runs, round_down(output.size() / 2, element_bytes))) {
-      const Buffer data = output.slice(offset, count_bytes(half));
-      offset += data.size();
-      const Result<bool> is_written =
-          co_await assemble_runs(object, newest_versions, half, fill_value, data, pattern);
-      CO_RETURN_IF_ERROR(is_written);
-      if (!*is_written) fill_with_pattern(data, fill_value);
-    }
     co_return true;
   }
 
@@ -301,7 +316,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<std::vector<std::optional<Entry>>>> find_puts(const ObjectId& object,
                                                             std::span<const std::string_view> keys,
                                                             BufferList& blocks) {
-    const Result<ObjectRangeTombstones> object_versions =
+    const Result<SharedRangeTombstones> object_versions =
         co_await find_object_range_tombstones(object);
     CO_RETURN_IF_ERROR(object_versions);
     std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
@@ -318,15 +333,15 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (unresolved_keys.empty()) break;
       CO_RETURN_IF_ERROR(co_await add_versions(*scope, unresolved_keys, blocks));
       std::erase_if(unresolved_keys, [&](const KeyVersions* key) {
-        return find_visible_update(*key, *object_versions, epoch_) != nullptr;
+        return find_visible_update(*key, **object_versions, epoch_) != nullptr;
       });
     }
     std::vector<std::optional<Entry>> puts(keys.size());
     for (size_t index = 0; index < keys.size(); ++index) {
       const auto key = std::ranges::lower_bound(versions, keys[index], {}, &KeyVersions::get_key);
-      const Entry* const entry = find_visible_update(*key, *object_versions, epoch_);
+      const Entry* const entry = find_visible_update(*key, **object_versions, epoch_);
       if (entry != nullptr ? entry->kind == RecordKind::kLostValue
-                           : find_key_loss(*key, *object_versions, epoch_) != nullptr) {
+                           : find_key_loss(*key, **object_versions, epoch_) != nullptr) {
         co_return make_lost_key_error(*key);
       }
       if (entry != nullptr && entry->kind == RecordKind::kPut) puts[index] = *entry;
@@ -398,10 +413,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<KeyPage>> read_page(ListQuery query) {
-    const Result<ObjectRangeTombstones> object_versions =
+    const Result<SharedRangeTombstones> object_versions =
         co_await find_object_range_tombstones(query.object);
     CO_RETURN_IF_ERROR(object_versions);
-    if (!query.may_omit_lost_keys && is_key_list_lost(query, *object_versions)) {
+    if (!query.may_omit_lost_keys && is_key_list_lost(query, **object_versions)) {
       co_return make_loss_error("part of the listing");
     }
     const GroupId group = source_.id.group;
@@ -422,7 +437,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       CO_RETURN_IF_ERROR(has_key);
       if (!*has_key) break;
       if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
-      const Entry* const entry = find_visible_update(versions, *object_versions, epoch_);
+      const Entry* const entry = find_visible_update(versions, **object_versions, epoch_);
       if (entry == nullptr || entry->kind == RecordKind::kDeleteKey) continue;
       if (entry->kind == RecordKind::kLostValue && !query.may_omit_lost_keys)
         co_return make_lost_key_error(versions);
@@ -450,22 +465,6 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return page;
   }
 
-  Task<Status> add_chunk(const KeyVersions& versions, const ObjectRangeTombstones& object_versions,
-                         ViewSummary& summary) {
-    const std::vector<VisiblePart> parts =
-        find_visible_parts(versions, object_versions, epoch_, get_enclosing_runs(versions.entries));
-    for (const VisiblePart& part : parts) {
-      summary.lost_extent_count += part.entry->kind == RecordKind::kLostRegion;
-    }
-    const RunList runs = unite_written_runs(parts);
-    if (runs.empty()) co_return Status();
-    const Buffer data = Buffer::allocate(count_bytes(runs));
-    CO_RETURN_IF_ERROR(
-        co_await read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
-    add_to_summary(versions.sort_key + encode_region(runs), data, summary);
-    co_return Status();
-  }
-
   // Values are read many at a time, since one disk round trip per key would be slow.
   Task<Status> add_values(std::vector<KeyVersions>& values, ViewSummary& summary) {
     std::vector<Entry> puts;
@@ -475,21 +474,17 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         co_await read_whole_payloads(source_.reader, puts, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
     for (size_t index = 0; index < values.size(); ++index) {
-      add_to_summary(values[index].sort_key, (*payloads)[index], summary);
+      add_to_summary(values[index].sort_key, (*payloads)[index].view(), summary);
     }
     values.clear();
     co_return Status();
-  }
-
-  static void add_to_summary(std::string_view identity, const Buffer& data, ViewSummary& summary) {
-    summary.digest.add_hash(compute_hash128(data.view(), compute_hash64(identity)));
-    summary.byte_count += data.size();
   }
 
   Task<Result<ViewSummary>> compute_view_summary() {
     VersionCursor cursor(source_.reader, source_.replica.segments,
                          make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
     ViewSummary summary;
+    WorkSlicer slicer = make_slicer();
     KeyVersions versions;
     ObjectRangeTombstones object_versions;
     std::vector<KeyVersions> values;
@@ -500,7 +495,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (!*has_key) break;
       if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
       track_object(versions, object_versions);
-      CO_RETURN_IF_ERROR(co_await add_chunk(versions, object_versions, summary));
+      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, slicer, versions,
+                                                       object_versions, epoch_, summary));
       summary.lost_extent_count += std::ranges::count_if(versions.entries, [&](const Entry& loss) {
         return loss.kind == RecordKind::kLostKeys && loss.order.epoch == epoch_ &&
                !loss.region.empty();
@@ -519,9 +515,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return summary;
   }
 
-  Runtime& runtime_;
+  ViewContext& context_;
+  Runtime& runtime_ = context_.runtime;
   ReplicaReader source_;
-  SegmentLocator& locator_;
   const EpochNumber epoch_;
   SearchScope newest_scope_ =
       make_scope({find_newest_epoch(source_.replica.segments, epoch_), epoch_});
@@ -532,6 +528,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   SearchScope listing_scope_ = make_scope({0, epoch_});
   boost::unordered_flat_map<uint64_t /*hash of the sort key*/, uint8_t> chunk_read_counts_;
   bool has_object_range_tombstones_ = false;
+  std::weak_ptr<const ObjectRangeTombstones> last_range_tombstones_;
   std::optional<bool> has_lost_key_range_;
   Hash128 segment_ids_hash_;  // Of the segments that can contribute to the view.
   uint64_t last_segment_id_ = 0;
@@ -546,9 +543,8 @@ Task<View::ValueResult> View::get_value(ObjectId object, std::string key, size_t
   co_return std::move(values->front());
 }
 
-std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, SegmentLocator& locator,
-                                EpochNumber epoch) {
-  return std::make_shared<ReplicaView>(runtime, std::move(source), locator, epoch);
+std::shared_ptr<View> make_view(ViewContext& context, ReplicaReader source, EpochNumber epoch) {
+  return std::make_shared<ReplicaView>(context, std::move(source), epoch);
 }
 
 }  // namespace epochstore::storage

@@ -1,11 +1,19 @@
 #pragma once
 
 #include "storage/manifest/replica_reader.h"
+#include "storage/read/list_position_cache.h"
 #include "storage/read/segment_locator.h"
 
 namespace epochstore::storage {
 
-std::shared_ptr<View> make_view(Runtime& runtime, ReplicaReader source, SegmentLocator& locator,
-                                EpochNumber epoch);
+// What the views of one store share.
+struct ViewContext {
+  Runtime& runtime;
+  SegmentLocator& locator;
+  Semaphore slice_queue{runtime, 1};  // For the WorkSlicer of each read.
+  ListPositionCache list_positions;
+};
+
+std::shared_ptr<View> make_view(ViewContext& context, ReplicaReader source, EpochNumber epoch);
 
 }  // namespace epochstore::storage

@@ -21,8 +21,7 @@ std::shared_ptr<View> ViewCache::open_view(ReplicaId replica, EpochNumber epoch)
     eviction_key_ = victim->first;
     erase_view(victim);
   }
-  std::shared_ptr<View> view =
-      make_view(context_.runtime, {table_, reader_, replica}, locator_, epoch);
+  std::shared_ptr<View> view = make_view(view_context_, {table_, reader_, replica}, epoch);
   views_[{replica, epoch}] = {view, view_bytes};
   memory_bytes_ += view_bytes;
   return view;

@@ -11,7 +11,10 @@ class ViewCache {
  public:
   ViewCache(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
             SegmentLocator& locator)
-      : context_(context), table_(table), reader_(reader), locator_(locator) {}
+      : context_(context),
+        table_(table),
+        reader_(reader),
+        view_context_{context.runtime, locator} {}
 
   std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch);
   // Call before each change to the replica, so that no cached view keeps a removed segment alive.
@@ -29,7 +32,7 @@ class ViewCache {
   StoreContext& context_;
   ReplicaTable& table_;
   SegmentReader& reader_;
-  SegmentLocator& locator_;
+  ViewContext view_context_;
   ViewMap views_;
   uint64_t memory_bytes_ = 0;
   ViewMap::key_type eviction_key_;  // Views are evicted in turn, starting here.

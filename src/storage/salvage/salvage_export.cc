@@ -21,11 +21,19 @@ std::string make_upper_bound(std::string prefix) {
   return prefix;
 }
 
+RunList unite_part_runs(std::span<const VisiblePart> parts) {
+  std::vector<Run> pieces;
+  for (const VisiblePart& part : parts) {
+    pieces.insert(pieces.end(), part.runs.begin(), part.runs.end());
+  }
+  return unite_runs(std::move(pieces));
+}
+
 // Splits `part` at the boundaries of its payload's checksummed pieces.
 std::vector<VisiblePart> split_into_pieces(const VisiblePart& part) {
   std::map<size_t, RunList> runs_by_piece;
   auto entry_run = part.entry_runs.begin();
-  size_t entry_run_start = 0;
+  size_t entry_run_start = part.payload_offset;
   for (Run run : part.runs) {
     for (; entry_run->get_end() <= run.offset; ++entry_run) entry_run_start += entry_run->length;
     while (run.length != 0) {
@@ -251,7 +259,7 @@ class SalvageExport final : public Export {
         continue;
       has_range_tombstone = true;
       if (loss == nullptr && range_tombstone.order.epoch > unknown_epoch &&
-          is_affected_by(unknown_put, range_tombstone, versions_.get_key())) {
+          is_removed_by(unknown_put, range_tombstone, versions_.get_key())) {
         return add_record({.kind = RecordKind::kDeleteKey, .order = {epochs.last}}, epochs);
       }
     }
@@ -318,24 +326,28 @@ class SalvageExport final : public Export {
   // Adds one kWrite with the data of `parts`, unless some of it is unreadable. All `parts` have the
   // same get_tentative_epoch().
   Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
-    const RunList runs = unite_written_runs(parts);
-    if (runs.empty()) co_return true;
+    const RunList runs = unite_part_runs(parts);
     const Buffer data = Buffer::allocate(count_bytes(runs));
     const Status status = co_await source_.watch_for_damage(
         read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
     if (!status.is_ok()) co_return false;
+    std::optional<ElementLayout> layout;
+    for (const VisiblePart& part : parts) {
+      if (!layout && !part.entry->block_table.empty()) layout = choose_layout(*part.entry, runs);
+    }
     add_record({.kind = RecordKind::kWrite,
                 .order = {get_tentative_epoch(parts.front(), epochs)},
                 .region = encode_region(runs),
                 .payload = data.view()},
-               epochs, SalvageTag::kChange, find_layout(parts, runs));
+               epochs, SalvageTag::kChange, layout);
     co_return true;
   }
 
   // Finds the unreadable pieces of `part` by bisection.
   Task<> add_pieces(const VisiblePart& part, std::span<const VisiblePart> pieces,
                     EpochRange epochs) {
-    const VisiblePart united{part.entry, part.entry_runs, unite_written_runs(pieces)};
+    VisiblePart united = part;
+    united.runs = unite_part_runs(pieces);
     if (co_await add_write({&united, 1}, epochs)) co_return;
     if (pieces.size() == 1) {
       const EpochNumber epoch = get_tentative_epoch(part, epochs);
@@ -358,30 +370,47 @@ class SalvageExport final : public Export {
     co_await add_writes(parts.subspan(parts.size() / 2), epochs);
   }
 
+  // Whether this copy's version of `entry`, a chunk update in `epochs`, is to be sent.
+  bool is_sent_update(const Entry& entry, EpochRange epochs) const {
+    const EpochNumber stored_epoch = entry.order.epoch;
+    const bool may_have_earlier_bytes =
+        stored_epoch > epochs.first && entry.segment->info.batch_epoch() == 0;
+    return may_have_earlier_bytes || stored_epoch > find_last_unknown_epoch(epochs) ||
+           !is_incomplete_epoch(stored_epoch);
+  }
+
+  // The receiver's work grows with the square of a chunk's records, so those of a kind are united.
   Task<> add_chunk_change(EpochRange epochs) {
-    std::map<EpochNumber, std::vector<VisiblePart>> parts_by_tentative_epoch;
-    for (VisiblePart& part : find_visible_parts(versions_, object_versions_, epochs.last,
-                                                get_enclosing_runs(versions_.entries))) {
-      const EpochNumber stored_epoch = part.entry->order.epoch;
-      if (stored_epoch < epochs.first) continue;
-      const bool may_have_earlier_bytes =
-          stored_epoch > epochs.first && part.entry->segment->info.batch_epoch() == 0;
-      if (!may_have_earlier_bytes && stored_epoch <= find_last_unknown_epoch(epochs) &&
-          is_incomplete_epoch(stored_epoch)) {
-        continue;
-      }
-      const EpochNumber epoch = get_tentative_epoch(part, epochs);
-      if (part.entry->kind == RecordKind::kWrite) {
-        parts_by_tentative_epoch[epoch].push_back(std::move(part));
+    const std::span<const Entry> entries = select_epochs(versions_.entries, epochs);
+    const RunList enclosing_runs = get_enclosing_runs(entries);
+    if (enclosing_runs.empty()) co_return;
+    std::map<EpochNumber, std::vector<VisiblePart>> writes;  // Both by tentative epoch.
+    std::map<std::pair<EpochNumber, RecordKind>, std::vector<Run>> other_runs;
+    ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, enclosing_runs);
+    overlay.add_versions(entries);
+    while (const VisiblePart* const part = overlay.run_step()) {
+      if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
+      const Entry& entry = *part->entry;
+      if (part->runs.empty() || !is_chunk_update(entry) || !is_sent_update(entry, epochs)) continue;
+      const EpochNumber epoch = get_tentative_epoch(*part, epochs);
+      if (entry.kind == RecordKind::kWrite) {
+        writes[epoch].push_back(*part);
       } else {
-        add_record({.kind = part.entry->kind, .order = {epoch}, .region = encode_region(part.runs)},
-                   epochs);
+        std::vector<Run>& runs = other_runs[{epoch, entry.kind}];
+        runs.insert(runs.end(), part->runs.begin(), part->runs.end());
       }
     }
-    for (const auto& [epoch, parts] : parts_by_tentative_epoch) co_await add_writes(parts, epochs);
+    for (auto& [identity, runs] : other_runs) {
+      add_record({.kind = identity.second,
+                  .order = {identity.first},
+                  .region = encode_region(unite_runs(std::move(runs)))},
+                 epochs);
+    }
+    for (const auto& [epoch, parts] : writes) co_await add_writes(parts, epochs);
   }
 
   Runtime& runtime_;
+  WorkSlicer slicer_{runtime_};
   ReplicaReader source_;
   const std::vector<EpochNumber> epochs_;
   const SortKeyRange all_keys_;

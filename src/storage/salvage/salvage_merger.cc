@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "epochstore/limits.h"
 #include "protocol/data/placement.h"
+#include "storage/read/chunk_overlay.h"
 #include "storage/read/visibility.h"
 
 namespace epochstore::storage {
@@ -384,7 +385,7 @@ void SalvageMerger::resolve_tentative_values() {
     add_record(range_tombstone.make_record({}), range_tombstone.order.epoch,
                kRangeTombstoneSequence);
     const Entry name{.kind = RecordKind::kPut, .order = {name_epoch_}};
-    if (is_affected_by(name, range_tombstone, versions.get_key())) name_epoch_ = 0;
+    if (is_removed_by(name, range_tombstone, versions.get_key())) name_epoch_ = 0;
   }
   for (Source& source : sources_) std::erase_if(source.change, is_unknown_erasure);
   for (const Record& record : list_deciding_records()) {
@@ -506,16 +507,21 @@ void SalvageMerger::merge_chunk() {
     }
   }
   for (const Record& record : list_deciding_records()) {
-    const KeyVersions versions{.sort_key = sort_key_,
-                               .entries = {make_entry(record, kUpdateSequence)}};
-    for (const VisiblePart& part :
-         find_visible_parts(versions, get_range_tombstones(), epoch_, undecided_runs)) {
-      undecided_runs = subtract_runs(undecided_runs, part.runs);
-      if (is_unreadable(record)) {
-        unreadable_parts.emplace_back(record, part.runs);
-      } else {
-        add_unclaimed_part(record, part.runs);
-      }
+    if (undecided_runs.empty()) break;
+    const Entry entry = make_entry(record, kUpdateSequence);
+    ChunkOverlay overlay(sort_key_, get_range_tombstones(), epoch_, undecided_runs);
+    overlay.add_versions({&entry, 1});
+    RunList runs;
+    while (const VisiblePart* const part = overlay.run_step()) {
+      if (part->entry != &entry) continue;
+      for (const Run& run : part->runs) append_run(runs, run.offset, run.length);
+    }
+    if (runs.empty()) continue;
+    undecided_runs = subtract_runs(undecided_runs, runs);
+    if (is_unreadable(record)) {
+      unreadable_parts.emplace_back(record, runs);
+    } else {
+      add_unclaimed_part(record, runs);
     }
   }
   // A tentative write has the data of an unreadable part of the same epoch.

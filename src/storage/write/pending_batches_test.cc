@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <malloc.h>
 
 #include "storage/format/batch_indexing.h"
 #include "storage/test_store.h"
@@ -252,10 +251,6 @@ TEST_F(PendingBatchesTest, RestartCountsBatchInTwoSegmentsOnce) {
 TEST(PendingBatchesMemoryTest, DoesNotGrowWithBatchCount) {
   simulation::Simulation simulation(1);
   TestStore store(simulation, "server");
-  const auto get_heap_bytes = [] {
-    const struct mallinfo2 heap = mallinfo2();
-    return static_cast<int64_t>(heap.uordblks + heap.hblkhd);
-  };
   if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
   constexpr uint32_t kRankCount = 100;
   constexpr uint32_t kSequenceCount = 3000;

@@ -1,0 +1,246 @@
+// Chunks with many records, many runs or many retained epochs.
+#include <gtest/gtest.h>
+
+#include <ctime>
+
+#include "storage/aggregation/test_aggregation.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+// The longest step takes about 0.05 s, or 1 s with a sanitizer.
+constexpr double kMaxStepCpuSeconds = 4;
+constexpr int64_t kMaxHeapGrowthBytes = int64_t{192} << 20;
+
+std::string make_chunk_key(size_t dimension_count) {
+  return encode_chunk_key(Shape(dimension_count));
+}
+
+std::string encode_strided_region(uint32_t offset, Stride stride) {
+  return encode_box_region({offset, 1}, {&stride, 1});
+}
+
+class ChunkHistoryTest : public AggregationTest {
+ protected:
+  void commit_records(std::vector<OwnedRecord> records) {
+    std::vector<Batch> batches;
+    for (size_t index = 0; index < records.size(); index += 1000) {
+      const auto part =
+          std::span(records).subspan(index, std::min<size_t>(1000, records.size() - index));
+      std::vector<OwnedRecord> batch_records(part.begin(), part.end());
+      const BatchKey key{0, 1, static_cast<uint32_t>(batches.size())};
+      batches.push_back(
+          make_batch({kContainer, epoch_ + 1, kReplica.group, key}, batch_records, index));
+    }
+    ASSERT_TRUE(store_.commit_batches(kReplica, ++epoch_, batches).is_ok());
+  }
+
+  // Limits the processor time of each event, and the memory between events.
+  void run_bounded_steps(absl::FunctionRef<bool()> is_finished) {
+    const int64_t initial_heap_bytes = get_heap_bytes();
+    int64_t max_heap_bytes = 0;
+    std::clock_t max_step_ticks = 0;
+    std::clock_t start_ticks = std::clock();
+    size_t step_count = 0;
+    ASSERT_TRUE(simulation_.run_until([&] {
+      max_step_ticks = std::max(max_step_ticks, std::clock() - start_ticks);
+      if (++step_count % 64 == 0) max_heap_bytes = std::max(max_heap_bytes, get_heap_bytes());
+      start_ticks = std::clock();
+      return is_finished();
+    }));
+    EXPECT_LT(static_cast<double>(max_step_ticks) / CLOCKS_PER_SEC, kMaxStepCpuSeconds);
+    EXPECT_LE(max_heap_bytes, initial_heap_bytes + kMaxHeapGrowthBytes);
+  }
+
+  template <typename T>
+  T run_bounded_task(Task<Result<T>> task) {
+    std::optional<Result<T>> result;
+    TaskScope tasks;
+    tasks.spawn(start_later(std::move(task)), [&](Result<T> value) { result = std::move(value); });
+    run_bounded_steps([&] { return result.has_value(); });
+    return *std::move(result).value();
+  }
+
+  template <typename T>
+  Task<T> start_later(Task<T> task) {
+    co_await client_.sleep_for({});
+    co_return co_await task;
+  }
+
+  // Reads and verifies the newest epoch before and after aggregation. `expected` has a '.' for each
+  // unwritten byte.
+  void check_chunk(const std::string& key, const std::string& expected) {
+    const auto size = static_cast<uint32_t>(expected.size());
+    const auto read_and_summarize = [&] {
+      const std::shared_ptr<View> view = store_->open_view(kReplica, epoch_);
+      const Buffer data = run_bounded_task(view->read_chunk(kObject, key, {{0, size}}, "."));
+      EXPECT_TRUE(expand_chunk(data, size, ".") == expected);
+      const ViewSummary summary = run_bounded_task(view->compute_summary());
+      EXPECT_EQ(summary.byte_count, size - std::ranges::count(expected, '.'));
+      return summary.digest;
+    };
+    const Digest digest = read_and_summarize();
+    send_retention();
+    run_bounded_steps([&] { return !store_->get_usage().has_background_work; });
+    EXPECT_EQ(read_and_summarize(), digest);
+  }
+
+  simulation::SimulatedNode& client_ = simulation_.add_node("client");
+};
+
+TEST_F(ChunkHistoryTest, ManyWritesAndATruncation) {
+  constexpr uint32_t kRowCount = 65'536;
+  std::vector<OwnedRecord> records;
+  std::string expected;
+  for (uint32_t row = 0; row < kRowCount; ++row) {
+    records.push_back(
+        {RecordKind::kWrite, kObject, make_chunk_key(2), encode_region({{3 * row, 3}}), "abc"});
+    expected += "ab.";
+  }
+  const OwnedRecord truncation{
+      RecordKind::kTruncate, kObject, {}, encode_truncation({kRowCount, 2}, {kRowCount, 3}, 1)};
+  commit_records(records);
+  commit_records({truncation});
+  check_chunk(make_chunk_key(2), expected);
+
+  // A rank's truncation also applies to its own writes of the epoch.
+  records.push_back(truncation);
+  commit_records(records);
+  check_chunk(make_chunk_key(2), expected);
+}
+
+TEST_F(ChunkHistoryTest, ManyWritesAndManyPunches) {
+  constexpr uint32_t kChunkBytes = 100'000;
+  std::vector<OwnedRecord> writes;
+  std::vector<OwnedRecord> punches;
+  std::string expected;
+  for (uint32_t offset = 0; offset < kChunkBytes; ++offset) {
+    writes.push_back(make_write(0, offset, "a"));
+    expected += offset % 2 == 0 ? '.' : 'a';
+    if (offset % 2 != 0) continue;
+    punches.push_back({RecordKind::kPunch, kObject, make_chunk_key(1), writes.back().region});
+  }
+  commit_records(std::move(writes));
+  commit_records(std::move(punches));
+  check_chunk(make_chunk_key(1), expected);
+}
+
+TEST_F(ChunkHistoryTest, OverlappingStridedPunches) {
+  constexpr uint32_t kChunkBytes = 4 << 20;
+  std::vector<OwnedRecord> records{make_write(0, 0, std::string(kChunkBytes, 'a'))};
+  for (uint32_t index = 0; index < 20; ++index) {
+    records.push_back({RecordKind::kPunch, kObject, make_chunk_key(1),
+                       encode_strided_region(2 * index, {kChunkBytes / 2 - index, 2})});
+  }
+  commit_records(std::move(records));
+  std::string expected;
+  while (expected.size() < kChunkBytes) expected += ".a";
+  check_chunk(make_chunk_key(1), expected);
+}
+
+TEST_F(ChunkHistoryTest, RetainedEpochsThatEachClearTheArray) {
+  retain_count_ = 1000;
+  while (epoch_ < retain_count_) {
+    std::vector<OwnedRecord> records{{RecordKind::kEraseObject, kObject}};
+    for (uint32_t index = 0; index < 20; ++index) {
+      records.push_back(make_write(0, 2 * index + epoch_ % 2, "a"));
+    }
+    commit_records(std::move(records));
+  }
+  std::string expected;
+  while (expected.size() < 40) expected += ".a";
+  check_chunk(make_chunk_key(1), expected);
+  EXPECT_EQ(read_chunk(1, 0, 4), "a.a.");
+}
+
+TEST_F(ChunkHistoryTest, TombstonesOfReleasedEpochsDoNotAccumulateBehindASnapshot) {
+  constexpr ObjectId kTable{6, 6};
+  commit_records({make_write(0, 0, "abcdefgh"), {RecordKind::kPut, kTable, "key", {}, "value"}});
+  pins_ = {1};
+  while (epoch_ < 300) {
+    commit_records({{RecordKind::kPunchBox, kObject, {}, encode_punched_box({1}, {3}, {8}, 1)},
+                    {RecordKind::kTruncate, kObject, {}, encode_truncation({6}, {8}, 1)},
+                    {RecordKind::kEraseObject, kTable},
+                    {RecordKind::kEraseKey, kTable, "key"}});
+    send_retention();
+  }
+  store_.wait_until_idle();
+  const double record_count = store_.get_metric("storage_aggregated_record_count_total");
+  store_->set_retained_epochs(kContainer, epoch_, {1, epoch_});
+  simulation_.run_for(std::chrono::seconds(10));
+  const double analyzed_record_count =
+      store_.get_metric("storage_aggregated_record_count_total") - record_count;
+  EXPECT_GT(analyzed_record_count, 0);
+  EXPECT_LT(analyzed_record_count, 200);
+  EXPECT_EQ(read_chunk(1, 0, 8), "abcdefgh");
+  EXPECT_EQ(read_chunk(epoch_, 0, 8), "a..def..");
+}
+
+// The rows are so short that each region is expanded in several slices.
+TEST_F(ChunkHistoryTest, RegionsOfManyRunsMatchAModel) {
+  constexpr uint32_t kRowCount = 50'000;
+  constexpr uint32_t kRowBytes = 5;
+  constexpr uint32_t kChunkBytes = kRowCount * kRowBytes;
+  const Shape chunk_shape{kRowCount, kRowBytes};
+  const auto generate_runs = [&] {
+    const bool is_strided = random_.generate_bool();
+    const uint64_t max_step = random_.pick_value<uint64_t>({1, 3, 6, 5000});
+    RunList runs;
+    for (uint64_t offset = random_.generate_below(9); offset < kChunkBytes;
+         offset += is_strided ? max_step : random_.generate_between(1, max_step)) {
+      append_run(runs, static_cast<uint32_t>(offset), 1);
+    }
+    return runs;
+  };
+  const auto generate_record = [&]() -> OwnedRecord {
+    const Shape stop{kRowCount - random_.generate_below(9000), random_.generate_between(2, 5)};
+    const RunList runs = generate_runs();
+    switch (random_.generate_below(6)) {
+      case 0:
+        return {RecordKind::kTruncate, kObject, {}, encode_truncation(stop, chunk_shape, 1)};
+      case 1:
+        return {
+            RecordKind::kPunchBox, kObject, {}, encode_punched_box({7, 1}, stop, chunk_shape, 1)};
+      case 2:
+        return {RecordKind::kPunch, kObject, make_chunk_key(2), encode_region(runs)};
+      default:
+        return {RecordKind::kWrite, kObject, make_chunk_key(2), encode_region(runs),
+                generate_bytes(random_, count_bytes(runs))};
+    }
+  };
+  GroupModel model;
+  while (epoch_ < 12 && !HasFailure()) {
+    std::vector<Batch> batches;
+    for (uint32_t rank = 0; rank < 2; ++rank) {
+      std::vector<OwnedRecord> records{generate_record(), generate_record()};
+      batches.push_back(
+          make_batch({kContainer, epoch_ + 1, kReplica.group, {rank, 1, 0}}, records));
+      for (const OwnedRecord& record : records) model.add_record(record);
+    }
+    ASSERT_TRUE(store_.commit_batches(kReplica, ++epoch_, batches).is_ok());
+    const auto compute_digest = [&] {
+      return run_bounded_task(store_->open_view(kReplica, epoch_)->compute_summary()).digest;
+    };
+    const Digest digest = compute_digest();
+    send_retention();
+    store_.wait_until_idle();
+    EXPECT_EQ(compute_digest(), digest);
+
+    const auto chunk = model.read_chunk(kObject, make_chunk_key(2), kChunkBytes, epoch_);
+    const RunList second_half{{kChunkBytes / 2, kChunkBytes / 2}};
+    for (const RunList& runs : {RunList{{0, kChunkBytes}}, generate_runs(), second_half}) {
+      std::string expected;
+      for (const auto& run : runs) {
+        for (const auto& byte : std::span(chunk).subspan(run.offset, run.length)) {
+          expected += byte.value_or('.');
+        }
+      }
+      const Buffer data = run_bounded_task(
+          store_->open_view(kReplica, epoch_)->read_chunk(kObject, make_chunk_key(2), runs, "."));
+      EXPECT_TRUE(expand_chunk(data, expected.size(), ".") == expected) << "epoch " << epoch_;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing

@@ -1,0 +1,76 @@
+#include "storage/read/chunk_summary.h"
+
+#include "common/error.h"
+#include "storage/read/chunk_assembler.h"
+
+namespace epochstore::storage {
+namespace {
+
+// Hashes the `written_bytes` of `data`, which holds their range, in slices of kMaxSliceRunCount
+// runs. Overwrites `data`.
+Task<> add_written_bytes(WorkSlicer& slicer, std::string sort_key, ByteSet& written_bytes,
+                         Buffer data, ViewSummary& summary) {
+  const Run range = written_bytes.get_range();
+  RunList runs;
+  RunList claimed;
+  while (!written_bytes.is_empty() || !runs.empty()) {
+    // The last of `runs` can continue in the next claim, so a slice needs a run after it.
+    if (!written_bytes.is_empty() && runs.size() <= kMaxSliceRunCount) {
+      const uint32_t offset = runs.empty() ? range.offset : runs.back().get_end();
+      std::ignore = written_bytes.claim_runs({{offset, range.get_end() - offset}}, claimed);
+      for (const Run& run : claimed) append_run(runs, run.offset, run.length);
+      continue;
+    }
+    const RunList slice(runs.begin(),
+                        runs.begin() + std::min<ptrdiff_t>(std::ssize(runs), kMaxSliceRunCount));
+    runs.erase(runs.begin(), runs.begin() + std::ssize(slice));
+    char* const begin = data.data() + (slice.front().offset - range.offset);
+    char* end = begin + slice.front().length;
+    for (const Run& run : std::span(slice).subspan(1)) {
+      std::memmove(end, data.data() + (run.offset - range.offset), run.length);
+      end += run.length;
+    }
+    add_to_summary(sort_key + encode_region(slice), {begin, end}, summary);
+    if (slicer.add_cost(4 * slice.size() * kRunWorkCost)) co_await slicer.start_next_slice();
+  }
+}
+
+}  // namespace
+
+void add_to_summary(std::string_view identity, std::string_view data, ViewSummary& summary) {
+  summary.digest.add_hash(compute_hash128(data, compute_hash64(identity)));
+  summary.byte_count += data.size();
+}
+
+Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer,
+                                  const KeyVersions& versions,
+                                  const ObjectRangeTombstones& object_versions, EpochNumber epoch,
+                                  ViewSummary& summary) {
+  const RunList enclosing_runs = get_enclosing_runs(versions.entries);
+  if (enclosing_runs.empty()) co_return Status();
+  const Buffer data = Buffer::allocate(enclosing_runs.front().length);
+  ByteSet written_bytes(enclosing_runs.front());
+  ChunkAssembler assembler;
+  assembler.begin_region(enclosing_runs);
+  ChunkOverlay overlay(versions.sort_key, object_versions, epoch, enclosing_runs);
+  overlay.add_versions(versions.entries);
+  const Entry* last_lost_region = nullptr;
+  while (const VisiblePart* const part = overlay.run_step()) {
+    const RecordKind kind = part->entry->kind;
+    if (!part->runs.empty() && kind == RecordKind::kLostRegion) {
+      summary.lost_extent_count += std::exchange(last_lost_region, part->entry) != part->entry;
+    } else if (!part->runs.empty() && kind == RecordKind::kWrite) {
+      written_bytes.add_runs(part->runs);
+      assembler.add_part(*part);
+    }
+    if (assembler.is_full()) {
+      CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, data.data(), AccessPattern::kScan));
+    }
+    if (slicer.add_cost(overlay.get_step_cost())) co_await slicer.start_next_slice();
+  }
+  CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, data.data(), AccessPattern::kScan));
+  co_await add_written_bytes(slicer, versions.sort_key, written_bytes, data, summary);
+  co_return Status();
+}
+
+}  // namespace epochstore::storage

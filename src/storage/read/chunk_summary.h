@@ -1,0 +1,17 @@
+#pragma once
+
+#include "storage/read/chunk_overlay.h"
+#include "storage/store.h"
+
+namespace epochstore::storage {
+
+void add_to_summary(std::string_view identity, std::string_view data, ViewSummary& summary);
+
+// Reads what is visible of the chunk at `epoch`. The result depends on the visible bytes alone, and
+// not on the records that hold them.
+Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer,
+                                  const KeyVersions& versions,
+                                  const ObjectRangeTombstones& object_versions, EpochNumber epoch,
+                                  ViewSummary& summary);
+
+}  // namespace epochstore::storage
