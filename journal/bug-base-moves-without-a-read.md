@@ -12,7 +12,8 @@ rollback moved it too.
 **Fix.** The base and the ranks' dependencies are a `CallerState`, apart from the connection's `ContainerState`. Each
 unpickled client has its own, through `Container::create_separate_handle()`, and its own `run_id`. The caller's side
 records a snapshot after the call has succeeded. Python does so as its last step, because it raises a pending signal's
-exception even after a successful native call. A failed takeover or rollback restores the base.
+exception even after a successful native call. A failed takeover or rollback restores the base, also if it
+succeeded natively and Python then raised such an exception. The xarray engine records its snapshot only once the dataset is decoded.
 
 **Rejected.** A copy that inherits the original's base: tasks that overwrite the same array one after the other would
 conflict on every attempt.

@@ -22,4 +22,6 @@ another thread writes.
 
 ## Test
 
-[The fix for partial calls](bug-call-commits-in-part.md) ended it: the reproduction passes. It has no test of its own yet.
+[The fix for partial calls](bug-call-commits-in-part.md) ended it: the reproduction passes. The reason for the abort is recorded without the
+lock, and `commit()` repeats the abort. `test_failed_write_dataset_aborts_while_another_thread_holds_the_epoch` in
+`bindings/tests/test_call_atomicity.py` holds the lock directly, so it needs no paused server.

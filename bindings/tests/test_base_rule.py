@@ -3,6 +3,7 @@
 import pickle
 
 import pytest
+import xarray
 from harness import TIMEOUT_SECONDS, make_python_command, pause_nodes, start_process
 
 import epochstore
@@ -86,3 +87,39 @@ def test_interrupted_acquisition_keeps_the_base(container):
             assert process.stdout.readline() == "interrupted\n"
         assert "EpochAbortedError" in process.communicate("\n", timeout=TIMEOUT_SECONDS)[1]
     assert read_total(container) == 100
+
+
+def test_failed_open_dataset_keeps_the_base(container):
+    write_total(container, 0)
+    other = epochstore.connect().open_container(container.name)
+    with other.open_epoch(2) as epoch:
+        epoch.attrs["total"] = 100
+        epoch.require_array("time", 1).attrs["units"] = "days since the start"
+    with pytest.raises(ValueError, match="time"):
+        xarray.open_dataset(container)
+    with pytest.raises(epochstore.EpochAbortedError):
+        write_total(container, 1)
+    with xarray.open_dataset(container, decode_times=False) as dataset:
+        write_total(container, dataset.attrs["total"] + 1)
+
+
+@pytest.mark.parametrize(
+    ("method", "result_type"), [("take_over", "Takeover"), ("start_checkpointer", "Checkpointer")]
+)
+def test_interrupted_takeover_keeps_the_base(container, monkeypatch, method, result_type):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt  # As for a signal that arrived during the successful native call.
+
+    write_total(container, 0)
+    write_total(epochstore.connect().open_container(container.name), 100)
+    monkeypatch.setattr(f"epochstore.client.{result_type}", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        getattr(container, method)()
+    monkeypatch.undo()
+    other = epochstore.connect().open_container(container.name)
+    other.release_ownership(other.take_over(force=True))
+    with (
+        pytest.raises(epochstore.EpochAbortedError),
+        container.open_epoch(3, run_id="new") as epoch,
+    ):
+        epoch.attrs["total"] = 1

@@ -4,9 +4,14 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import dask.array
 import numpy as np
 import pytest
+import xarray
 from harness import TIMEOUT_SECONDS, make_python_command, pause_nodes, run_command, start_process
+
+import epochstore
+from epochstore.dataset import write_dataset
 
 
 def test_signal_during_an_assignment_with_an_index_array_commits_no_part(container):
@@ -176,3 +181,22 @@ def test_exit_after_an_interrupted_wait_still_waits_for_the_checkpoint(container
             process.communicate("\n", timeout=1.5)
         assert process.wait(TIMEOUT_SECONDS) == 0
     assert container.get_committed_epoch() == 1
+
+
+def test_failed_write_dataset_aborts_while_another_thread_holds_the_epoch(container, monkeypatch):
+    """A write that waits for the servers holds the lock for longer than the abort waits for it."""
+    monkeypatch.setattr("epochstore.writer.CLEANUP_TIMEOUT_SECONDS", 0.01)
+    epoch = container.open_epoch(1)
+
+    def load_block():
+        writing_thread.submit(epoch._lock.acquire).result()
+        raise OSError("the block is unreadable")
+
+    values = dask.array.from_delayed(dask.delayed(load_block)(), (2,), "f8")
+    dataset = xarray.Dataset({"salinity": ("x", [34.0, 35.0]), "sst": ("x", values)})
+    with ThreadPoolExecutor(1) as writing_thread:
+        with pytest.raises(OSError, match="unreadable"):
+            write_dataset(epoch, dataset)
+        writing_thread.submit(epoch._lock.release).result()
+    with pytest.raises(epochstore.EpochAbortedError, match="writing a dataset failed"):
+        epoch.commit()

@@ -49,11 +49,14 @@ class Container {
   // cluster, has a different identity.
   std::string get_identity() const;
 
-  // These two are for a library whose unrelated callers share one client.
+  // These three are for a library between the client and its callers.
   // Returns a handle with a base of its own (see EpochOptions::independent), as a new client's has.
   Container create_separate_handle() const;
   // Moves the base as opening a snapshot of the committed `epoch` does. Does not block.
   Status record_snapshot(EpochNumber epoch) const;
+  // Returns a function that moves the base back to its present value, for a call whose result does
+  // not reach the caller. Neither blocks.
+  Result<std::function<void()>> save_base() const;
 
   // Collective; call it once per launch. Takes the container over, and returns the checkpointer
   // that restarts the job and numbers its epochs.

@@ -5,7 +5,7 @@ import functools
 import os
 import uuid
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
 from typing import Any, Literal, NamedTuple
 
@@ -59,8 +59,11 @@ class Container(HandleOwner[_core.Container]):
         Collective; call it once per launch. `force` is as in take_over().
         """
         rank, size, reduction = _unpack_communicator(communicator)
-        handle = self._handle.start_checkpointer(rank, size, reduction, bool(force), writer_timeout)
-        return Checkpointer(self, handle, size)
+        with self._restore_base_on_failure():
+            handle = self._handle.start_checkpointer(
+                rank, size, reduction, bool(force), writer_timeout
+            )
+            return Checkpointer(self, handle, size)
 
     def take_over(self, run_id: str | None = None, *, force: bool = False) -> Takeover:
         """Makes a run the owner; one of its processes calls this.
@@ -70,8 +73,9 @@ class Container(HandleOwner[_core.Container]):
         """
         if run_id is None:
             run_id = self._client._default_run_id
-        snapshot, next_epoch, owner_generation = self._handle.take_over(run_id, bool(force))
-        return Takeover(run_id, Snapshot(self, snapshot), next_epoch, owner_generation)
+        with self._restore_base_on_failure():
+            snapshot, next_epoch, owner_generation = self._handle.take_over(run_id, bool(force))
+            return Takeover(run_id, Snapshot(self, snapshot), next_epoch, owner_generation)
 
     def release_ownership(self, takeover: Takeover) -> None:
         """Lets other runs write although this process lives on."""
@@ -100,7 +104,7 @@ class Container(HandleOwner[_core.Container]):
         if thread_count is not None:
             thread_count = check_unsigned("thread_count", thread_count, 32)
         rank, size, reduction = _unpack_communicator(communicator)
-        with contextlib.ExitStack() as stack:
+        with self._restore_base_on_failure(), contextlib.ExitStack() as stack:
             if snapshot is None:
                 snapshot = stack.enter_context(self._pin_snapshot(epoch, name, None))
             result = self._handle.rollback(
@@ -235,6 +239,16 @@ class Container(HandleOwner[_core.Container]):
         """Moves the base. This is a call's last step, since a signal can fail any earlier one."""
         self._handle.record_snapshot(snapshot.epoch)
         return snapshot
+
+    @contextlib.contextmanager
+    def _restore_base_on_failure(self) -> Iterator[None]:
+        """Python raises a pending signal's exception even after a successful native call."""
+        restore_base = self._handle.save_base()
+        try:
+            yield
+        except BaseException:
+            restore_base()
+            raise
 
 
 class _ConnectionKey(NamedTuple):

@@ -205,7 +205,7 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 snapshot = source
             else:
                 snapshot = release_on_failure.enter_context(
-                    source.acquire_snapshot(epoch, name=snapshot_name, time_to_live=time_to_live)
+                    source._pin_snapshot(epoch, snapshot_name, time_to_live)
                 )
             dataset = _decode_snapshot(
                 snapshot,
@@ -224,6 +224,8 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                     if type(variable) is xarray.Variable:
                         variable.__class__ = _SnapshotVariable
             dataset.set_close(_PinReleaser(None if snapshot is source else snapshot))
+            if isinstance(source, Container):
+                source._record_snapshot(snapshot)
             release_on_failure.pop_all()
         return dataset
 

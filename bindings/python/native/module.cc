@@ -2,6 +2,7 @@
 // classes wrap it in Python; _core.pyi has the signatures.
 
 #include <nanobind/nanobind.h>
+#include <nanobind/stl/function.h>
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
@@ -451,6 +452,8 @@ void bind_container(nb::module_& module) {
            [](const Container& self, EpochNumber epoch) {
              raise_if_failed(self.record_snapshot(epoch));
            })
+      .def("save_base",
+           [](const Container& self) { return call_blocking([&] { return self.save_base(); }); })
       .def(
           "start_checkpointer",
           [](const Container& self, uint32_t rank, uint32_t size, nb::object reduce_max, bool force,

@@ -40,6 +40,13 @@ Status Container::record_snapshot(EpochNumber epoch) const {
   return {};
 }
 
+Result<std::function<void()>> Container::save_base() const {
+  RETURN_IF_ERROR(state_->client->check_process());
+  return std::function<void()>([state = state_, base = state_->container.get_caller().get_base()] {
+    state->container.get_caller().restore_base(base);
+  });
+}
+
 Result<Takeover> Container::take_over(const TakeoverOptions& options) const {
   const Result<client::Restart> restart = client::start_run(state_, options, {});
   RETURN_IF_ERROR(restart);
