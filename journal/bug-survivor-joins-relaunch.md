@@ -9,10 +9,18 @@ launches. `import`, `container rollback` and `--shared` abort instead if the inp
 container's next epoch at its start. If it later finds that an earlier launch, which started closer in time to it, has opened an
 epoch since, it fails with `fenced`. A [lost signal](bug-put-files-ignores-signal.md) no longer creates survivors.
 
-**What remains.** If the earlier rank 0 never opened an epoch, or was dead before the rank started, the survivor has the same
-arguments and sees the same answers as a rank of the relaunch that starts before its rank 0. That order is documented and tested,
-so no rule can refuse only the survivor. Requiring a new count for every launch would end the documented relaunch, and still not
+If the earlier rank 0 left no such epoch, the survivor has the same arguments and sees the same answers as a rank of the relaunch
+that starts before its rank 0, which is documented and tested. The only evidence is the relaunch's own process for that rank. A
+process that started `t` before rank 0 therefore waits `t` before it joins, at most half the `stall_timeout`. That separates two
+launches whenever they start further apart than the processes of the second become ready to join.
+
+**Cost.** A launch whose rank 0 starts last is delayed by the spread of its start times once more.
+
+**What remains.** The survivor still wins if the relaunch's process for its rank comes later than that, or never. Up to then, this
+run is identical to a valid launch, so no rule can refuse only one of them. Waiting for the whole `stall_timeout` would delay most
+launches by 2 minutes. Requiring a new count for every launch would end the documented relaunch, and still not
 cover a rank 0 that never ran. `--restart-count`, which Slurm sets, separates them.
 
-**Tests.** `test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` in `bindings/tests/test_relaunch.py`, and
+**Tests.** `test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` and
+`test_rank_that_started_before_rank_0_yields_to_a_later_one` in `bindings/tests/test_relaunch.py`, and
 `test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch`, which is expected to fail.

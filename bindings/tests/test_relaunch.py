@@ -174,6 +174,28 @@ def test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch(
     assert read_launches(target) == [b"b"] * RANK_COUNT
 
 
+def test_rank_that_started_before_rank_0_yields_to_a_later_one(
+    client, target, output_directory, suspend_in_scan
+):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+    launch_interval = 4
+    with suspend_in_scan(old[1], 1, RANK_COUNT) as survivor:
+        time.sleep(launch_interval)
+        with start_rank(new[0], 0, RANK_COUNT) as first, start_rank(new[2], 2, RANK_COUNT) as third:
+            wait_for_joins(target, 1, 2)
+            resume_time = time.monotonic()
+            survivor.send_signal(signal.SIGCONT)
+            time.sleep(0.5)
+            survivor.send_signal(signal.SIGSTOP)
+            if time.monotonic() - resume_time >= launch_interval:
+                pytest.skip("the survivor ran for longer than launch_interval")
+            joined_count = run_cli("epoch", "show", target.name, 1)["joined_count"]
+            assert joined_count == RANK_COUNT + 2 * 2
+            with start_rank(new[1], 1, RANK_COUNT) as second:
+                collect_results([first, second, third])
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-survivor-joins-relaunch.md"
 )

@@ -49,6 +49,10 @@ struct RunName {
   uint64_t token = 0;          // Random, so no two launches share a run_id.
 };
 
+uint64_t get_unix_time_us() {
+  return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
+}
+
 // The interval grows with the time waited, which bounds both the delay and the coordinator's load.
 Status sleep_until_next_poll(Clock::time_point start_time) {
   std::this_thread::sleep_for(std::min<Clock::duration>(2ms + (Clock::now() - start_time) / 4, 1s));
@@ -291,6 +295,7 @@ class Launcher {
     }
     is_final = true;
     RETURN_IF_ERROR(check_launch_order(active));
+    RETURN_IF_ERROR(yield_to_later_process(active));
     const EpochNumber number = *info_.open_epochs().rbegin();
     auto launch =
         join_ranks(active, number, info_.owner_generation(), info_.active_run().is_owner());
@@ -309,6 +314,23 @@ class Launcher {
     const Status status = wait_for_acknowledgements(active, number, is_final);
     if (status.is_ok()) return launch;
     return client::finish_thread_ranks(launch->ranks, status).status();
+  }
+
+  // A process that started before rank 0 may be the survivor of a launch that left no epoch. It
+  // waits for as long as it started earlier, so that the relaunch's own process gets the rank
+  // first.
+  Status yield_to_later_process(const RunName& active) const {
+    // This host's clock bounds the effect of a wrong clock on the host of rank 0.
+    const uint64_t rank_0_start_us = std::min(active.start_unix_us, get_unix_time_us());
+    if (rank_0_start_us <= name_.start_unix_us) return {};
+    const std::chrono::microseconds delay(
+        std::min<uint64_t>(rank_0_start_us - name_.start_unix_us,
+                           uint64_t{info_.settings().stall_timeout_ms()} * 1000 / 2));
+    for (const Clock::time_point end_time = Clock::now() + delay; Clock::now() < end_time;) {
+      std::this_thread::sleep_until(std::min(end_time, Clock::now() + 50ms));
+      RETURN_IF_ERROR(check_interrupt());
+    }
+    return {};
   }
 
   // No data rank finishes before all extra ranks have, so finished_count counts acknowledgements.
@@ -339,8 +361,7 @@ class Launcher {
 }  // namespace
 
 Result<ProcessStart> record_process_start(Session& session, const std::string& container) {
-  ProcessStart start{
-      .unix_us = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us)};
+  ProcessStart start{.unix_us = get_unix_time_us()};
   const auto info = session.get_container(container);
   if (info.status().code() == ErrorCode::kNotFound) return start;
   RETURN_IF_ERROR(info);
