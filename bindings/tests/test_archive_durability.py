@@ -157,9 +157,6 @@ def test_repeated_export_repairs_damage_that_keeps_the_file_times(container, mem
     assert (memory_directory / "field/c/0/0").read_bytes() == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-export-silent-damage-between-ranks.md"
-)
 def test_last_rank_repairs_damage_that_keeps_the_file_times(container, memory_directory):
     write_field(container)
     export = ["export", container.name, memory_directory, "--epoch", 1, "--rank-count", 2]

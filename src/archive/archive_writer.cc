@@ -197,19 +197,20 @@ struct PairFile {
 
 enum class Check : uint8_t {
   kChecksum,  // Reads every recorded file.
-  kVersion,   // Reads only the files that have changed since a process wrote them.
+  kVersion,   // Reads only the files without a recent record of their present version.
 };
 
 class TaskExporter {
  public:
   TaskExporter(const Snapshot& snapshot, fs::path directory, const Manifest& manifest,
-               bool is_same_commit, TaskLogWriter& log)
+               bool is_same_commit, bool should_record_checks, TaskLogWriter& log)
       : client_(*snapshot.get_state().client),
         source_(snapshot),
         directory_(std::move(directory)),
         layout_(directory_, manifest.plan),
         manifest_(manifest),
         is_same_commit_(is_same_commit),
+        should_record_checks_(should_record_checks),
         log_(log) {}
 
   uint64_t get_written_bytes() const { return written_bytes_; }
@@ -253,7 +254,9 @@ class TaskExporter {
     const std::vector<fs::path> paths = list_paths(task, block, record);
     const Result<uint64_t> version = read_version(task, paths);
     const bool is_durable = version.is_ok() && recorded.has_version(*version);
-    if (is_durable && is_same_commit_ && check == Check::kVersion) return true;
+    if (is_durable && is_same_commit_ && check == Check::kVersion &&
+        recorded.has_version(*version, /*must_be_recent=*/true))
+      return true;
 
     for (const fs::path& path : paths) evict_cached_pages(path);
     const bool is_intact = version.is_ok() && verify_files(task, block, record).is_ok();
@@ -265,7 +268,10 @@ class TaskExporter {
     }
     if (!is_same_commit_) RETURN_IF_ERROR(check_source(task, block, expected));
     if (!is_intact || expected.checksum != record.checksum) return false;
-    if (is_durable) return true;
+    if (is_durable) {
+      if (should_record_checks_) RETURN_IF_ERROR(log_.add_record(task.index, record, *version, {}));
+      return true;
+    }
     for (const fs::path& path : paths) RETURN_IF_ERROR(rewrite_file(path));
     RETURN_IF_ERROR(record_task(task, record, paths));
     return true;
@@ -358,6 +364,7 @@ class TaskExporter {
   const Layout layout_;
   const Manifest& manifest_;
   const bool is_same_commit_;  // Otherwise the recorded tasks may be those of another cluster.
+  const bool should_record_checks_;  // So that the last process need not repeat them.
   TaskLogWriter& log_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
@@ -394,17 +401,23 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
   if (was_complete && recorded->count_missing_tasks() > 0) {
     RETURN_IF_ERROR(withdraw_metadata(directory));
   }
-  TaskExporter exporter(snapshot, directory, *manifest, manifest->commit == commit, log);
+  // In the repeated export of a complete archive, every process is the last, and reads one share.
+  const bool is_incomplete = !was_complete || recorded->count_missing_tasks() > 0;
+  const auto initial_sizes = is_incomplete ? recorded->get_log_sizes() : RecordedTasks::LogSizes();
+  TaskExporter exporter(snapshot, directory, *manifest, manifest->commit == commit,
+                        /*should_record_checks=*/is_incomplete, log);
   RETURN_IF_ERROR(exporter.export_share(share, *recorded, Check::kChecksum));
 
-  recorded = RecordedTasks::read_logs(directory, *manifest, share);
+  recorded = RecordedTasks::read_logs(directory, *manifest, share, initial_sizes);
   RETURN_IF_ERROR(recorded);
   if (recorded->count_missing_tasks() > 0) return ExportResult{false, exporter.get_written_bytes()};
 
-  // Files may have been purged or altered since their processes wrote them.
+  // Files may have been purged or altered since their processes wrote them. Damage can keep a
+  // file's version, so that vouches only for files written or read since this process started.
   const client::WorkShare all_tasks{.thread_count = share.thread_count,
                                     .report_progress = share.report_progress};
-  if (share.rank_count > 1) recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks);
+  if (share.rank_count > 1)
+    recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks, initial_sizes);
   RETURN_IF_ERROR(recorded);
   RETURN_IF_ERROR(exporter.export_share(all_tasks, *recorded, Check::kVersion));
   RETURN_IF_ERROR(complete_archive(directory, manifest->plan, share.thread_count));

@@ -29,14 +29,15 @@ static_assert(client::kMaxCopyTaskCount <= UINT32_MAX);
 }  // namespace
 
 Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const Manifest& manifest,
-                                               const client::WorkShare& share) {
+                                               const client::WorkShare& share,
+                                               const LogSizes& earlier_sizes) {
   const uint64_t task_count = manifest.plan.task_count;
   RecordedTasks tasks;
   tasks.rank_count_ = share.rank_count;
   tasks.is_recorded_.resize(task_count);
   tasks.own_records_.resize(task_count / share.rank_count + 1);
   size_t synced_version_count = 0;
-  const auto add_record = [&](std::string_view bytes) {
+  const auto add_record = [&](std::string_view bytes, bool is_recent) {
     ByteReader reader(bytes);
     const auto index = reader.read_fixed<uint32_t>();
     const auto kind = reader.read_fixed<uint32_t>();
@@ -53,11 +54,11 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
     if (kind != kVersionKind) tasks.is_recorded_[index] = true;
     if (index % share.rank_count != share.rank) return;
     if (kind == kVersionKind) {
-      tasks.own_versions_.push_back(value);
+      tasks.own_versions_.emplace_back(value, is_recent);
     } else {
       const auto coverage = static_cast<client::Coverage>(kind);
       tasks.own_records_[index / share.rank_count] = {coverage, value};
-      if (coverage == client::Coverage::kNone) tasks.own_versions_.push_back(index);
+      if (coverage == client::Coverage::kNone) tasks.own_versions_.emplace_back(index, true);
     }
   };
 
@@ -69,12 +70,14 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
     const fs::path path = directory / kLogDirectory / name;
     const auto log = open_file(path, O_RDONLY);
     RETURN_IF_ERROR(log);
+    const uint64_t earlier_size = earlier_sizes.contains(name) ? earlier_sizes.at(name) : 0;
     for (uint64_t offset = 0;; offset += buffer.size()) {
       const auto size = read_at(log->get(), offset, buffer, path);
       RETURN_IF_ERROR(size);
       for (size_t start = 0; start + kRecordBytes <= *size; start += kRecordBytes) {
-        add_record({&buffer[start], kRecordBytes});
+        add_record({&buffer[start], kRecordBytes}, offset + start >= earlier_size);
       }
+      tasks.log_sizes_[name] = offset + *size;
       if (*size < buffer.size()) break;
     }
     tasks.own_versions_.resize(synced_version_count);
@@ -92,8 +95,9 @@ uint64_t RecordedTasks::count_missing_tasks() const {
   return static_cast<uint64_t>(std::count(is_recorded_.begin(), is_recorded_.end(), false));
 }
 
-bool RecordedTasks::has_version(uint64_t version) const {
-  return std::ranges::binary_search(own_versions_, version);
+bool RecordedTasks::has_version(uint64_t version, bool must_be_recent) const {
+  const auto position = std::ranges::lower_bound(own_versions_, std::pair(version, must_be_recent));
+  return position != own_versions_.end() && position->first == version;
 }
 
 Result<ScopedDescriptor> TaskLogWriter::create_log(const fs::path& directory) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -27,9 +28,13 @@ struct TaskRecord {
 
 class RecordedTasks {
  public:
+  using LogSizes = std::map<std::string, uint64_t>;  // In bytes, by file name.
+
   // Reads all logs, and keeps the records of `share`. Torn or damaged records count as absent.
+  // Records beyond `earlier_sizes` are *recent*.
   static Result<RecordedTasks> read_logs(const std::filesystem::path& directory,
-                                         const Manifest& manifest, const client::WorkShare& share);
+                                         const Manifest& manifest, const client::WorkShare& share,
+                                         const LogSizes& earlier_sizes = {});
 
   // `task_index` must belong to the share.
   std::optional<TaskRecord> find_record(uint64_t task_index) const;
@@ -37,13 +42,16 @@ class RecordedTasks {
   uint64_t count_missing_tasks() const;
   // Whether a task of the share was durably recorded with `version`. The version of a task without
   // files is its index.
-  bool has_version(uint64_t version) const;
+  bool has_version(uint64_t version, bool must_be_recent = false) const;
+  const LogSizes& get_log_sizes() const { return log_sizes_; }
 
  private:
   uint32_t rank_count_ = 1;
   std::vector<bool> is_recorded_;
   std::vector<TaskRecord> own_records_;
-  std::vector<uint64_t> own_versions_;  // Sorted. A task has one per repair or copy.
+  // Sorted, each with whether its record is recent. A task has one per repair, copy or check.
+  std::vector<std::pair<uint64_t, bool>> own_versions_;
+  LogSizes log_sizes_;
 };
 
 // Thread-safe.

@@ -605,5 +605,5 @@ PROCESS_TESTS: dict[str, str] = {
     "tree_change_during_upload": "bindings/tests/test_restart_files.py",
     "file_open_for_writing": "bindings/tests/test_restart_files.py",
     "tree_without_files": "bindings/tests/test_restart_files.py",
-    "checksums_of_repeated_export": "bindings/tests/test_archives.py",
+    "checksums_of_repeated_export": "bindings/tests/test_archive_durability.py",
 }
