@@ -10,10 +10,16 @@ overlayfs misses a mapping, which refers to the upper layer's file.
 systems that may be remote it also asks for a write lock with `F_GETLK`, which takes none: a lock of our own could fail the model's
 `H5Fopen`. NFS was tested only through its file system type on a local disk.
 
-**What remains.** Linux tells a process nothing about an unlocked writer on another host, or about another user's process without a
-lease. Refusing all such files would refuse every tree on NFS, and no minimum age bounds a pause.
+HDF5, and so NetCDF-4, sets a flag in the superblock until the file is closed, in superblock versions 0, 2 and 3 and also with
+its locks turned off. The scans read it wherever no lease excludes a writer. Parallel HDF5 was not tested.
+
+**What remains.** For other formats, Linux tells a process nothing about an unlocked writer on another host, or about another user's process without a
+lease. Refusing all such files would refuse every tree on NFS, and no minimum age bounds a pause. Refusing a file whose owner has
+an older process that the caller cannot inspect would refuse the input files of every colleague who is logged in.
 
 **Cost.** Two walks of `/proc` and two lock queries per file, except on ext4, XFS and Btrfs with the caller's own files.
+There, a complete HDF5 file of a killed writer is refused until `h5clear -s`.
 
-**Tests.** `test_writer_is_found_without_a_lease` in `bindings/tests/test_restart_files.py`, and
+**Tests.** `test_writer_is_found_without_a_lease` in `bindings/tests/test_restart_files.py`,
+`test_unlocked_hdf5_writer_of_another_host_is_found`, and
 `test_paused_writer_of_another_host_is_found`, which is expected to fail without a lock.

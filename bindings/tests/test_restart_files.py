@@ -273,6 +273,21 @@ def test_paused_writer_of_another_host_is_found(
         run_cli("put-files", container.name, output_directory, exit_code=1, env=environment)
 
 
+@pytest.mark.parametrize("format_version", ["earliest", "v108", "latest"])
+def test_unlocked_hdf5_writer_of_another_host_is_found(
+    container, output_directory, make_fault_environment, format_version
+):
+    command = ["put-files", container.name, output_directory]
+    environment = make_fault_environment(FILE_SYSTEM_TYPE="0x6969", HIDDEN_PATH="/proc/")
+    with h5py.File(
+        output_directory / "state.h5", "w", libver=format_version, locking=False
+    ) as file:
+        file["temperature"] = [1.0, 2.0]
+        file.flush()
+        assert "HDF5 marks" in run_cli(*command, exit_code=1, env=environment)
+    run_cli(*command, env=environment)
+
+
 @pytest.mark.parametrize("kind", ["file", "link"])
 def test_tree_without_content_is_restored(container, output_directory, kind):
     source, target = output_directory / "source", output_directory / "target"

@@ -40,26 +40,34 @@ enum class LeaseResult : uint8_t {
 
 // Linux refuses a read lease while any process of this host has the file open or mapped for
 // writing.
-Result<LeaseResult> check_no_writer(const fs::path& path) {
+Result<LeaseResult> take_read_lease(int descriptor, const fs::path& path) {
   using enum LeaseResult;
-  // If the file is unreadable, the read of its first block reports that.
-  const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
   struct statfs file_system{};
-  if (!file.is_ok() || ::fstatfs(file->get(), &file_system) != 0) return kInconclusive;
+  if (::fstatfs(descriptor, &file_system) != 0) return kInconclusive;
   const auto type = static_cast<uint32_t>(file_system.f_type);
   const bool is_local = std::ranges::count(kLocalFileSystems, type) > 0;
-  if (!is_local) RETURN_IF_ERROR(check_no_record_lock(file->get(), path));
+  if (!is_local) RETURN_IF_ERROR(check_no_record_lock(descriptor, path));
   if (std::ranges::count(kDelegatingFileSystems, type) > 0) return kInconclusive;
-  // The lease ends when `file` closes. A writer that opens the file before then raises a signal;
+  // The lease ends when the file closes. A writer that opens the file before then raises a signal;
   // SIGIO would end this process, whereas SIGURG is ignored by default.
-  if (::fcntl(file->get(), F_SETSIG, SIGURG) != 0) return kInconclusive;
-  if (::fcntl(file->get(), F_SETLEASE, F_RDLCK) == 0) {
+  if (::fcntl(descriptor, F_SETSIG, SIGURG) != 0) return kInconclusive;
+  if (::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) {
     // On overlayfs, a mapping refers to the file of the upper layer, which has no lease.
     if (type == OVERLAYFS_SUPER_MAGIC) return kInconclusive;
     return is_local ? kNoWriter : kNoLocalWriter;
   }
   if (errno != EAGAIN) return kInconclusive;  // Only the file's owner may take a lease.
   return make_open_file_error(path);
+}
+
+Result<LeaseResult> check_no_writer(const fs::path& path) {
+  // If the file is unreadable, the read of its first block reports that.
+  const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  if (!file.is_ok()) return LeaseResult::kInconclusive;
+  auto lease = take_read_lease(file->get(), path);
+  RETURN_IF_ERROR(lease);
+  if (*lease != LeaseResult::kNoWriter) RETURN_IF_ERROR(check_no_hdf5_writer(file->get(), path));
+  return lease;
 }
 
 Status add_entry(const fs::path& directory, const std::string& relative_path, DirectoryScan& scan,

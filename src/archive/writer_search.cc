@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/sysmacros.h>
 
+#include <array>
 #include <fstream>
 #include <sstream>
 
@@ -112,6 +113,22 @@ Status check_no_record_lock(int descriptor, const fs::path& path) {
   const bool is_locked = ::fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type == F_WRLCK;
   return is_locked && ::lseek(descriptor, 0, SEEK_END) > 0 ? make_locked_file_error(path)
                                                            : Status();
+}
+
+Status check_no_hdf5_writer(int descriptor, const fs::path& path) {
+  constexpr std::string_view kSignature = "\x89HDF\r\n\x1a\n";
+  constexpr int kWriteAccessFlag = 1;
+  constexpr int kConsistencyFlag = 2;
+  std::array<char, 24> superblock{};
+  RETURN_IF_ERROR(read_at(descriptor, 0, superblock, path));
+  if (std::string_view(superblock.data(), kSignature.size()) != kSignature) return {};
+  const char version = superblock[kSignature.size()];
+  const char flags = superblock[version < 2 ? 20 : 11];
+  if ((flags & (kWriteAccessFlag | kConsistencyFlag)) != kWriteAccessFlag) return {};
+  return make_error(ErrorCode::kConflict,
+                    "HDF5 marks {} as open for writing, so it may be incomplete; if its writer has "
+                    "exited and it is complete, run `h5clear -s` on it",
+                    path.native());
 }
 
 Status make_open_file_error(const fs::path& path) {

@@ -42,6 +42,9 @@ class WriterSearch {
 // Fails with kConflict if a file that is not empty has a write lock of fcntl(). A network file
 // system also reports those of other hosts, and NFS and SMB those of flock(), which HDF5 takes.
 Status check_no_record_lock(int descriptor, const std::filesystem::path& path);
+// Fails with kConflict if the file is an HDF5 or NetCDF-4 file that a writer has not closed. The
+// library marks that in the superblock, also where it takes no lock.
+Status check_no_hdf5_writer(int descriptor, const std::filesystem::path& path);
 Status make_open_file_error(const std::filesystem::path& path);
 
 }  // namespace epochstore::archive
