@@ -1,6 +1,6 @@
 # A rollback, clone or import of a partly written array needs more space than its source
 
-Status: open
+Status: fixed
 
 Found by the model tester `operator`.
 
@@ -21,7 +21,15 @@ writes was a box of a few bytes.
 From reading, the restart after a loss commits the same kind of copy. In one run, `get` of a cloned 64 MB chunk took 11.9 s
 instead of 1.5 s.
 
-## Test
+## Fix
 
-`test_clone_of_partly_written_array_fits_the_quota_of_its_source` in `bindings/tests/test_known_issues_operator.py`
-is expected to fail.
+A copy first extracts strided boxes from the mask (`src/client/copy/strided_boxes.cc`). In each dimension it groups equal slices
+either into runs or by their period, whichever gives fewer groups. Only the rest is written as index lists, also if it has a
+pattern that this does not find, such as two periods along one dimension. A block has at most 1,024 boxes.
+
+It costs one byte per element of a partly written block, up to four more per index of a dimension, and a few passes over that mask.
+
+## Tests
+
+`test_clone_of_partly_written_array_fits_the_quota_of_its_source` and `test_clone_keeps_strided_and_scattered_elements` in
+`bindings/tests/test_rollback.py`.

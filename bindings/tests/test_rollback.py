@@ -149,3 +149,47 @@ def test_cleared_array_shows_only_the_writes_of_its_epoch(container):
     assert_array_equal(reader, [1, -1, 2, -1])
     assert reader.attrs == {"units": "K"}
     assert_array_equal(container.acquire_snapshot(1).open_array("tiles"), [9] * 4)
+
+
+@pytest.mark.parametrize(
+    ("shape", "selections"),
+    [
+        ((1000, 1000, 8), [np.s_[:, :, level] for level in (0, 1, 3)]),
+        ((8_000_000,), [np.s_[offset::8] for offset in (0, 1, 3)]),
+        ((2001, 3001), [np.s_[::2, ::2], np.s_[1::2, 1::2]]),
+    ],
+)
+def test_clone_of_partly_written_array_fits_the_quota_of_its_source(
+    client, container, shape, selections
+):
+    quota_bytes = 3_300_000
+    container.set_quota(quota_bytes)
+    generator = np.random.default_rng(1)
+    with write_epoch(container) as epoch:
+        array = epoch.require_array("categories", shape, "uint8")
+        for selection in selections:
+            array[selection] = generator.integers(256, size=np.empty(shape, "u1")[selection].shape)
+    target = client.create_container(f"{container.name}-clone", quota_bytes=quota_bytes)
+    run_cli("container", "rollback", container.name, "--target", target.name)
+    assert read_contents(target) == read_contents(container)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_clone_keeps_strided_and_scattered_elements(client, container, seed):
+    generator = np.random.default_rng(seed)
+    with write_epoch(container) as epoch:
+        for index in range(40):
+            dimension_count = index % 3 + 1
+            shape = generator.integers(1, (20_000, 300, 60)[index % 3], dimension_count)
+            chunk_shape = (shape // generator.integers(1, 4, dimension_count) + 1).tolist()
+            array = epoch.require_array(str(index), shape.tolist(), "i2", chunk_shape=chunk_shape)
+            for _ in range(generator.integers(1, 4)):
+                box = tuple(
+                    slice(generator.integers(4), None, generator.integers(1, 5)) for _ in shape
+                )
+                array[box] = generator.integers(1000, size=np.empty(shape)[box].shape)
+            for _ in range(generator.integers(3)):
+                array[tuple(generator.integers(shape).tolist())] = -1
+    target = client.create_container(f"{container.name}-clone")
+    run_cli("container", "rollback", container.name, "--target", target.name)
+    assert read_contents(target) == read_contents(container)

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "client/copy/strided_boxes.h"
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -15,6 +16,9 @@ namespace {
 constexpr uint64_t kMinBlockBytes = 2 << 20;
 constexpr double kMaxUnmergedBlockCount = 64;
 constexpr size_t kMaxIndexListSize = 1 << 20;
+// A box is a record in each chunk, and so costs about as much as this many runs of an index list.
+constexpr uint64_t kMinBoxRunsPerChunk = 32;
+constexpr uint64_t kMaxBoxCount = 1024;
 
 uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) {
   return (value + divisor - 1) / divisor;
@@ -136,7 +140,10 @@ Shape Block::get_grid_position() const {
 }
 
 std::vector<int64_t> Block::get_strides() const {
-  if (!is_padded()) return {};
+  return is_padded() ? get_row_major_strides() : std::vector<int64_t>();
+}
+
+std::vector<int64_t> Block::get_row_major_strides() const {
   std::vector<int64_t> strides(block_shape_->size());
   uint64_t stride = spec_->element_bytes;
   for (size_t dimension = strides.size(); dimension-- > 0;) {
@@ -201,23 +208,59 @@ Task<Status> Block::write_to(RankWriter& rank, WritableObject& array) const {
 }
 
 Task<Status> Block::write_masked_elements(RankWriter& rank, WritableObject& array) const {
+  std::string mask(element_count_, '\0');
+  const uint64_t row_length = box_.count.empty() ? 1 : box_.count.back();
+  for (uint64_t row_start = 0; row_start < element_count_; row_start += row_length) {
+    const uint64_t block_index = locate_element(row_start).block_index;
+    for (uint64_t offset = 0; offset < row_length; ++offset) {
+      mask[row_start + offset] = is_written(block_index + offset) ? 1 : 0;
+    }
+  }
+  const uint64_t min_run_count = std::max(
+      kMinBoxRunsPerChunk * static_cast<uint64_t>(count_blocks(box_.count, spec_->chunk_shape)),
+      static_cast<uint64_t>(std::ranges::count(mask, 1)) / kMaxBoxCount);
+  for (Hyperslab& box : extract_strided_boxes(mask, box_.count, min_run_count)) {
+    CO_RETURN_IF_ERROR(co_await write_box(rank, array, std::move(box)));
+  }
+  co_return co_await write_index_lists(rank, array, mask);
+}
+
+Block::ElementIndexes Block::locate_element(uint64_t box_index) const {
+  ElementIndexes indexes;
+  uint64_t inner_count = element_count_;
+  for (size_t dimension = 0; dimension < box_.count.size(); ++dimension) {
+    inner_count /= box_.count[dimension];
+    const uint64_t offset = box_index / inner_count % box_.count[dimension];
+    indexes.array_index =
+        indexes.array_index * spec_->shape[dimension] + box_.start[dimension] + offset;
+    indexes.block_index = indexes.block_index * (*block_shape_)[dimension] + offset;
+  }
+  return indexes;
+}
+
+Task<Status> Block::write_box(RankWriter& rank, WritableObject& array, Hyperslab box) const {
+  std::vector<int64_t> strides = get_row_major_strides();
+  const char* data = elements.data();
+  for (size_t dimension = 0; dimension < strides.size(); ++dimension) {
+    data += static_cast<int64_t>(box.start[dimension]) * strides[dimension];
+    strides[dimension] *= static_cast<int64_t>(box.step[dimension]);
+    box.start[dimension] += box_.start[dimension];
+  }
+  co_return co_await rank.write(
+      array, box, {data, count_elements(box.count) * spec_->element_bytes, std::move(strides)});
+}
+
+Task<Status> Block::write_index_lists(RankWriter& rank, WritableObject& array,
+                                      std::string_view mask) const {
   Selection selection = IndexList();
   std::vector<uint64_t>& indexes = std::get<IndexList>(selection).indexes;
   std::string values;
   const uint64_t row_length = box_.count.empty() ? 1 : box_.count.back();
   for (uint64_t row_start = 0; row_start < element_count_; row_start += row_length) {
-    uint64_t array_index = 0;
-    uint64_t block_index = 0;
-    uint64_t inner_count = element_count_;
-    for (size_t dimension = 0; dimension < box_.count.size(); ++dimension) {
-      inner_count /= box_.count[dimension];
-      const uint64_t offset = row_start / inner_count % box_.count[dimension];
-      array_index = array_index * spec_->shape[dimension] + box_.start[dimension] + offset;
-      block_index = block_index * (*block_shape_)[dimension] + offset;
-    }
+    const auto [array_index, block_index] = locate_element(row_start);
     for (uint64_t start = 0, end = 0; start < row_length; start = std::max(end, start + 1)) {
       const uint64_t max_end = std::min(row_length, start + kMaxIndexListSize - indexes.size());
-      for (end = start; end < max_end && is_written(block_index + end); ++end) {
+      for (end = start; end < max_end && mask[row_start + end] != 0; ++end) {
         indexes.push_back(array_index + end);
       }
       values.append(&elements[(block_index + start) * spec_->element_bytes],

@@ -39,10 +39,23 @@ class Block {
   std::string unwritten_mask;
 
  private:
+  struct ElementIndexes {
+    uint64_t array_index = 0;
+    uint64_t block_index = 0;
+  };
+
+  // `box_index` is row-major in `box_`.
+  ElementIndexes locate_element(uint64_t box_index) const;
   bool is_padded() const { return element_count_ * spec_->element_bytes < elements.size(); }
   bool is_written(uint64_t index) const;
   std::vector<int64_t> get_strides() const;
+  std::vector<int64_t> get_row_major_strides() const;
   Task<Status> write_masked_elements(RankWriter& rank, WritableObject& array) const;
+  // `box` is relative to `box_`.
+  Task<Status> write_box(RankWriter& rank, WritableObject& array, Hyperslab box) const;
+  // `mask` has one byte per element of `box_`.
+  Task<Status> write_index_lists(RankWriter& rank, WritableObject& array,
+                                 std::string_view mask) const;
 
   const ArraySpec* spec_ = nullptr;
   const Shape* block_shape_ = nullptr;
