@@ -1,6 +1,6 @@
 # The Slurm guide's restart-file script commits epochs that another node count cannot restore
 
-Status: open
+Status: fixed
 
 Found by the model tester `operator`.
 
@@ -18,7 +18,14 @@ refuses the next union.
 
 From reading, a model that assigns its tiles differently on the same node count restarts from the stale copies without an error.
 
+## Fix
+
+The script restores into `input`, and stores `output`, which starts empty. A node then stores only what its model wrote, and a model
+that needs another node's tile finds no file instead of an old one. It costs the space of a second checkpoint on the local disk.
+
+Resolving the union by modification times was rejected: ranks may store different files under one path on purpose.
+
 ## Test
 
-`test_slurm_restart_file_script_allows_another_node_count` in `bindings/tests/test_known_issues_operator.py`
-is expected to fail.
+`test_slurm_restart_file_script_allows_another_node_count` in `bindings/tests/test_guides.py`. The models of this test and of
+`tests/portable/test_slurm_guide.py` now take the two directories.

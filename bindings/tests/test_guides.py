@@ -1,4 +1,4 @@
-"""Runs the examples of README.md, docs/guides/modellers.md and docs/guides/analysts.md."""
+"""Runs the examples of README.md and of the guides for modellers, analysts and Slurm."""
 
 import os
 import re
@@ -51,3 +51,43 @@ def test_guides(client, install_prefix, output_directory):
         assert snapshot.epoch == 3
         assert_array_equal(snapshot.open_array("zonal_mean")[:], rank_by_row)
         assert_array_equal(snapshot.open_array("anomaly")[:, 0], rank_by_row - 1)
+
+
+SRUN = """#!/bin/bash
+while [[ $1 == --* ]]; do shift 2; done
+export SLURM_NTASKS=$SLURM_JOB_NUM_NODES
+for ((rank = 0; rank < SLURM_NTASKS; ++rank)); do
+  directory=$PWD/node-$rank$directory SLURM_PROCID=$rank "$@" & pids+=($!)
+done
+for pid in "${pids[@]}"; do wait "$pid" || exit_code=1; done
+exit "${exit_code:-0}"
+"""
+TILE_MODEL = """#!/bin/bash
+for ((tile = SLURM_PROCID; tile < 6; tile += SLURM_NTASKS)); do
+  state=$(cat "$directory/input/tile-$tile") || exit
+  echo "$state $SLURM_JOB_ID" > "$directory/output/tile-$tile"
+done
+"""
+
+
+def test_slurm_restart_file_script_allows_another_node_count(container, output_directory):
+    """A script stands for srun, with one directory per node."""
+    guide = (REPOSITORY / "docs/guides/slurm.md").read_text()
+    job = re.findall(r"```bash\n(.*?)```", guide, re.DOTALL)[-1].replace("restarts", container.name)
+    for name, program in {"srun": SRUN, "model": TILE_MODEL, "job": job}.items():
+        (output_directory / name).write_text(program)
+        (output_directory / name).chmod(0o755)
+    source = f"""
+        PATH=$PWD:{EXECUTABLE.parent}:$PATH
+        mkdir initial
+        for tile in 0 1 2 3 4 5; do echo 0 > initial/tile-$tile; done
+        epochstore put-files {container.name} initial
+        SLURM_JOB_ID=1 SLURM_JOB_NUM_NODES=2 ./job
+        SLURM_JOB_ID=2 SLURM_JOB_NUM_NODES=3 ./job
+        SLURM_JOB_ID=3 SLURM_JOB_NUM_NODES=3 ./job
+        epochstore get-files {container.name} final
+    """
+    run_command("bash", "-ec", source, cwd=output_directory)
+    assert [path.read_text() for path in (output_directory / "final").iterdir()] == [
+        "0 1 2 3\n"
+    ] * 6

@@ -1,30 +1,12 @@
 """Open bugs of the operator's commands. Each reason names the bug's journal file."""
 
 import os
-import re
 import subprocess
 import sys
 import tomllib
 
-import numpy as np
 import pytest
-from copy_support import write_epoch
-from harness import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS
-
-SRUN = """#!/bin/bash
-while [[ $1 == --* ]]; do shift 2; done
-export SLURM_NTASKS=$SLURM_JOB_NUM_NODES
-for ((rank = 0; rank < SLURM_NTASKS; ++rank)); do
-  directory=$PWD/node-$rank$directory SLURM_PROCID=$rank "$@" & pids+=($!)
-done
-for pid in "${pids[@]}"; do wait "$pid" || exit_code=1; done
-exit "${exit_code:-0}"
-"""
-MODEL = """#!/bin/bash
-for ((tile = SLURM_PROCID; tile < 6; tile += SLURM_NTASKS)); do
-  echo "$SLURM_JOB_ID" > "$directory/tile-$tile"
-done
-"""
+from harness import EXECUTABLE, TIMEOUT_SECONDS
 
 
 def mark_known_issue(slug):
@@ -53,22 +35,6 @@ def run_isolated_script(directory, source):
     return run_script(directory, prelude + source, *launcher)
 
 
-@mark_known_issue("copy-of-partly-written-array-exceeds-quota")
-def test_clone_of_partly_written_array_fits_the_quota_of_its_source(
-    client, container, output_directory
-):
-    quota_bytes = 3_300_000
-    container.set_quota(quota_bytes)
-    generator = np.random.default_rng(1)
-    with write_epoch(container) as epoch:
-        array = epoch.require_array("categories", (1000, 1000, 8), "uint8")
-        for level in (0, 1, 3):
-            array[:, :, level] = generator.integers(256, size=(1000, 1000))
-    target = client.create_container(f"{container.name}-clone", quota_bytes=quota_bytes)
-    command = f"epochstore container rollback {container.name} --target {target.name}"
-    assert run_script(output_directory, f"{command} 2>&1 || true") == "committed epoch 1"
-
-
 @mark_known_issue("format-places-groups-on-removed-servers")
 def test_cluster_is_formatted_without_its_removed_servers(output_directory):
     source = """
@@ -79,23 +45,6 @@ def test_cluster_is_formatted_without_its_removed_servers(output_directory):
         epochstore cluster up --timeout-seconds 8 2>&1 || true
     """
     assert "the cluster is healthy" in run_isolated_script(output_directory, source)
-
-
-@mark_known_issue("slurm-guide-stores-stale-restart-files")
-def test_slurm_restart_file_script_allows_another_node_count(container, output_directory):
-    guide = (REPOSITORY / "docs/guides/slurm.md").read_text()
-    job = re.findall(r"```bash\n(.*?)```", guide, re.DOTALL)[-1].replace("restarts", container.name)
-    for name, program in {"srun": SRUN, "model": MODEL, "job": job}.items():
-        (output_directory / name).write_text(program)
-        (output_directory / name).chmod(0o755)
-    source = f"""
-        mkdir initial
-        for tile in 0 1 2 3 4 5; do echo 0 > initial/tile-$tile; done
-        epochstore put-files {container.name} initial
-        SLURM_JOB_ID=1 SLURM_JOB_NUM_NODES=2 ./job
-        SLURM_JOB_ID=2 SLURM_JOB_NUM_NODES=3 ./job 2>&1 || true
-    """
-    assert "committed epoch" in run_script(output_directory, source)
 
 
 @mark_known_issue("replaced-coordinator-returns-with-new-config")

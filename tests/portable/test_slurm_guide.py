@@ -143,7 +143,8 @@ def test_last_checkpoint_before_the_time_limit(hosts: Hosts, home: Path, directo
 def test_restart_files_of_two_nodes(hosts: Hosts, home: Path) -> None:
     create_container(hosts, "restarts")
     (home / "files.sh").write_text(FILES_SCRIPT)
-    (home / "model").write_text('#!/bin/sh\ncd "$1" && cat initial >>"rank-$SLURM_PROCID"\n')
+    model = 'cp "$1"/* "$2" && cd "$2" && cat initial >>"rank-$SLURM_PROCID"'
+    (home / "model").write_text(f"#!/bin/sh\n{model}\n")
     (home / "model").chmod(0o755)
     script = "mkdir input; echo state >input/initial; epochstore put-files restarts input"
     hosts["login"].run_script(USER_ENVIRONMENT + script, USER)
