@@ -4,11 +4,8 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import subprocess
-import threading
 import time
-import tomllib
 
 import pytest
 from harness import EXECUTABLE
@@ -95,51 +92,3 @@ def test_timeouts_run_while_a_follower_stalls_repeatedly(cluster_directory):
     stalled_epoch.abort()
     future.result()
     assert is_decided, "epoch 1 blocked epoch 2 for 13 s, although stall_timeout is 3 s"
-
-
-def start_proxy(listener, target_address, response_bytes_per_second):
-    """Forwards the connections of `listener` until it is shut down."""
-
-    def copy_bytes(source, target, bytes_per_second):
-        with source, contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                target.sendall(data)
-                time.sleep(len(data) / bytes_per_second)
-            target.shutdown(socket.SHUT_RDWR)
-
-    def accept_connections():
-        with contextlib.suppress(OSError):
-            while True:
-                caller, _ = listener.accept()
-                server = socket.socket()
-                server.connect_ex(target_address)
-                for arguments in (caller, server, 1e9), (server, caller, response_bytes_per_second):
-                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
-
-    threading.Thread(target=accept_connections, daemon=True).start()
-
-
-@expect_bug("large-values-time-out-in-catch-up")
-def test_catch_up_of_a_value_that_takes_longer_than_a_peer_call(cluster_directory):
-    # The deadline of a peer call is 3.6 s, and the value takes at least 4.2 s.
-    client = connect_to_new_cluster(cluster_directory, "--set", "lag_timeout_ms=600")
-    container = client.create_container("ocean")
-    nodes = get_cluster_status(cluster_directory)["nodes"]
-    os.kill(next(node["pid"] for node in nodes if node["name"] == "server-2"), signal.SIGKILL)
-    with container.open_epoch(1) as epoch:
-        epoch.require_key_value("restart")["rank-0"] = os.urandom(4 << 20)
-    del epoch, container, client
-    run_cluster_command(cluster_directory, "down")
-    config_path = cluster_directory / "cluster.toml"
-    config = config_path.read_text()
-    with contextlib.ExitStack() as stack:
-        for server in tomllib.loads(config)["servers"][:2]:
-            port = int(server["address"].rpartition(":")[2])
-            listener = stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            stack.callback(listener.shutdown, socket.SHUT_RDWR)
-            start_proxy(listener, ("127.0.0.2", port), response_bytes_per_second=1e6)
-            line = next(line for line in config.splitlines() if server["address"] in line)
-            config = config.replace(line, f'{line}\nlisten_address = "127.0.0.2:{port}"')
-        config_path.write_text(config)
-        run_cluster_command(cluster_directory, "up", "--no-wait")
-        assert poll_condition(lambda: get_cluster_status(cluster_directory)["healthy"], 15)

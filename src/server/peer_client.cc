@@ -2,7 +2,20 @@
 
 #include <vector>
 
+#include "common/lookup.h"
+
 namespace epochstore::server {
+namespace {
+
+// What must arrive from the peer within a call's timeout for the deadline to be extended.
+constexpr uint64_t kMinProgressBytes = uint64_t{64} << 10;
+
+bool is_skippable(PeerClient::FailurePolicy policy) {
+  return policy == PeerClient::FailurePolicy::kSkipIfLagging ||
+         policy == PeerClient::FailurePolicy::kSkipIfLate;
+}
+
+}  // namespace
 
 Completion<Response> PeerClient::call_peer(ServerId server, wire::Message request,
                                            FailurePolicy policy, BufferList payload) {
@@ -15,14 +28,42 @@ Completion<Response> PeerClient::call_peer(ServerId server, wire::Message reques
   Peer& peer = connect_peer(server);
   peer.last_call_time = context_.runtime.get_time();
   const uint64_t call_id = next_call_id_++;
-  const Duration timeout = policy == FailurePolicy::kSkipIfLagging ? context_.settings.lag_timeout
-                                                                   : context_.timeouts.peer_call;
-  peer.calls[call_id] = {policy, peer.last_call_time + timeout, completion.make_callback()};
+  peer.calls[call_id] = {policy, get_deadline(policy), completion.make_callback(),
+                         peer.connection->get_received_bytes()};
   peer.connection->call(std::move(request), std::move(payload),
                         [this, server, call_id](Response response) {
                           finish_call(server, call_id, std::move(response));
                         });
   return completion;
+}
+
+Time PeerClient::get_deadline(FailurePolicy policy) const {
+  return context_.runtime.get_time() + (is_skippable(policy)
+                                            ? Duration(context_.settings.lag_timeout)
+                                            : context_.timeouts.peer_call);
+}
+
+// The bytes can belong to other responses. Frames arrive in order, so the answer to a ping proves
+// that the peer had not responded by the first deadline.
+void PeerClient::extend_if_receiving(ServerId server, uint64_t call_id) {
+  Peer& peer = peers_.at(server);
+  Call& call = peer.calls.at(call_id);
+  const uint64_t received_bytes = peer.connection->get_received_bytes();
+  if (call.policy == FailurePolicy::kSkipIfLate ||
+      received_bytes < call.received_bytes + kMinProgressBytes) {
+    return;
+  }
+  call.deadline = get_deadline(call.policy);
+  call.received_bytes = received_bytes;
+  if (std::exchange(call.was_extended, true)) return;
+  wire::Message ping;
+  ping.mutable_ping();
+  peer.connection->call(std::move(ping), {}, [this, server, call_id](const Response&) {
+    if (Call* const late_call = find_or_null(peers_.at(server).calls, call_id)) {
+      late_call->policy = FailurePolicy::kSkipIfLate;
+      late_call->deadline = context_.runtime.get_time();
+    }
+  });
 }
 
 void PeerClient::check_timeouts() {
@@ -35,8 +76,9 @@ void PeerClient::check_timeouts() {
     for (auto call = peer.calls.begin(); call != peer.calls.end();) {
       // A relay does not start for a suspected peer. One that started just before the suspicion
       // would otherwise cost its writer a second suspect_timeout.
-      const bool is_skipped = call->second.policy == FailurePolicy::kSkipIfLagging &&
-                              context_.cluster.is_suspected(server);
+      const bool is_skipped =
+          is_skippable(call->second.policy) && context_.cluster.is_suspected(server);
+      if (now >= call->second.deadline) extend_if_receiving(server, call->first);
       if (has_failed || is_skipped || now >= call->second.deadline ||
           (is_silent && call->second.policy != FailurePolicy::kTolerateStall)) {
         expired_calls.push_back(std::move(call->second.on_response));

@@ -18,6 +18,9 @@ class PeerClient {
     kTolerateStall,
     // Like kFailFast, and fails after lag_timeout even if the peer answers pings.
     kSkipIfLagging,
+    // Like kSkipIfLagging, and fails even if the response may be in transit. The other policies
+    // extend the deadline then, since one record can take any time on a slow link.
+    kSkipIfLate,
   };
 
   explicit PeerClient(ServerContext& context) : context_(context) {}
@@ -33,6 +36,8 @@ class PeerClient {
     FailurePolicy policy = FailurePolicy::kFailFast;
     Time deadline;
     Callback<Response> on_response;
+    uint64_t received_bytes = 0;  // The connection's count when `deadline` was set.
+    bool was_extended = false;
   };
   struct Peer {
     std::unique_ptr<PeerConnection> connection;
@@ -40,6 +45,8 @@ class PeerClient {
     Time last_call_time;
   };
 
+  Time get_deadline(FailurePolicy policy) const;
+  void extend_if_receiving(ServerId server, uint64_t call_id);
   Peer& connect_peer(ServerId server);
   void finish_call(ServerId server, uint64_t call_id, Response response);
   void close_peer(ServerId server, const Status& reason);

@@ -50,6 +50,7 @@ struct SimulatedNetwork::Endpoint {
   bool is_delivery_scheduled = false;
   bool is_bulk = false;
   std::shared_ptr<TcpFlow> inbound_flow;  // Only if one of the hosts has a limited link.
+  uint64_t counted_flow_bytes = 0;        // Its part of `received_bytes`.
   uint64_t send_iteration = 0;            // The processor's, at the last frame sent.
 
   bool has_complete_frame() const {
@@ -300,7 +301,11 @@ TcpFlow& SimulatedNetwork::get_inbound_flow(const EndpointPointer& receiver) {
   const auto on_arrival = [this, reference = std::weak_ptr(receiver)] {
     const EndpointPointer endpoint = reference.lock();
     if (!endpoint) return;
-    if (can_deliver(*endpoint)) ++endpoint->received_bytes;  // Part of a frame is progress.
+    if (can_deliver(*endpoint)) {  // Part of a frame is progress.
+      const uint64_t arrived_bytes = endpoint->inbound_flow->get_arrived_bytes();
+      endpoint->received_bytes +=
+          arrived_bytes - std::exchange(endpoint->counted_flow_bytes, arrived_bytes);
+    }
     schedule_delivery(endpoint);
   };
   receiver->inbound_flow = std::make_shared<TcpFlow>(
@@ -362,7 +367,7 @@ void SimulatedNetwork::deliver_frame(const EndpointPointer& receiver) {
     return;
   }
   if (const auto sender = receiver->peer.lock()) sender->queued_bytes -= frame.get_size();
-  receiver->received_bytes += frame.get_size() + 1;
+  receiver->received_bytes += 1 + (receiver->inbound_flow ? 0 : frame.get_size());
   schedule_delivery(receiver);
   if (frame_observer_) frame_observer_(*receiver->peer_host, *receiver->host, frame.header);
   const auto handlers = receiver->handlers;  // The callback may destroy the connection.

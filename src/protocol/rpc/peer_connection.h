@@ -62,6 +62,7 @@ class PeerConnection {
   void raise_silence_timeout() {
     silence_timeout_.record_silence(Duration::max(), runtime_.get_time().time_since_epoch());
   }
+  uint64_t get_received_bytes() const { return channel_ ? channel_->get_received_bytes() : 0; }
   size_t get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
 
  private:

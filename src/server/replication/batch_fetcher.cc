@@ -92,7 +92,8 @@ Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& req
     return message;
   };
   context_.increment_metric("batch_streams_total");
-  PartStream stream(scheduler_, {source, policy_, /*is_urgent=*/[] { return true; }, make_request});
+  PartStream stream(scheduler_,
+                    {source, stream_id, policy_, /*is_urgent=*/[] { return true; }, make_request});
   const Outcome outcome = co_await receive_parts(container, requests, stream);
   if (!outcome.is_ok()) {
     std::ignore =

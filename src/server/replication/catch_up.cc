@@ -388,7 +388,7 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
 
 Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
                                     storage::Import& target) {
-  PartStream stream(scheduler_, {source, PeerClient::FailurePolicy::kTolerateStall,
+  PartStream stream(scheduler_, {source, transfer_id, PeerClient::FailurePolicy::kTolerateStall,
                                  [this, replica] { return jobs_.at(replica).is_urgent; },
                                  [transfer_id](uint64_t part_index, size_t max_bytes) {
                                    return make_part_request(transfer_id, part_index, max_bytes);

@@ -1,5 +1,7 @@
 #include "server/replication/part_stream.h"
 
+#include "server/replication/transfer_requests.h"
+
 namespace epochstore::server {
 namespace {
 
@@ -12,12 +14,24 @@ constexpr size_t kMinPartBytes = size_t{64} << 10;
 
 }  // namespace
 
+Task<> keep_stream_open(ServerContext& context, PeerClient& peers, ServerId source,
+                        uint64_t stream_id) {
+  while (true) {
+    co_await context.runtime.sleep_for(context.timeouts.peer_call / 4);
+    std::ignore = peers.call_peer(source, make_part_request(stream_id, kKeepAlivePartIndex),
+                                  PeerClient::FailurePolicy::kFailFast);
+  }
+}
+
 Task<Response> PartStream::read_part() {
   const bool is_requesting = !unsent_requests_.empty();
   while (responses_.size() < (kPipelineDepth - 1) / scheduler_.stream_count_ + 1) {
     unsent_requests_.emplace_back(responses_.emplace_back().make_callback());
   }
   if (!is_requesting) tasks_.spawn(request_parts());
+  TaskScope keep_alive;  // The source sees no request while a large record is in transit.
+  keep_alive.spawn(
+      keep_stream_open(context_, scheduler_.peers_, options_.source, options_.stream_id));
   Response response = co_await responses_.front();
   responses_.pop_front();
   if (response.is_ok()) received_bytes_ += response->payload.size();

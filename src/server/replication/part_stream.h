@@ -22,12 +22,17 @@ class FetchScheduler {
   size_t stream_count_ = 0;
 };
 
+// Keeps the source from closing the stream as idle. Runs until it is cancelled.
+Task<> keep_stream_open(ServerContext& context, PeerClient& peers, ServerId source,
+                        uint64_t stream_id);
+
 // Pipelined requests for the consecutive parts of one repair or transfer. They share the server's
 // inbound link with the clients' writes.
 class PartStream {
  public:
   struct Options {
     ServerId source;
+    uint64_t stream_id = 0;
     PeerClient::FailurePolicy policy = PeerClient::FailurePolicy::kFailFast;
     std::function<bool()> is_urgent;
     std::function<wire::Message(uint64_t part_index, size_t max_bytes)> make_request;

@@ -14,8 +14,8 @@ class PartStreamTest : public ServerFixture {
   void write_missed_epoch(uint64_t link_bytes_per_second, EpochNumber epoch = 1) {
     settings.server_memory_bytes = Settings().server_memory_bytes;
     for (const uint32_t server : kMembers) crash_server(server);
-    get_node(2).attach_link(std::make_shared<simulation::SimulatedLink>(
-        simulation::LinkOptions{link_bytes_per_second, link_bytes_per_second}));
+    get_node(2).attach_link(std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{
+        link_bytes_per_second, link_bytes_per_second * queue_delay_.count() / 1000}));
     for (const uint32_t server : kMembers) start_server(server);
     while (value_.size() < kValueBytes) append_fixed(value_, simulation.get_random().generate());
     for (uint32_t index = 0; index < 2 * link_bytes_per_second / kValueBytes; ++index) {
@@ -70,6 +70,7 @@ class PartStreamTest : public ServerFixture {
   }
 
   std::string value_;
+  std::chrono::milliseconds queue_delay_ = 1s;
 };
 
 TEST_F(PartStreamTest, TransferFillsAnIdleLink) {
@@ -140,6 +141,42 @@ TEST_F(PartStreamTest, ReplicaThatIsBehindAfterTwoTransfersGetsALargeShare) {
     return wait_for_install(2, 3);
   };
   EXPECT_GT(measure_link_share(32, transfer_during_commits), 0.25);
+}
+
+// Each value takes longer than a peer call's timeout, and cannot be divided into parts.
+class LargeValueTest : public PartStreamTest {
+ protected:
+  static constexpr size_t kLargeValueBytes = 8 << 20;
+
+  void SetUp() override {
+    settings.lag_timeout = 1s;
+    queue_delay_ = 100ms;  // A longer queue delays a retransmission beyond suspect_timeout.
+    write_missed_epoch(/*link_bytes_per_second=*/1'000'000);
+    while (value_.size() < kLargeValueBytes)
+      append_fixed(value_, simulation.get_random().generate());
+    for (const char* const key : {"a", "b"}) write_to_servers({0, 1}, make_put(1, key, value_));
+  }
+
+  void expect_one_copy() {
+    const auto count_received_bytes = [&] {
+      return get_metric(2, "transferred_bytes_total") + get_metric(2, "repaired_bytes_total");
+    };
+    EXPECT_TRUE(
+        simulation.run_until([&] { return count_received_bytes() > 2 * kLargeValueBytes; }, 60s));
+    EXPECT_TRUE(wait_for_install(2, 1));
+    EXPECT_LT(count_received_bytes(), 3 * kLargeValueBytes);
+    EXPECT_EQ(get_metric(2, "peer_call_timeouts_total"), 0);
+  }
+};
+
+TEST_F(LargeValueTest, TransferOutlastsThePeerCallTimeout) {
+  commit_for_transfer(1);
+  expect_one_copy();
+}
+
+TEST_F(LargeValueTest, FetchOfACommitOutlastsTheLagTimeout) {
+  commit_epoch(1);
+  expect_one_copy();
 }
 
 TEST_F(PartStreamTest, RepairListsThePresentBatchesInPages) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "server/replication/part_stream.h"
 #include "server/replication/transfer_requests.h"
 
 namespace epochstore::server {
@@ -83,7 +84,10 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   co_await open_streams(attempt, request);
 
   TaskScope tasks;
-  tasks.spawn(keep_streams_open(attempt.streams));
+  // The merge does not read a stream with few records for long periods.
+  for (const Stream& stream : attempt.streams) {
+    tasks.spawn(keep_stream_open(context_, peers_, stream.server, stream.transfer_id));
+  }
   Result<Copy> copy = co_await merge_streams(attempt);
   for (const Stream& stream : attempt.streams) {
     std::ignore = peers_.call_peer(stream.server, make_transfer_cancellation(stream.transfer_id),
@@ -118,18 +122,6 @@ Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
                             wire::ServerEntry::REMOVED;
     if (cluster.is_suspected(server) ? !is_removed : !is_open) {
       attempt.awaited_servers.push_back(server.value);
-    }
-  }
-}
-
-// The merge does not read a stream with few records for long periods.
-Task<> Salvager::keep_streams_open(const std::vector<Stream>& streams) {
-  while (true) {
-    co_await context_.runtime.sleep_for(context_.timeouts.peer_call / 4);
-    for (const Stream& stream : streams) {
-      std::ignore = peers_.call_peer(stream.server,
-                                     make_part_request(stream.transfer_id, kKeepAlivePartIndex),
-                                     FailurePolicy::kFailFast);
     }
   }
 }

@@ -37,7 +37,6 @@ class Salvager {
 
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   Task<Result<Buffer>> read_part(Stream& stream);
-  Task<> keep_streams_open(const std::vector<Stream>& streams);
   Task<Result<Copy>> merge_streams(Attempt& attempt);
   Status report_loss(const Attempt& attempt, const storage::SalvageLoss& loss);
 

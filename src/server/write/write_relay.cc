@@ -5,7 +5,7 @@
 namespace epochstore::server {
 namespace {
 
-constexpr auto kPolicy = PeerClient::FailurePolicy::kSkipIfLagging;
+constexpr auto kPolicy = PeerClient::FailurePolicy::kSkipIfLate;
 
 std::vector<bool> find_refused_batches(const wire::WriteResponse& response, size_t batch_count) {
   std::vector<bool> is_refused(batch_count);
