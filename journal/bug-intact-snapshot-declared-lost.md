@@ -1,10 +1,15 @@
-# A snapshot that one server holds whole is declared lost
+# A snapshot that one server holds whole was declared lost
 
 - **Found by:** the model tester `storage`.
-- **Symptom:** a member is down for more than 8 commits, and the other two lose their disks. A snapshot whose epoch did not write
-  every group is declared lost, and `loss accept` destroys it.
-- **Cause:** once the digests are dropped, the salvage declares a gap from `installed_through + 1`, and not from the first commit
-  that the member missed.
-- **Status: open.** No fix was attempted. Design: a forced digest drop keeps each dropped commit above the lowest member with the
-  epoch of its predecessor, if a retained epoch lies between them. `is_complete_through` and the salvage use those.
-- **Test:** `KnownIssueSnapshotIsUnreadableBelowTheDigestFloor`.
+- **Symptom:** a member was down for more than 8 commits, and the other two lost their disks. A snapshot whose epoch did not write
+  every group was declared lost, and `loss accept` destroyed it.
+- **Cause:** once the digests were dropped, nobody knew the first commit that the member had missed. The salvage declared a gap
+  from `installed_through + 1`, reads refused the snapshot, and the member discarded batches that it had certified.
+- **Fix:** a drop that a member has not installed keeps that member's first 8 missed digests in `GroupHistory.missed`. The member
+  installs those that it has, serves the epochs before the next one, and starts the salvage's gap there.
+- **Rejected:** keeping each commit that follows a retained epoch, which grows with the retained epochs; and a record on the
+  member alone, which knows nothing of the epochs that committed while it was down.
+- **Cost:** up to 8 more digests per group in the directives, while a member lags. `DropDigests` has a new field.
+- **Remaining:** the list serves the lowest member that is not a learner, and `rebuild-log` does not restore it. Without it, the
+  gap starts after `installed_through` as before.
+- **Tests:** `MissedCommitTest`, `CommitTest.KeepsTheFirstCommitsThatAnAbsentMemberMissed`.

@@ -9,6 +9,9 @@
 namespace epochstore {
 namespace {
 
+// A member can have certified several commits whose installation a crash has undone.
+constexpr int kMaxMissedDigestCount = 8;
+
 bool has_newest_commit(const wire::ContainerDirective& stored,
                        const wire::ContainerDirective& successor) {
   const EpochNumber epoch = stored.highest_committed_epoch();
@@ -45,6 +48,26 @@ void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history) {
     ++drop_count;
   }
   history.mutable_digests()->DeleteSubrange(0, drop_count);
+  history.clear_missed();
+}
+
+void drop_missed_digests_through(EpochNumber epoch, EpochNumber lagging_epoch,
+                                 wire::GroupHistory& history) {
+  if (lagging_epoch >= epoch) return drop_digests_through(epoch, history);
+  wire::GroupHistory missed = history.missed();
+  auto& commits = *missed.mutable_digests();
+  drop_digests_through(lagging_epoch, missed);
+  if (commits.empty()) missed.set_digest_floor(history.digest_floor());
+  // The list must not skip a commit.
+  if (commits.empty() || commits.rbegin()->epoch() == history.digest_floor()) {
+    for (const wire::GroupHistory::Commit& commit : history.digests()) {
+      if (commit.epoch() <= epoch) *commits.Add() = commit;
+    }
+  }
+  drop_digests_through(lagging_epoch, missed);
+  while (commits.size() > kMaxMissedDigestCount) commits.RemoveLast();
+  drop_digests_through(epoch, history);
+  if (!commits.empty()) *history.mutable_missed() = std::move(missed);
 }
 
 void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history) {

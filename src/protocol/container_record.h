@@ -14,8 +14,12 @@ uint64_t get_commit_unix_ms(const wire::ContainerInfo& info, int index);
 // Returns the id of the container's last wire::LogRebuild, or 0.
 uint64_t get_rebuild_id(const wire::ContainerInfo& info);
 
-// Moves the digests of `epoch` and of lower epochs below the floor.
+// Moves the digests of `epoch` and of lower epochs below the floor, and clears `missed`.
 void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history);
+// The same, but `missed` keeps the first commits above `lagging_epoch`, which a member has
+// installed.
+void drop_missed_digests_through(EpochNumber epoch, EpochNumber lagging_epoch,
+                                 wire::GroupHistory& history);
 // `epoch` is above every epoch of `history`.
 void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history);
 

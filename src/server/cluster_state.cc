@@ -46,6 +46,12 @@ const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& his
   return next == commits.end() ? nullptr : &*next;
 }
 
+const wire::GroupHistory::Commit* find_missed_commit(const wire::GroupHistory& history,
+                                                     EpochNumber installed_through) {
+  if (installed_through < history.missed().digest_floor()) return nullptr;
+  return find_next_commit(history.missed(), installed_through);
+}
+
 bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch) {
   const auto* commit = find_next_commit(history, epoch - 1);
   return commit != nullptr && commit->epoch() == epoch;
@@ -54,7 +60,10 @@ bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch) {
 bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,
                          EpochNumber epoch) {
   if (installed_through >= epoch) return true;
-  if (installed_through < history.digest_floor()) return false;
+  if (installed_through < history.digest_floor()) {
+    const auto* missed = find_missed_commit(history, installed_through);
+    return missed != nullptr && missed->epoch() > epoch;
+  }
   const auto* next = find_next_commit(history, installed_through);
   return next == nullptr || next->epoch() > epoch;
 }

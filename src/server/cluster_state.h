@@ -33,6 +33,10 @@ struct ContainerState {
 // Returns the first listed commit above `epoch`, or null.
 const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& history,
                                                    EpochNumber epoch);
+// For a replica below the digest floor, returns the first commit that it lacks. Null if the history
+// does not tell, or if the replica is not below the floor.
+const wire::GroupHistory::Commit* find_missed_commit(const wire::GroupHistory& history,
+                                                     EpochNumber installed_through);
 bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch);
 // Whether a replica that installed `installed_through` holds every committed write up to `epoch`,
 // which is at most the highest committed epoch.

@@ -127,6 +127,8 @@ struct SalvageRequest {
   // As in wire::GroupHistory. They tell which committed epochs the replica has not installed.
   EpochNumber digest_floor = 0;
   CommitDigests commit_digests;
+  // Of a replica below `digest_floor`: the first commit that it lacks, or 0 if that is unknown.
+  EpochNumber first_missed_epoch = 0;
 };
 
 // The source of a transfer; it keeps its segments alive.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "epochstore/limits.h"
+#include "protocol/container_record.h"
+
 namespace epochstore::server {
 namespace {
 
@@ -133,6 +136,13 @@ void ServerFixture::drop_digests() {
   for (wire::GroupHistory& history : *get_container().mutable_groups()) {
     for (const auto& commit : history.digests()) history.set_digest_floor(commit.epoch());
     history.clear_digests();
+  }
+  publish_state();
+}
+
+void ServerFixture::drop_missed_digests(EpochNumber lagging_epoch) {
+  for (wire::GroupHistory& history : *get_container().mutable_groups()) {
+    drop_missed_digests_through(kMaxEpoch, lagging_epoch, history);
   }
   publish_state();
 }

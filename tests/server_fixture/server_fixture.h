@@ -50,6 +50,8 @@ class ServerFixture : public testing::Test {
   void commit_epoch(EpochNumber epoch, const std::vector<EpochNumber>& retained_epochs = {});
   // Moves the floor of each group above its listed digests.
   void drop_digests();
+  // As the leader does while a member has installed only `lagging_epoch`.
+  void drop_missed_digests(EpochNumber lagging_epoch);
 
   // Reports.
   std::optional<wire::SealReport::Group> find_seal_report(uint32_t server, EpochNumber epoch,

@@ -217,6 +217,25 @@ TEST_F(CommitTest, KeepsABoundedDigestListForAnAbsentMember) {
   }
 }
 
+TEST_F(CommitTest, KeepsTheFirstCommitsThatAnAbsentMemberMissed) {
+  for (EpochNumber epoch = 1; epoch <= 30; ++epoch) {
+    commit_epoch(epoch);
+    simulation_.run_for(300ms);
+    if (epoch == 2) servers_[2]->stop_process();
+  }
+  const wire::GroupHistory missed = servers_[0]->container.groups(0).missed();
+  EXPECT_EQ(missed.digest_floor(), 2);
+  ASSERT_EQ(missed.digests_size(), 8);
+  EXPECT_EQ(missed.digests(0).epoch(), 3);
+  EXPECT_EQ(missed.digests(7).epoch(), 10);
+
+  servers_[2]->start_process();
+  simulation_.run_for(5s);
+  commit_epoch(31);
+  simulation_.run_for(1s);
+  EXPECT_FALSE(servers_[0]->container.groups(0).has_missed());
+}
+
 TEST_F(CommitTest, SilentWritersCauseOneAbortAndTheSuccessorCommits) {
   for (uint32_t rank = 0; rank < 50; ++rank) {
     wire::Message join = make_join(1, rank, 50);

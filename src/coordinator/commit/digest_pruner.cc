@@ -19,10 +19,14 @@ void DigestPruner::propose_drops() {
       if (const EpochNumber epoch = history ? find_droppable_epoch(id, *history) : 0; epoch != 0) {
         drop.add_groups(group.value);
         drop.add_through_epochs(epoch);
+        drop.add_installed_epochs(find_lowest_installed_epoch(id, group));
         lowest_epoch = std::min(lowest_epoch, history->digests(0).epoch());
       }
     }
     if (drop.groups().empty()) continue;
+    if (std::ranges::equal(drop.installed_epochs(), drop.through_epochs(), std::greater_equal())) {
+      drop.clear_installed_epochs();
+    }
     context_.proposer.propose_command(std::move(command), [this, id, lowest_epoch](const Reply&) {
       // Servers hold the segments of all listed epochs but the newest, until a directive omits
       // them.
@@ -30,6 +34,15 @@ void DigestPruner::propose_drops() {
       if (current && lowest_epoch < current->get_committed_epoch()) sessions_.publish_container(id);
     });
   }
+}
+
+EpochNumber DigestPruner::find_lowest_installed_epoch(uint64_t container, GroupId group) const {
+  EpochNumber epoch = kMaxEpoch;
+  for (const auto& member : context_.get_membership().get_group(group).members()) {
+    if (member.is_learner()) continue;
+    epoch = std::min(epoch, monitor_.get_durable_through(container, group, member));
+  }
+  return epoch;
 }
 
 EpochNumber DigestPruner::find_droppable_epoch(uint64_t container,

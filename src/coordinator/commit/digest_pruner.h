@@ -23,6 +23,8 @@ class DigestPruner {
   void propose_drops();
 
  private:
+  // Ignores learners, which no snapshot has counted as a copy.
+  EpochNumber find_lowest_installed_epoch(uint64_t container, GroupId group) const;
   // Returns 0 if no digest can be dropped.
   EpochNumber find_droppable_epoch(uint64_t container, const wire::GroupHistory& history) const;
 

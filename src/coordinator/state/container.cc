@@ -396,7 +396,12 @@ Status Container::drop_digests(const stored::DropDigests& command) {
   }
   for (int index = 0; index < command.groups_size(); ++index) {
     wire::GroupHistory* history = find_or_null(histories_, GroupId(command.groups(index)));
-    if (history) drop_digests_through(command.through_epochs(index), *history);
+    if (!history) continue;
+    const EpochNumber epoch = command.through_epochs(index);
+    drop_missed_digests_through(
+        epoch,
+        index < command.installed_epochs_size() ? command.installed_epochs(index) : kMaxEpoch,
+        *history);
   }
   return {};
 }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <rapidcheck.h>
 
 #include "epochstore/limits.h"
@@ -265,20 +263,6 @@ TEST_F(ReadServiceTest, VerifyReadsTheIndexFromTheDisk) {
   ASSERT_TRUE(call_server(0, request).is_ok());
   corrupt_value(0, "cached key");
   EXPECT_EQ(call_server(0, request).status().code(), ErrorCode::kCorruption);
-}
-
-TEST_F(ReadServiceTest, KnownIssueSnapshotIsUnreadableBelowTheDigestFloor) {
-  commit_put(1, "key", "value");
-  commit_epoch(2);
-  ASSERT_TRUE(wait_for_install(2, 1));
-  ASSERT_EQ(read_value(2, 2, "key"), "value");
-  for (const uint32_t peer : {0, 1}) crash_server(peer);
-  make_put(3, "other", "value");
-  commit_epoch(3, {2});
-  drop_digests();
-  simulation.run_for(1s);
-  const std::string value = read_value(2, 2, "key");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "value"), "unavailable");
 }
 
 }  // namespace

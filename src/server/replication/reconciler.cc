@@ -14,6 +14,7 @@ void Reconciler::reconcile_container(ContainerId id) {
   const ContainerState* container = context_.cluster.find_container(id);
   if (container == nullptr) return;
   initial_epochs_.try_emplace(id, container->highest_committed_epoch);
+  install_missed_commits(id, *container);
   const PendingEpochs pending = context_.store.list_pending_epochs(id);
   discard_dead_batches(id, *container, pending);
   std::erase_if(flushes_[id], [&](const auto& flush) { return !pending.contains(flush.first); });
@@ -67,6 +68,20 @@ bool Reconciler::has_excess_batches(ContainerId id, const ContainerState& contai
     byte_count += context_.store.count_pending_bytes(id, epoch);
   }
   return byte_count != 0 && byte_count > context_.store.get_usage().available_bytes / 2;
+}
+
+// The server may have certified these commits before it went down, so their batches are one of the
+// copies that the commits reported.
+void Reconciler::install_missed_commits(ContainerId id, const ContainerState& container) {
+  storage::Store& store = context_.store;
+  for (const auto& [group, history] : container.histories) {
+    const ReplicaId replica{id, group};
+    if (!history.has_missed() || catch_up_.is_attempt_running(replica)) continue;
+    while (const auto* commit =
+               find_missed_commit(history, store.get_replica_state(replica).installed_through)) {
+      if (!store.install_epoch(replica, commit->epoch(), decode_digest(commit->digest()))) break;
+    }
+  }
 }
 
 void Reconciler::discard_dead_batches(ContainerId id, const ContainerState& container,

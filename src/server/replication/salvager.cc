@@ -65,6 +65,10 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
   for (const auto& commit : history.digests()) {
     request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
   }
+  if (const auto* missed =
+          find_missed_commit(history, context.store.get_replica_state(replica).installed_through)) {
+    request.first_missed_epoch = missed->epoch();
+  }
   return context.store.open_salvage_export(replica, std::move(request));
 }
 

@@ -61,7 +61,8 @@ class SalvageExport final : public Export {
         segments_(source_.replica.segments) {
     const EpochNumber installed_through = source_.replica.state.installed_through;
     if (installed_through < request.digest_floor) {
-      add_gap(all_keys_, {installed_through + 1, request.digest_floor});
+      add_gap(all_keys_,
+              {std::max(installed_through + 1, request.first_missed_epoch), request.digest_floor});
     }
     // The pending batches of a committed epoch above a missing one can be its last copy.
     for (const auto& [epoch, digest] : request.commit_digests) {
