@@ -6,6 +6,8 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr size_t kExcessKeyCount = WriteSet::kMaxPartCount + 1;
+
 // container_ belongs to the relaunched run, and other_container_ to another client.
 class RunsTest : public ClientFaultsTest {
  protected:
@@ -22,6 +24,22 @@ class RunsTest : public ClientFaultsTest {
     const char value = 1;
     EXPECT_TRUE(run(writer->write(*array, Hyperslab{{last_epoch_}, {1}}, {&value, 1})).is_ok());
     return run(writer->commit()).status().to_string();
+  }
+
+  // Writes the keys from `first_key` on, and leaves the epoch open.
+  std::unique_ptr<RankWriter> put_keys(const ContainerClient& container, size_t first_key,
+                                       size_t key_count, const EpochOptions& options) {
+    auto writer = *run(container.open_epoch(++last_epoch_, options));
+    std::vector<KeyValuePair> pairs;
+    while (pairs.size() < key_count)
+      pairs.push_back({std::to_string(first_key + pairs.size()), ""});
+    EXPECT_TRUE(run(writer->put_many(**run(writer->require_key_value("state")), pairs)).is_ok());
+    return writer;
+  }
+
+  std::string commit_keys(const ContainerClient& container, size_t first_key, size_t key_count,
+                          const EpochOptions& options) {
+    return run(put_keys(container, first_key, key_count, options)->commit()).status().to_string();
   }
 
   void read_snapshot() { ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok()); }
@@ -72,6 +90,43 @@ TEST_F(RunsTest, IndependentEpochIsTheBaseOfItsArrays) {
   ASSERT_EQ(commit_element(*container_, "temperature", {.run_id = "new", .independent = true}),
             "ok");
   EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
+}
+
+TEST_F(RunsTest, IndependentEpochBeyondTheKeyLimitIsNotTheBaseOfOtherKeys) {
+  read_snapshot();
+  ASSERT_EQ(commit_keys(*other_container_, 0, 1, {"old"}), "ok");
+  ASSERT_EQ(commit_keys(*container_, 1, kExcessKeyCount, {.run_id = "new", .independent = true}),
+            "ok");
+  EXPECT_THAT(commit_keys(*container_, 0, 1, {"new"}), HasSubstr("conflict"));
+  read_snapshot();
+  EXPECT_EQ(commit_keys(*container_, 0, 1, {"new"}), "ok");
+}
+
+TEST_F(RunsTest, DependenciesBeyondTheKeyLimitHideNoUpdateOfAnotherRun) {
+  for (const bool has_other_update : {false, true}) {
+    read_snapshot();
+    if (has_other_update)
+      ASSERT_EQ(commit_keys(*other_container_, 0, kExcessKeyCount, {"old"}), "ok");
+    const auto first =
+        put_keys(*container_, 1, kExcessKeyCount, {.run_id = "step-1", .independent = true});
+    const auto second =
+        put_keys(*container_, 1, kExcessKeyCount, {.run_id = "step-2", .independent = true});
+    const auto increment = put_keys(*container_, 0, 1, {"step-3"});
+    first->finish();
+    second->finish();
+    EXPECT_THAT(run(increment->commit()).status().to_string(),
+                HasSubstr(has_other_update ? "conflict" : "ok"));
+  }
+}
+
+TEST_F(RunsTest, IndependentDeletionIsTheBaseOfAllKeys) {
+  read_snapshot();
+  ASSERT_EQ(commit_keys(*other_container_, 0, 1, {"old"}), "ok");
+  const auto writer =
+      *run(container_->open_epoch(++last_epoch_, {.run_id = "new", .independent = true}));
+  ASSERT_TRUE(run(writer->delete_object("state")).is_ok());
+  ASSERT_TRUE(run(writer->commit()).is_ok());
+  EXPECT_EQ(commit_keys(*container_, 0, 1, {"new"}), "ok");
 }
 
 TEST_F(RunsTest, ExplicitBaseAlsoServesLaterEpochs) {

@@ -61,8 +61,10 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
 Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context) {
   const std::optional<EpochWrites>& writes = epoch.get_writes();
   if (!writes || !writes->base_epoch) return {};
-  const std::optional<WriteConflict> conflict =
-      write_history_.find_conflict(*writes, epoch.get_author(), epoch.get_dependencies());
+  const std::set<EpochNumber>& dependencies = epoch.get_dependencies();
+  const std::optional<WriteConflict> conflict = write_history_.find_conflict(
+      *writes, epoch.get_author(), dependencies,
+      context.format_version >= 5 ? outcomes_.find_highest_commit_except(dependencies) : 0);
   if (!conflict) return {};
   const std::string other_run_id = outcomes_.describe_epoch(conflict->epoch).run_id();
   wire::EpochInfo info = epoch.describe_epoch();
@@ -84,7 +86,8 @@ void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info,
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
     const Author author = epoch.get_author();
     info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
-    write_history_.add_commit(number, author, writes->writes);
+    write_history_.add_commit(number, author, writes->writes,
+                              /*is_unchecked=*/!writes->base_epoch && context.format_version >= 5);
     if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
       info_.set_last_full_epoch(number);
       record_recovery_epochs(context);

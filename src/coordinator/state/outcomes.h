@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "common/bounded_map.h"
@@ -30,6 +31,8 @@ class Outcomes {
 
   wire::EpochInfo::State get_state(EpochNumber epoch) const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+  // Returns 0 if there is none.
+  EpochNumber find_highest_commit_except(const std::set<EpochNumber>& excluded_epochs) const;
   // The last `max_count` decided epochs, in decision order.
   std::vector<EpochNumber> list_recent_epochs(size_t max_count) const;
   // The highest `max_count` ranges, ascending.

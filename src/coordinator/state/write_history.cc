@@ -146,9 +146,10 @@ Status WriteHistory::collect_writes(const wire::FinishEpochRequest& request, Wri
   return {};
 }
 
-std::optional<WriteConflict> WriteHistory::find_conflict(
-    const EpochWrites& epoch_writes, Author author,
-    const std::set<EpochNumber>& dependencies) const {
+std::optional<WriteConflict> WriteHistory::find_conflict(const EpochWrites& epoch_writes,
+                                                         Author author,
+                                                         const std::set<EpochNumber>& dependencies,
+                                                         EpochNumber unrelated_epoch) const {
   if (!epoch_writes.base_epoch) return std::nullopt;
   const EpochNumber max_base = *epoch_writes.base_epoch;
   const EpochNumber min_base = std::min(max_base, epoch_writes.read_epoch);
@@ -159,7 +160,11 @@ std::optional<WriteConflict> WriteHistory::find_conflict(
     // If the last update is a dependency, an earlier one of a third run can still conflict.
     conflict.epoch = dependencies.contains(last.epoch) ? last.other_run_epoch
                                                        : last.get_epoch_of_others(author.run);
-    return conflict.epoch > conflict.base_epoch && !dependencies.contains(conflict.epoch);
+    if (conflict.epoch <= conflict.base_epoch) return false;
+    if (!dependencies.contains(conflict.epoch)) return true;
+    // Dependencies that updated only other parts of this item can hide a third run's update.
+    conflict.epoch = unrelated_epoch;
+    return (last.client == 0 || &last == &any_object_) && unrelated_epoch > conflict.base_epoch;
   };
   const WriteSet& writes = epoch_writes.writes;
   const EpochNumber own_container_epoch = all_objects_.get_own_epoch(author);
@@ -194,14 +199,17 @@ std::optional<WriteConflict> WriteHistory::find_conflict(
   return std::nullopt;
 }
 
-void WriteHistory::add_commit(EpochNumber epoch, Author author, const WriteSet& writes) {
+void WriteHistory::add_commit(EpochNumber epoch, Author author, const WriteSet& writes,
+                              bool is_unchecked) {
   const LastWrites commit{.epoch = epoch, .run = author.run, .client = author.client};
+  LastWrites widened = commit;
+  if (is_unchecked) widened.client = 0;
   if (!writes.is_empty()) any_object_.merge_writes(commit);
-  if (writes.has_all_objects()) all_objects_.merge_writes(commit);
+  if (writes.has_all_objects()) all_objects_.merge_writes(widened);
   for (const auto& [hash, parts] : writes.get_objects()) {
     ObjectHistory& object = objects_[hash];
     object.any_part.merge_writes(commit);
-    if (parts.empty()) object.whole.merge_writes(commit);
+    if (parts.empty()) object.whole.merge_writes(writes.is_widened(hash) ? widened : commit);
     part_count_ -= object.parts.size();
     for (const uint64_t part : parts) object.parts[part].merge_writes(commit);
     part_count_ += object.parts.size();

@@ -63,13 +63,18 @@ class WriteHistory {
   // Adds the request's sets to `writes`. Fails with kNotFound, and changes nothing, if the request
   // has only the fingerprint of a set that is not cached.
   Status collect_writes(const wire::FinishEpochRequest& request, WriteSet& writes);
-  // Requires that all epochs below the one of `epoch_writes` are decided.
+  // Requires that all epochs below the one of `epoch_writes` are decided. `unrelated_epoch` is the
+  // highest committed one that is not in `dependencies`.
   std::optional<WriteConflict> find_conflict(const EpochWrites& epoch_writes, Author author,
-                                             const std::set<EpochNumber>& dependencies) const;
+                                             const std::set<EpochNumber>& dependencies,
+                                             EpochNumber unrelated_epoch = 0) const;
   EpochNumber get_epoch_of_others(uint64_t run) const {
     return any_object_.get_epoch_of_others(run);
   }
-  void add_commit(EpochNumber epoch, Author author, const WriteSet& writes);
+  // An epoch that `is_unchecked` by the base rule proves nothing about the items that a widened
+  // `writes` covers, so it does not become their base.
+  void add_commit(EpochNumber epoch, Author author, const WriteSet& writes,
+                  bool is_unchecked = false);
   // For an epoch from before write sets were recorded.
   void add_unknown_commit(EpochNumber epoch);
 

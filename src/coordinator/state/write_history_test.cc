@@ -119,6 +119,17 @@ TEST(WriteHistoryTest, MergedOwnUpdatesHideNoUnreadUpdate) {
   }
 }
 
+TEST(WriteHistoryTest, UncheckedEpochBeyondTheObjectLimitHidesNoUnreadUpdate) {
+  WriteHistory history;
+  history.add_commit(1, {1, 1}, make_writes(0, {{0, 0}}).writes);
+  std::vector<Update> updates;
+  while (updates.size() <= WriteSet::kMaxObjectCount) updates.push_back({updates.size() + 1, 0});
+  history.add_commit(2, {2, 2}, make_writes(0, updates).writes, /*is_unchecked=*/true);
+  EpochWrites writes = make_writes(2, {{0, 0}});
+  writes.read_epoch = 0;
+  EXPECT_TRUE(restore_history(history).find_conflict(writes, {2, 2}, {}));
+}
+
 TEST(WriteHistoryTest, TreatsEpochsWithoutAHistoryAsUpdatesOfEverything) {
   const WriteHistory history(parse_text<stored::Container>("info <highest_committed_epoch: 5>"));
   EXPECT_TRUE(history.find_conflict(make_writes(4, {{7, 0}}), {.run = 1}, {}));

@@ -42,10 +42,13 @@ class WriteSet {
 
   bool is_empty() const { return !has_all_objects_ && objects_.empty(); }
   bool has_all_objects() const { return has_all_objects_; }
+  // Whether the whole `object` stands for some of its parts, and was not deleted.
+  bool is_widened(uint64_t object) const { return widened_objects_.contains(object); }
   // Empty if has_all_objects().
   const std::map<uint64_t, Parts>& get_objects() const { return objects_; }
 
  private:
+  void add_widened_object(uint64_t object);
   void add_all_objects();
   void enforce_limits();
 
@@ -54,6 +57,7 @@ class WriteSet {
   uint64_t last_fingerprint_ = 0;
   bool has_all_objects_ = false;
   std::map<uint64_t, Parts> objects_;
+  absl::btree_set<uint64_t> widened_objects_;
 };
 
 }  // namespace epochstore
