@@ -111,6 +111,39 @@ def test_refused_rollback_leaves_the_running_job_alone(container):
         checkpointer.open_checkpoint()
 
 
+def test_rollback_to_the_restart_snapshot_of_the_run_that_it_fences(container):
+    write_random_epoch(container, 1)
+    expected = read_contents(container)
+    takeover = container.take_over("model")
+    for number in range(2, 5):
+        with container.open_epoch(number, run_id="model") as epoch:
+            epoch.attrs["step"] = str(number)
+    container.rollback(snapshot=takeover.snapshot, force=True)
+    assert read_contents(container) == expected
+    assert read_contents(container, 1) == expected
+
+
+def test_rollback_to_an_epoch_that_only_an_exited_process_pins(container):
+    write_random_epoch(container, 1)
+    expected = read_contents(container)
+    source = "import os\nsnapshot = container.acquire_snapshot()\nos._exit(0)"
+    run_command(*make_python_command(container, source))
+    for number in range(2, 5):
+        with container.open_epoch(number) as epoch:
+            epoch.attrs["step"] = str(number)
+    command = ["container", "rollback", container.name, "--epoch", 1]
+    assert "--force" in run_cli(*command, exit_code=1)
+    run_cli(*command, "--force")
+    assert read_contents(container) == expected
+
+
+def test_rollback_after_another_run_aborts_no_epoch(container):
+    source = "container.open_epoch(1).commit()"
+    run_command(*make_python_command(container, source))
+    assert run_cli("container", "rollback", container.name, "--epoch", 1)["epoch"] == 2
+    assert {epoch["state"] for epoch in run_cli("epoch", "list", container.name)} == {"committed"}
+
+
 def test_killed_rollback_changes_nothing_and_is_repeated_without_a_server(container):
     write_random_epoch(container, 1)
     write_random_epoch(container, 2)

@@ -29,13 +29,16 @@ struct ClientOptions {
   // Polled on the calling thread about every 50 ms of a blocking call; true ends the call with
   // kInterrupted. An interrupted write aborts its epoch.
   std::function<bool()> should_interrupt;
+  // Opening a container releases the pins of exited processes, and the epochs that only they
+  // retain.
+  bool prunes_pins = true;
 };
 
 struct Takeover {
   // The epoch to restart from: the highest committed one, and no epoch of an earlier run follows
   // it. If that has lost data, it is the newest intact one; the takeover has then committed a copy
-  // of it, and the next epoch must be independent. The next takeover ends this snapshot's pin,
-  // unless release_ownership() precedes it.
+  // of it, and the next epoch must be independent. Once a later takeover has fenced this run,
+  // this snapshot's pin also ends if this process is silent for the container's epoch_timeout.
   Snapshot snapshot;
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;  // For EpochOptions.

@@ -188,6 +188,12 @@ struct TakeoverOptions {
   // The run's first epoch replaces all contents, as an import does. After a loss, the takeover then
   // neither looks for an intact epoch nor restores one.
   bool replaces_contents = false;
+  // Without `force`, also fails with kConflict while a run that is no owner is alive or has an
+  // undecided epoch.
+  bool yields_to_active_run = false;
+  // If set, the takeover fences this run even if it is alive. It fails with kConflict unless that
+  // run is the active one and has opened all undecided epochs.
+  std::string replaced_run_id{};
 };
 
 struct CommitResult {

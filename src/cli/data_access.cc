@@ -42,18 +42,21 @@ Status check_interrupt() {
   return {ErrorCode::kInterrupted, "a signal arrived"};
 }
 
-Result<Container> open_container(const Session& session, const std::string& name) {
+Result<Container> open_container(const Session& session, const std::string& name,
+                                 bool prunes_pins) {
   install_interrupt_handlers();
-  const auto client = Client::connect(
-      session.get_config_path(),
-      {.unreachable_timeout = std::chrono::minutes(1), .should_interrupt = should_cancel_call});
+  const auto client =
+      Client::connect(session.get_config_path(), {.unreachable_timeout = std::chrono::minutes(1),
+                                                  .should_interrupt = should_cancel_call,
+                                                  .prunes_pins = prunes_pins});
   RETURN_IF_ERROR(client);
   return client->open_container(name);
 }
 
 Status read_snapshot(const Session& session, const SnapshotSelector& selector,
                      const std::function<Status(const Snapshot&)>& read) {
-  const auto container = open_container(session, selector.container);
+  const auto container =
+      open_container(session, selector.container, /*prunes_pins=*/!selector.snapshot.epoch);
   RETURN_IF_ERROR(container);
   auto snapshot = container->acquire_snapshot(selector.snapshot);
   RETURN_IF_ERROR(snapshot);

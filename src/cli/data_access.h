@@ -20,7 +20,9 @@ void add_snapshot_selector(CLI::App& parser, SnapshotSelector& selector);
 
 // From here on, the first SIGINT, SIGTERM, SIGHUP or SIGPIPE interrupts the command instead of
 // ending the process, so that it releases its pin or aborts its epoch.
-Result<Container> open_container(const Session& session, const std::string& name);
+// A command that names an epoch clears `prunes_pins`, since an exited process's pin may retain it.
+Result<Container> open_container(const Session& session, const std::string& name,
+                                 bool prunes_pins = true);
 // Fails in every call after such a signal. A library call can complete despite one, so a command
 // calls this before it commits, and in each loop.
 Status check_interrupt();

@@ -383,7 +383,9 @@ Task<Result<ContainerClient>> ClientCore::open_container(std::string name) {
   CO_RETURN_IF_ERROR(validate_name("container name", name));
   wire::Message request;
   request.mutable_get_container()->set_name(std::move(name));
-  *request.mutable_get_container()->mutable_process() = context_->options.process;
+  if (context_->options.prunes_pins) {
+    *request.mutable_get_container()->mutable_process() = context_->options.process;
+  }
   co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
 }
 

@@ -82,6 +82,8 @@ Task<Result<Takeover>> replace_current_owner(Context& context,
   body.set_run_id(std::move(options.run_id));
   body.set_expected_generation(info->message.container_info().owner_generation());
   body.set_force(options.force);
+  body.set_yields_to_active_run(options.yields_to_active_run);
+  body.set_replaced_run_id(std::move(options.replaced_run_id));
   co_return co_await request_takeover(context, std::move(container), std::move(caller),
                                       std::move(request));
 }

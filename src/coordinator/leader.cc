@@ -171,12 +171,14 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     id.epoch = request.finish_epoch().epoch();
     commits_.anticipate_finish(request.finish_epoch());
   }
+  const uint64_t pin =
+      request.has_take_over() ? request.take_over().pin() : request.acquire_pin().pin();
   const auto space_limit = monitor_.get_space().find_request_limit(request);
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
-      std::move(command), [this, requester, id, writing_client](Reply reply) {
+      std::move(command), [this, requester, id, writing_client, pin](Reply reply) {
         if (reply.is_ok() && !reply->has_call_forgotten()) {
           if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
           std::optional<Duration> lease_timeout;
@@ -188,7 +190,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
                 catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
           }
           if (id.epoch != 0) leases_.record_progress(id, lease_timeout);
-          if (reply->has_pin_info()) pins_.record_pin(id.container, reply->pin_info().pin());
+          if (pin != 0) pins_.record_pin(id.container, pin);
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
           context_.increment_metric("no_space_refusals_total");
         }
@@ -389,6 +391,7 @@ void Leader::handle_tick() {
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         context_.connections.is_relay_interrupted());
   leases_.handle_tick();
+  active_runs_.handle_tick();
   quotas_.handle_tick();
   verifier_.handle_tick();
   propose_registrations();
@@ -399,6 +402,7 @@ void Leader::handle_tick() {
   pruner_.propose_drops();
   timer_recorder_.handle_tick([this](TimerSet& timers) {
     leases_.collect_timers(timers);
+    active_runs_.collect_timers(timers);
     commits_.collect_timers(timers);
     monitor_.collect_timers(timers);
   });

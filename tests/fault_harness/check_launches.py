@@ -36,7 +36,7 @@ ONE_LAUNCH = "an epoch holds the state of one launch"
 OWN_DECISION = "a decision belongs to one launch"
 NEWEST_RESTART = "a restart uses the newest intact epoch"
 FENCING = "a takeover fences earlier launches"
-RESTART_PIN = "a takeover ends the restart pin, and no other"
+RESTART_PIN = "a takeover ends no pin of a live launch"
 LOSS = "only damaged data is lost"
 RETENTION = "a container retains what its policy selects"
 PROGRESS = "progress"
@@ -207,9 +207,9 @@ class LaunchChecker:
         for takeover in self.events["takeover"]:
             launch = takeover["launch"]
             pid = self.list_events("start", launch)[0]["pid"]
-            restart_end_times = self.list_fence_times(takeover)
-            restart_end_times += [
-                event["time"] for event in self.list_events("finish_restart", launch)
+            end_events = self.events["log_loss"] + self.list_events("finish_restart", launch)
+            restart_end_times = [
+                event["time"] for event in end_events if event["time"] > takeover["time"]
             ]
             for audit in self.events["audit"]:
                 time = audit["time"]

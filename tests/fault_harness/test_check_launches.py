@@ -57,7 +57,7 @@ def make_history() -> Events:
     add_restart("c", 4, first_state)
     add_event("finish_restart", "c", launch="c")
     add_checkpoint("c", 5, {"state/0": "c.1"})
-    add_event("audit", "c", retained_epochs=[4, 5], pin_pids=[ord("b"), ord("c")])
+    add_event("audit", "c", retained_epochs=[4, 5], pin_pids=[ord("b"), ord("b"), ord("c")])
     add_event("error", "b", launch="b", error="FencedError")
     add_tool("rollback", 6, first_state, {})
     return events
@@ -89,7 +89,7 @@ class LaunchCheckerTest(unittest.TestCase):
             ("damage 3", {"type": "epoch_loss", "epochs": [2, 3]}, promises.ONE_LAUNCH),
             ("checkpoint 5", {"launch": "a"}, promises.FENCING),
             ("audit b", {"pin_pids": [ord("b")]}, promises.RESTART_PIN),
-            ("audit c", {"pin_pids": [ord("b"), ord("b"), ord("c")]}, promises.RESTART_PIN),
+            ("audit c", {"pin_pids": [ord("b"), ord("c")]}, promises.RESTART_PIN),
             ("audit c", {"pin_pids": [ord("c")]}, promises.RESTART_PIN),
             ("damage 3", {"tag": "a.mean"}, promises.LOSS),
             ("error b", {"launch": "c"}, promises.PROGRESS),

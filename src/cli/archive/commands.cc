@@ -70,6 +70,7 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
                              .start = *start,
                              .creates_container = true,
                              .takes_over = true,
+                             .prunes_pins = false,
                              .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
                              .write_share = [&](auto ranks, const auto& share) {
                                return replace_contents(ranks, *plan, source, share);
@@ -127,7 +128,7 @@ Result<archive::CommitIdentity> get_commit_identity(Session& session, const std:
 }
 
 Status run_export(Session& session, const DownloadArguments& arguments) {
-  const auto container = open_container(session, arguments.source.container);
+  const auto container = open_container(session, arguments.source.container, /*prunes_pins=*/false);
   RETURN_IF_ERROR(container);
   SnapshotSelector source = arguments.source;
   if (!source.snapshot.epoch && !source.snapshot.name) {

@@ -148,9 +148,13 @@ class Launcher {
     return later_us - earlier_us;
   }
 
-  Result<Takeover> take_over(const std::string& run_id, bool force) {
-    auto takeover =
-        container_.take_over({.run_id = run_id, .force = force, .replaces_contents = true});
+  // The log checks for other runs in the entry that takes over, so none can start in between.
+  Result<Takeover> take_over(const std::string& replaced_run_id = "") {
+    auto takeover = container_.take_over({.run_id = name_.get_run_id(),
+                                          .force = options_.force,
+                                          .replaces_contents = true,
+                                          .yields_to_active_run = true,
+                                          .replaced_run_id = replaced_run_id});
     RETURN_IF_ERROR(takeover);
     RETURN_IF_ERROR(takeover->snapshot.release());
     return takeover;
@@ -188,15 +192,11 @@ class Launcher {
     const bool is_superseded =
         active->job_name == name_.job_name && active->restart_count <= name_.restart_count;
     if (!is_superseded && !is_proven_dead(info_.active_run().process())) return {};
-    for (const EpochNumber number : info_.open_epochs()) {
-      const Status status = get_epoch_info(*active, number).status();
-      if (!status.is_ok()) return status.code() == ErrorCode::kConflict ? Status() : status;
-    }
     uint64_t owner_generation = info_.owner_generation();
     if (!info_.open_epochs().empty()) {
       // Unlike an operator's abort, a takeover needs only a read-write credential.
-      run_id = name_.get_run_id();
-      const auto takeover = take_over(run_id, /*force=*/true);
+      const auto takeover = take_over(std::exchange(run_id, name_.get_run_id()));
+      if (takeover.status().code() == ErrorCode::kConflict) return refresh_container_info();
       RETURN_IF_ERROR(takeover);
       owner_generation = takeover->owner_generation;
     }
@@ -204,36 +204,45 @@ class Launcher {
     return refresh_container_info();
   }
 
-  // A takeover asks only whether an owner is alive. A job that numbers its epochs itself is no
-  // owner, so a join that yields to it asks instead.
-  Status check_no_live_writer() {
-    const bool has_owner = info_.active_run().is_owner();
-    // The process that opened an epoch may have exited while the job's other ranks still write.
-    if (!info_.open_epochs().empty() && !(options_.takes_over && has_owner)) {
-      return make_error(ErrorCode::kConflict, "another writer has epoch {} open",
-                        info_.open_epochs(0));
-    }
-    if (!options_.takes_over || !info_.has_active_run() || has_owner) return {};
-    auto probe = container_.open_epoch(
-        info_.next_epoch(),
-        {.run_id = name_.job_name + "/probe", .independent = true, .yields_to_active_run = true});
-    RETURN_IF_ERROR(probe);
-    return probe->abort("this epoch only checked that the last run has ended");
-  }
-
-  Result<Launch> open_epoch() {
+  Result<Launch> request_epoch() {
     RETURN_IF_ERROR(end_obsolete_launch());
-    if (!options_.force) RETURN_IF_ERROR(add_remedy(check_no_live_writer()));
     EpochNumber epoch = info_.next_epoch();
     uint64_t owner_generation = info_.owner_generation();
     if (options_.takes_over) {
-      const auto takeover = take_over(name_.get_run_id(), options_.force);
-      RETURN_IF_ERROR(takeover);
+      const auto takeover = take_over();
+      // An owner's refusal has its own remedy.
+      RETURN_IF_ERROR(info_.active_run().is_owner() ? takeover.status()
+                                                    : add_remedy(takeover.status()));
       epoch = takeover->next_epoch;
       owner_generation = takeover->owner_generation;
+    } else if (!options_.force && !info_.open_epochs().empty()) {
+      // The process that opened it may have exited while the job's other ranks still write.
+      return add_remedy(make_error(ErrorCode::kConflict, "another writer has epoch {} open",
+                                   info_.open_epochs(0)));
     }
     auto launch = join_ranks(name_, epoch, owner_generation, options_.takes_over);
     RETURN_IF_ERROR(add_remedy(launch.status()));
+    return launch;
+  }
+
+  // Whether the rank 0 of an earlier launch has taken over or opened an epoch since `previous`.
+  bool has_earlier_launch_advanced(const wire::ContainerInfo& previous) const {
+    const std::optional<RunName> active = RunName::parse_run_id(info_.active_run().run_id());
+    return active && active->job_name == name_.job_name &&
+           std::pair(active->restart_count, active->start_unix_us) <
+               std::pair(name_.restart_count, name_.start_unix_us) &&
+           (info_.owner_generation() != previous.owner_generation() ||
+            info_.next_epoch() != previous.next_epoch());
+  }
+
+  Result<Launch> open_epoch() {
+    const wire::ContainerInfo previous = info_;
+    auto launch = request_epoch();
+    if (launch.status().code() == ErrorCode::kConflict && refresh_container_info().is_ok() &&
+        has_earlier_launch_advanced(previous)) {
+      return open_epoch();
+    }
+    RETURN_IF_ERROR(launch);
     // A launch that this check does not see gets a higher epoch.
     Status status = check_launch_order(name_);
     if (status.is_ok()) {

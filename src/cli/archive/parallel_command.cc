@@ -88,7 +88,7 @@ Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments&
                       share->rank_count);
   }
   if (write.creates_container) RETURN_IF_ERROR(ensure_container(session, write.container));
-  const auto container = open_container(session, write.container);
+  const auto container = open_container(session, write.container, write.prunes_pins);
   RETURN_IF_ERROR(container);
   const std::string job_id = arguments.run_id.empty()
                                  ? fmt::format("{:016x}", session.generate_token())

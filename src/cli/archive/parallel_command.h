@@ -35,6 +35,7 @@ struct SharedWrite {
   ProcessStart start;
   bool creates_container = false;
   bool takes_over = false;
+  bool prunes_pins = true;         // See open_container().
   uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.
   std::function<Status(std::span<Epoch>, const client::WorkShare&)> write_share;
 };

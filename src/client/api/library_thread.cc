@@ -159,6 +159,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   RETURN_IF_ERROR(runtime);
   client::CoreOptions core_options{options.write_buffer_bytes, options.unreachable_timeout,
                                    client::get_process_identity(), is_proven_dead};
+  core_options.prunes_pins = options.prunes_pins;
   RETURN_IF_ERROR(client::configure_agent(**runtime, *config, core_options));
 
   auto state = std::make_shared<State>();

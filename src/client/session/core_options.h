@@ -22,6 +22,7 @@ struct CoreOptions {
   std::function<bool(const wire::ProcessIdentity&)> is_proven_dead;
   std::shared_ptr<AgentConnector> agent_connector;  // If null, the client never uses an agent.
   std::shared_ptr<BatchMemory> batch_memory;        // If null, batches are in private memory.
+  bool prunes_pins = true;
 };
 
 }  // namespace epochstore::client

@@ -3,24 +3,80 @@
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
+namespace {
 
 using std::chrono::milliseconds;
 
+ContactTable::ClientKey get_client(const stored::Ownership::Process& process) {
+  return {process.credential(), process.identity().client_id()};
+}
+
+// Calls `visit` with the id, the holder and the holder's timeout of each one that is still held.
+void visit_fenced_pins(const Container& container, auto visit) {
+  for (const uint64_t id : container.get_ownership().get_state().fenced_pins()) {
+    const stored::Pin* pin = find_or_null(container.get_retention().get_pins(), id);
+    if (!pin) continue;
+    visit(id, ContactTable::ClientKey(pin->credential(), pin->info().holder().client_id()),
+          milliseconds(container.get_settings().epoch_timeout_ms()));
+  }
+}
+
+}  // namespace
+
+// An inherited silence can be far above `timeout`, and the process may still be looking for this
+// leader.
+bool ActiveRunMonitor::has_timed_out(const ContactTable::ClientKey& client,
+                                     Duration timeout) const {
+  const Duration now = contacts_.get_time();
+  return now - contacts_.get_contact(client).time >= timeout &&
+         context_.extend_timeout(timeout, now) == timeout;
+}
+
 void ActiveRunMonitor::set_verdict(const Ownership& ownership,
                                    wire::LivenessCheck& liveness) const {
-  const ContactTable::Contact contact = contacts_.get_contact(
-      {ownership.get_state().active_credential(), ownership.get_active_client()});
   // The margin excludes a heartbeat that was in transit when the requester began to wait.
   const auto get_age_ms = [&](Time time) -> uint64_t {
     return (context_.runtime.get_time() - time + context_.settings.suspect_timeout) /
            milliseconds(1);
   };
-  // Only this leader's time counts, since the process may still be looking for it.
-  const bool is_dead = contacts_.get_time() - std::max(contact.time, Duration::zero()) >=
-                       milliseconds(ownership.get_state().active_timeout_ms());
-  liveness.set_is_alive(!is_dead && contact.monotonic_time &&
-                        get_age_ms(*contact.monotonic_time) < liveness.waited_ms());
+  bool is_dead = true;
+  liveness.set_is_alive(false);
+  for (const stored::Ownership::Process& process : ownership.list_active_processes()) {
+    if (has_timed_out(get_client(process), milliseconds(process.timeout_ms()))) continue;
+    is_dead = false;
+    const std::optional<Time> time = contacts_.get_contact(get_client(process)).monotonic_time;
+    if (time && get_age_ms(*time) < liveness.waited_ms()) liveness.set_is_alive(true);
+  }
   liveness.set_client_id(is_dead || liveness.is_alive() ? ownership.get_active_client() : 0);
+}
+
+void ActiveRunMonitor::handle_tick() {
+  if (proposed_expiry_count_ != 0) return;
+  for (const auto& entry : context_.state.get_containers()) {
+    visit_fenced_pins(entry.second, [&](uint64_t pin, const auto& holder, Duration timeout) {
+      if (!has_timed_out(holder, timeout)) return;
+      stored::Command command;
+      command.mutable_expire_pin()->set_container(entry.first);
+      command.mutable_expire_pin()->set_pin(pin);
+      command.mutable_expire_pin()->set_is_fenced(true);
+      ++proposed_expiry_count_;
+      context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {
+        --proposed_expiry_count_;
+        if (reply.is_ok()) context_.increment_metric("expired_pins_total");
+      });
+    });
+  }
+}
+
+void ActiveRunMonitor::collect_timers(TimerSet& timers) const {
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    for (const auto& process : container.get_ownership().list_active_processes()) {
+      contacts_.collect_silence(get_client(process), milliseconds(process.timeout_ms()), timers);
+    }
+    visit_fenced_pins(container, [&](uint64_t /*pin*/, const auto& holder, Duration timeout) {
+      contacts_.collect_silence(holder, timeout, timers);
+    });
+  }
 }
 
 Status ActiveRunMonitor::add_verdict(wire::Message& request) const {
@@ -37,7 +93,7 @@ Status ActiveRunMonitor::add_verdict(wire::Message& request) const {
     status = container->check_join(request.join_epoch());
   } else {
     set_verdict(ownership, *request.mutable_take_over()->mutable_liveness());
-    status = ownership.check_takeover(request.take_over());
+    status = container->check_takeover(request.take_over());
   }
   return status.code() == ErrorCode::kUnavailable ? status : Status();
 }

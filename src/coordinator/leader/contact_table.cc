@@ -6,6 +6,8 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMinCleanupEntryCount = 1024;
+// A live process sends five heartbeats per timeout, so a shorter silence is not logged.
+constexpr int kLoggedSilencesPerTimeout = 4;
 
 }  // namespace
 
@@ -27,6 +29,17 @@ ContactTable::Contact ContactTable::get_contact(const ClientKey& client) const {
   return contact ? *contact : Contact();
 }
 
+void ContactTable::collect_silence(const ClientKey& client, Duration timeout,
+                                   TimerSet& timers) const {
+  const Duration contact_time = get_contact(client).time;
+  const Duration silence = get_time() - contact_time;
+  const bool was_heard_in_this_term = contact_time > Duration::zero();
+  if (was_heard_in_this_term && silence < timeout / kLoggedSilencesPerTimeout) return;
+  // The upper limit ends the log entries for a run that has ended.
+  const TimerSet::Key key{stored::Timers::CLIENT_SILENCE, client.first, client.second};
+  timers.set_elapsed(key, std::max(timers.get_elapsed(key), std::min(silence, 2 * timeout)));
+}
+
 void ContactTable::handle_tick(bool is_isolated) {
   const Duration previous_tick_time = std::exchange(tick_time_, context_.get_time());
   if (is_isolated) isolated_duration_ += tick_time_ - previous_tick_time;
@@ -42,8 +55,10 @@ void ContactTable::erase_unused_entries() {
     ++visited_count;
   };
   for (const auto& [id, container] : context_.state.get_containers()) {
-    const Ownership& ownership = container.get_ownership();
-    keep_contact(ownership.get_state().active_credential(), ownership.get_active_client());
+    const stored::Ownership& ownership = container.get_ownership().get_state();
+    keep_contact(ownership.active_credential(), ownership.active_run().process().client_id());
+    keep_contact(ownership.owner_process().credential(),
+                 ownership.owner_process().identity().client_id());
     for (const auto& [pin_id, pin] : container.get_retention().get_pins())
       keep_contact(pin.credential(), pin.info().holder().client_id());
     for (const auto& [number, epoch] : container.get_open_epochs()) {

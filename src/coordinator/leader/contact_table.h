@@ -26,6 +26,9 @@ class ContactTable {
   void record_contact(const Principal& principal, uint64_t client_id);
   Contact get_contact(const ClientKey& client) const;
 
+  // Passes the silence of a client that is presumed dead after `timeout` on to the next leader.
+  void collect_silence(const ClientKey& client, Duration timeout, TimerSet& timers) const;
+
   // The leader's active time without the periods in which it `is_isolated`, since the silence of
   // clients then proves nothing.
   Duration get_time() const { return context_.get_time() - isolated_duration_; }

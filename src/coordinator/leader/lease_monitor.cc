@@ -11,8 +11,6 @@ using std::chrono::milliseconds;
 using stored::Timers;
 
 constexpr int kMaxAbsentRankCount = 1 << 16;  // In one abort.
-// A live process sends five heartbeats per lease, so a shorter silence is not logged.
-constexpr int kLoggedSilencesPerLease = 4;
 
 stored::AbortEpoch make_abort(std::string reason) {
   stored::AbortEpoch abort;
@@ -79,12 +77,7 @@ void LeaseMonitor::collect_timers(TimerSet& timers) const {
     timers.set_elapsed({Timers::EPOCH_IDLE, id.container, id.epoch}, now - watch.progress_time);
     timers.set_elapsed({Timers::EPOCH_STALL, id.container, id.epoch}, now - watch.stall_start_time);
     for (const Lease& lease : list_leases(id)) {
-      const Duration contact_time = contacts_.get_contact(lease.client).time;
-      const bool was_heard_in_this_term = contact_time > Duration::zero();
-      if (was_heard_in_this_term && now - contact_time < lease.timeout / kLoggedSilencesPerLease)
-        continue;
-      timers.set_elapsed({Timers::CLIENT_SILENCE, lease.client.first, lease.client.second},
-                         now - contact_time);
+      contacts_.collect_silence(lease.client, lease.timeout, timers);
     }
   }
 }

@@ -187,9 +187,10 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   if (std::optional<EpochWrites>& writes = epoch.get_writes()) {
     writes->add_base(request.run(), get_committed_epoch());
     if (is_new_epoch) {
-      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
+      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id,
+                                  context.format_version);
     }
-    response.set_is_active_process(ownership_.get_active_client() == request.process().client_id());
+    response.set_is_active_process(ownership_.is_active_client(request.process().client_id()));
   }
   return response;
 }
@@ -386,6 +387,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
   record_writes(epoch, info, context);
+  if (context.format_version >= 5) ownership_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};
 }

@@ -67,6 +67,7 @@ class Container {
   // Sets last_legacy_epoch. Requires that no epoch is undecided.
   void end_legacy_epochs(ApplyContext& context);
 
+  Status check_takeover(const wire::TakeOverRequest& request) const;
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
@@ -136,6 +137,8 @@ class Container {
   // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.
   void record_recovery_epochs(ApplyContext& context);
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
+  // A launch that was killed during its restart cannot release its pin, and a live one still reads.
+  void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);
   void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.

@@ -174,7 +174,7 @@ Status Container::prune_pins(const wire::PrunePinsRequest& request, ApplyContext
 
 Status Container::expire_pin(const stored::ExpirePin& command, ApplyContext& context) {
   const stored::Pin* held = find_or_null(retention_.get_pins(), command.pin());
-  if (!held || held->expiry_uptime_ms() == 0) {
+  if (!held || (held->expiry_uptime_ms() == 0 && !command.is_fenced())) {
     return make_error(ErrorCode::kNotFound, "pin {:016x} has no time_to_live", command.pin());
   }
   if (command.expiry_uptime_ms() != 0 && command.expiry_uptime_ms() != held->expiry_uptime_ms()) {

@@ -140,6 +140,29 @@ void Container::record_recovery_epochs(ApplyContext& context) {
   }
 }
 
+Status Container::check_takeover(const wire::TakeOverRequest& request) const {
+  const wire::ActiveRun& active = ownership_.get_state().active_run();
+  const bool names_run = !request.replaced_run_id().empty();
+  if (names_run || (request.yields_to_active_run() && !request.force())) {
+    // The process that opened an epoch may have exited while the run's other ranks still write.
+    for (const auto& [number, epoch] : open_epochs_) {
+      if (epoch.get_run_id() == active.run_id() && (names_run || active.is_owner())) continue;
+      return make_error(ErrorCode::kConflict, "another writer has epoch {} open", number);
+    }
+  }
+  return ownership_.check_takeover(request);
+}
+
+void Container::fence_restart_pin(uint64_t fenced_pin, ApplyContext& context) {
+  const auto is_held = [this](uint64_t pin) { return retention_.get_pins().contains(pin); };
+  if (!is_held(fenced_pin)) return;
+  if (ownership_.get_state().has_owner_process())
+    return ownership_.add_fenced_pin(fenced_pin, is_held);
+  const size_t retained_count = retention_.get_retained_count();
+  retention_.release_pin(fenced_pin);
+  note_retention_change(retained_count, context);
+}
+
 Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
   const std::vector<EpochNumber> candidates = list_restart_candidates(context);
   wire::AcquirePinRequest pin;
@@ -151,16 +174,11 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   RETURN_IF_ERROR(validate_acquire(pin));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   if (ownership_.is_applied(request)) return {};
-  RETURN_IF_ERROR(ownership_.check_takeover(request));
+  RETURN_IF_ERROR(check_takeover(request));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
-  // A launch that was killed during its restart cannot release this pin.
-  const uint64_t fenced_pin = ownership_.get_owner_pin();
-  if (context.format_version >= 4 && fenced_pin != request.pin() &&
-      retention_.get_pins().contains(fenced_pin)) {
-    const size_t retained_count = retention_.get_retained_count();
-    retention_.release_pin(fenced_pin);
-    note_retention_change(retained_count, context);
+  if (context.format_version >= 4 && ownership_.get_owner_pin() != request.pin()) {
+    fence_restart_pin(ownership_.get_owner_pin(), context);
   }
   while (!open_epochs_.empty()) {
     wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
@@ -175,7 +193,8 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   response.set_restart_epoch(pin.epoch());
   response.set_next_epoch(info_.next_epoch());
   response.set_writer_timeout_ms(get_settings().writer_timeout_ms());
-  ownership_.record_takeover(request, response, context.principal.credential_id);
+  ownership_.record_takeover(request, response, context.principal.credential_id,
+                             context.format_version);
   // Servers then refuse a restored log that lacks the takeover.
   if (context.format_version >= 5) context.changes.containers.insert(get_id());
   return {};

@@ -1,6 +1,7 @@
 #include "coordinator/state/ownership.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/error.h"
 #include "coordinator/state/write_history.h"
@@ -12,6 +13,13 @@ namespace {
 auto find_lost_epoch(const stored::Ownership& state, const std::string& run_id) {
   return std::find_if(state.lost_epochs().begin(), state.lost_epochs().end(),
                       [run = hash_run_id(run_id)](const auto& lost) { return lost.run() == run; });
+}
+
+// An exit ends all clients of a process.
+bool is_same_process(wire::ProcessIdentity left, wire::ProcessIdentity right) {
+  left.clear_client_id();
+  right.clear_client_id();
+  return left.SerializeAsString() == right.SerializeAsString();
 }
 
 }  // namespace
@@ -79,9 +87,18 @@ Status Ownership::check_takeover(const wire::TakeOverRequest& request) const {
                       "is {}, not {}",
                       get_generation(), request.expected_generation());
   }
-  if (request.force() || !state_.active_run().is_owner()) return {};
-  return refuse_if_active(request.liveness(), ErrorCode::kConflict,
-                          "and owns the container: stop it, or take over with force");
+  if (!request.replaced_run_id().empty()) {
+    if (request.replaced_run_id() == state_.active_run().run_id()) return {};
+    return make_error(ErrorCode::kConflict, "run {} is not the active run",
+                      quote_text(request.replaced_run_id()));
+  }
+  if (request.force() || !state_.has_active_run()) return {};
+  if (state_.active_run().is_owner()) {
+    return refuse_if_active(request.liveness(), ErrorCode::kConflict,
+                            "and owns the container: stop it, or take over with force");
+  }
+  if (!request.yields_to_active_run()) return {};
+  return refuse_if_active(request.liveness(), ErrorCode::kConflict, "and may open another epoch");
 }
 
 void Ownership::activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
@@ -92,15 +109,24 @@ void Ownership::activate_run(const std::string& run_id, const wire::ProcessIdent
   active.set_is_owner(run_id == state_.owner_run_id());
   state_.set_active_credential(credential);
   state_.set_active_timeout_ms(writer_timeout_ms);
+}
+
+void Ownership::erase_lost_epoch(const std::string& run_id) {
   if (const auto lost = find_lost_epoch(state_, run_id); lost != state_.lost_epochs().end()) {
     state_.mutable_lost_epochs()->erase(lost);
   }
 }
 
 void Ownership::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                                 uint64_t credential) {
+                                 uint64_t credential, uint32_t format_version) {
   activate_run(request.run_id(), request.process(), writer_timeout_ms, credential);
   state_.set_active_epoch(request.epoch());
+  if (format_version < 5) erase_lost_epoch(request.run_id());
+}
+
+void Ownership::record_commit(const std::string& run_id, EpochNumber epoch) {
+  const auto lost = find_lost_epoch(state_, run_id);
+  if (lost != state_.lost_epochs().end() && lost->epoch() < epoch) erase_lost_epoch(run_id);
 }
 
 void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch) {
@@ -120,7 +146,8 @@ void Ownership::fence_run(const std::string& run_id) {
 }
 
 void Ownership::record_takeover(const wire::TakeOverRequest& request,
-                                wire::TakeOverResponse& response, uint64_t credential) {
+                                wire::TakeOverResponse& response, uint64_t credential,
+                                uint32_t format_version) {
   if (!state_.owner_run_id().empty()) fence_run(state_.owner_run_id());
   auto& runs = *state_.mutable_fenced_runs();
   runs.erase(std::remove(runs.begin(), runs.end(), hash_run_id(request.run_id())), runs.end());
@@ -129,20 +156,67 @@ void Ownership::record_takeover(const wire::TakeOverRequest& request,
   state_.set_takeover_pin(request.pin());
   state_.set_owner_run_id(request.run_id());
   activate_run(request.run_id(), request.process(), response.writer_timeout_ms(), credential);
+  erase_lost_epoch(request.run_id());
+  if (format_version < 5) return;
+  stored::Ownership::Process& process = *state_.mutable_owner_process();
+  *process.mutable_identity() = request.process();
+  process.set_credential(credential);
+  process.set_timeout_ms(response.writer_timeout_ms());
+}
+
+void Ownership::add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held) {
+  auto& pins = *state_.mutable_fenced_pins();
+  pins.erase(std::remove_if(pins.begin(), pins.end(), std::not_fn(is_held)), pins.end());
+  pins.Add(pin);
 }
 
 void Ownership::end_run(const wire::EndRunRequest& request) {
   if (request.owner_generation() != get_generation()) return;
+  if (request.has_exited_process()) return record_process_exit(request.exited_process());
   if (request.run_id() == state_.active_run().run_id()) state_.clear_active_run();
   if (request.run_id() == state_.owner_run_id() && !request.is_process_exit()) {
     state_.clear_owner_run_id();
+    state_.clear_owner_process();
   }
+}
+
+void Ownership::record_process_exit(const wire::ProcessIdentity& process) {
+  const stored::Ownership::Process owner = state_.owner_process();
+  if (is_same_process(owner.identity(), process)) state_.clear_owner_process();
+  if (!is_same_process(state_.active_run().process(), process)) return;
+  if (state_.active_run().is_owner() && state_.has_owner_process()) {
+    activate_run(state_.owner_run_id(), owner.identity(), owner.timeout_ms(), owner.credential());
+  } else {
+    state_.clear_active_run();
+  }
+}
+
+std::vector<stored::Ownership::Process> Ownership::list_active_processes() const {
+  if (!state_.has_active_run()) return {};
+  std::vector<stored::Ownership::Process> processes(1);
+  *processes[0].mutable_identity() = state_.active_run().process();
+  processes[0].set_credential(state_.active_credential());
+  processes[0].set_timeout_ms(state_.active_timeout_ms());
+  if (state_.active_run().is_owner() && state_.has_owner_process() &&
+      state_.owner_process().identity().client_id() != get_active_client()) {
+    processes.push_back(state_.owner_process());
+  }
+  return processes;
+}
+
+bool Ownership::is_active_client(uint64_t client_id) const {
+  return client_id == get_active_client() ||
+         (state_.active_run().is_owner() && state_.has_owner_process() &&
+          client_id == state_.owner_process().identity().client_id());
 }
 
 void Ownership::describe_ownership(wire::ContainerInfo& info) const {
   info.set_owner_generation(get_generation());
   if (!state_.has_active_run()) return;
   *info.mutable_active_run() = state_.active_run();
+  info.mutable_active_run()->set_writer_timeout_ms(
+      std::ranges::max(list_active_processes(), {}, &stored::Ownership::Process::timeout_ms)
+          .timeout_ms());
   // Holders of one credential tell their pins apart by client_id.
   info.mutable_active_run()->mutable_process()->clear_client_id();
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
+#include <vector>
 
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
@@ -27,13 +30,17 @@ class Ownership {
   bool is_applied(const wire::TakeOverRequest& request) const;
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                        uint64_t credential);
+                        uint64_t credential, uint32_t format_version);
+  // All ranks of the run have taken part in `epoch`, so none is still absent from a lower one.
+  void record_commit(const std::string& run_id, EpochNumber epoch);
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
   // replaced.
   void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
   // Requires check_takeover(). Sets the generation of `response`.
   void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,
-                       uint64_t credential);
+                       uint64_t credential, uint32_t format_version);
+  // Also forgets the earlier ones for which `is_held` is false.
+  void add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held);
   void fence_run(const std::string& run_id);
   void end_run(const wire::EndRunRequest& request);
 
@@ -43,6 +50,9 @@ class Ownership {
     return state_.owner_run_id().empty() ? 0 : state_.takeover_pin();
   }
   uint64_t get_active_client() const { return state_.active_run().process().client_id(); }
+  // The active run is alive while one of these is. A worker can open an owner's epoch and exit.
+  std::vector<stored::Ownership::Process> list_active_processes() const;
+  bool is_active_client(uint64_t client_id) const;
   void describe_ownership(wire::ContainerInfo& info) const;
 
  private:
@@ -54,6 +64,8 @@ class Ownership {
                           std::string_view consequence) const;
   void activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
                     uint64_t writer_timeout_ms, uint64_t credential);
+  void erase_lost_epoch(const std::string& run_id);
+  void record_process_exit(const wire::ProcessIdentity& process);
 
   stored::Ownership state_;
 };

@@ -10,7 +10,7 @@ namespace {
 
 using enum ErrorCode;
 
-// Run r has run_id "r" and client_id r. Each request applies to a state restored from a snapshot.
+// Run r has run_id "r", and client_id and pid r. Each request applies to a restored snapshot.
 class OwnershipTest : public ::testing::Test {
  protected:
   OwnershipTest() {
@@ -25,14 +25,20 @@ class OwnershipTest : public ::testing::Test {
   Reply join_epoch(int run, EpochNumber epoch, std::string_view fields = "") {
     return apply_request(
         parse_text("join_epoch <container: 1 epoch: {0} run_id: '{1}' writer_count: 1 "
-                   "process <client_id: {1}> ranks <session: 1> run <{2}>>",
+                   "process <client_id: {1} pid: {1}> ranks <session: 1> run <{2}>>",
                    epoch, run, fields));
   }
   Reply take_over(int run, uint64_t generation, std::string_view fields = "") {
     return apply_request(
         parse_text("take_over <container: 1 run_id: '{0}' expected_generation: {1} pin: {0}{1} "
-                   "process <client_id: {0}> {2}>",
+                   "process <client_id: {0} pid: {0}> {2}>",
                    run, generation, fields));
+  }
+  void report_exit(uint64_t generation, int pid) {
+    EXPECT_THAT(apply_request(parse_text("end_run <container: 1 owner_generation: {} "
+                                         "is_process_exit: true exited_process <pid: {}>>",
+                                         generation, pid)),
+                is_ok());
   }
   static std::string make_verdict(int run, bool is_alive) {
     return fmt::format("liveness <client_id: {} is_alive: {}> ", run, is_alive);
@@ -52,7 +58,7 @@ TEST_F(OwnershipTest, TakeoverAbortsFencesAndPins) {
   EXPECT_THAT(join_epoch(1, 6, make_verdict(2, false)), has_code(kFenced));
 }
 
-TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences) {
+TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited) {
   const auto list_pins = [&] {
     const auto pins = std::views::keys(get_container().get_retention().get_pins());
     return std::vector(pins.begin(), pins.end());
@@ -62,6 +68,7 @@ TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences) {
               is_ok());
   ASSERT_THAT(take_over(2, 1, make_verdict(1, true)), has_code(kConflict));
   EXPECT_THAT(list_pins(), testing::ElementsAre(7, 10));
+  report_exit(1, /*pid=*/1);
   ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
   ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
   EXPECT_THAT(list_pins(), testing::ElementsAre(7, 21));
@@ -69,7 +76,58 @@ TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences) {
   ASSERT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '2' owner_generation: 2>")),
               is_ok());
   ASSERT_THAT(take_over(3, 2), is_ok());
-  EXPECT_THAT(list_pins(), testing::ElementsAre(7, 21, 32));
+  ASSERT_THAT(take_over(4, 3, "force: true"), is_ok());
+  EXPECT_THAT(list_pins(), testing::ElementsAre(7, 21, 32, 43));
+  EXPECT_THAT(get_container().get_ownership().get_state().fenced_pins(), testing::ElementsAre(32));
+}
+
+TEST_F(OwnershipTest, OwnerOutlivesTheWorkerThatOpenedItsEpoch) {
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  ASSERT_THAT(
+      apply_request(parse_text("join_epoch <container: 1 epoch: 1 run_id: '1' writer_count: 1 "
+                               "process <client_id: 9 pid: 9> ranks <session: 1> run <>>")),
+      is_ok());
+  // Several requesters can report the same exit.
+  for (int count = 0; count < 2; ++count) report_exit(1, /*pid=*/9);
+  EXPECT_THAT(take_over(2, 1, make_verdict(9, false)), has_code(kUnavailable));
+  EXPECT_THAT(take_over(2, 1, make_verdict(1, true)), has_code(kConflict));
+  EXPECT_THAT(join_epoch(2, 2, make_verdict(1, true)), has_code(kFenced));
+  report_exit(1, /*pid=*/1);
+  EXPECT_THAT(take_over(2, 1), is_ok());
+}
+
+TEST_F(OwnershipTest, YieldingTakeoverFencesNoLiveRun) {
+  const std::string yields = "yields_to_active_run: true ";
+  ASSERT_THAT(join_epoch(1, 1), is_ok());
+  EXPECT_THAT(take_over(2, 0, yields + make_verdict(1, false)), has_code(kConflict));
+  ASSERT_THAT(apply_request(make_abort(1)), is_ok());
+  EXPECT_THAT(take_over(2, 0, yields), has_code(kUnavailable));
+  EXPECT_THAT(take_over(2, 0, yields + make_verdict(1, true)), has_code(kConflict));
+  ASSERT_THAT(take_over(2, 0, yields + make_verdict(1, false)), is_ok());
+  // The epochs of a dead owner are no obstacle.
+  ASSERT_THAT(join_epoch(2, 2), is_ok());
+  EXPECT_THAT(take_over(3, 1, yields + make_verdict(2, false)), is_ok());
+}
+
+TEST_F(OwnershipTest, TakeoverThatNamesARunFencesNoOther) {
+  ASSERT_THAT(join_epoch(1, 1), is_ok());
+  ASSERT_THAT(take_over(2, 0), is_ok());
+  EXPECT_THAT(take_over(3, 1, "replaced_run_id: '1'"), has_code(kConflict));
+  ASSERT_THAT(join_epoch(2, 2), is_ok());
+  ASSERT_THAT(join_epoch(4, 3, make_verdict(2, false)), is_ok());
+  EXPECT_THAT(take_over(3, 1, "replaced_run_id: '4'"), has_code(kConflict));
+  ASSERT_THAT(apply_request(make_abort(2)), is_ok());
+  EXPECT_THAT(take_over(3, 1, "replaced_run_id: '4' " + make_verdict(4, true)), is_ok());
+}
+
+TEST_F(OwnershipTest, ReplacedRunStaysFencedAfterOneRankOpenedAnotherEpoch) {
+  ASSERT_THAT(join_epoch(1, 1), is_ok());
+  ASSERT_THAT(apply_request(make_abort(1)), is_ok());
+  ASSERT_THAT(join_epoch(1, 2), is_ok());
+  ASSERT_THAT(apply_request(parse_text("abort_epoch <container: 1 epoch: 2 rank: 0 session: 1>")),
+              is_ok());
+  ASSERT_THAT(join_epoch(2, 3), is_ok());
+  EXPECT_THAT(join_epoch(1, 4, make_verdict(2, true)), has_code(kFenced));
 }
 
 TEST_F(OwnershipTest, TakeoverInAnEntryOfFormatVersion3KeepsThePin) {
