@@ -1,6 +1,17 @@
 # A coordinator exits on a full drive and cannot start
 
-- **Status: open.** No fix was tried, and no test shows it yet.
+- **Status: fixed.**
 - **Found by** the model tester `control`.
-- **Symptom.** If a majority is affected, nothing can be read or deleted until space is freed outside the product.
-- **Cause**, from reading. The log has no reserve, and each start and compaction writes a new file.
+- **Symptom.** If a majority was affected, nothing could be read or deleted until space was freed outside the product.
+- **Cause.** The log had no reserve, and each start and compaction wrote a new file.
+- **Fix.** The log alternates between two preallocated files, and an append without space starts a compaction. A reserve file that
+  is deleted on demand was rejected, since the program that filled the drive would take its blocks. A coordinator still exits if
+  its state outgrows the spare file while the drive is full; that file is preallocated 2 MiB, or one snapshot, beyond the log's
+  content.
+- **Cost.** 4 MiB or more per coordinator. A compaction has two more renames and one more directory sync, and writes zeros over up
+  to one reserve.
+- **Test.** `ReplicatedLogTest.VotersCommitAndRestartOnFullDrives`. `VotersAgreeAndRecoverUnderRandomFaults` covers crashes during
+  the exchange.
+- **Changed test.** The new disk operations shifted the simulated timing, and seed 8 of
+  `RebuildPropertyTest.RestoresEveryCommitThatReturned` then committed before a server with an erased disk had registered. The
+  leader rightly refuses clients until then, so the test now lets that server register. Its assertions are unchanged.

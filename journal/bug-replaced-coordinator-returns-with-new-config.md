@@ -1,25 +1,11 @@
 # A replaced coordinator runs again once its host has the newest config
 
-Status: open
-
-Found by the model tester `operator`.
-
-## How it shows
-
-The coordinators listen on `0.0.0.0`, as in the operator guide. Replace coordinator-2 by another host; the old process exits with
-1, after which the systemd unit would restart it. Copy the config to every host, as the runbook says, and start the old
-coordinator. It still runs 15 s later, beside its successor, and `cluster status` reports no problem. With the earlier config it
-exits, as the runbook promises.
-
-## Cause
-
-A coordinator takes its own generation from the config (src/coordinator/address_table.cc:37), so the check at line 84 passes.
-Nothing compares that generation with the data directory's, or its address with the host's. From reading, the peers answer only to
-the new address, so the old process never recovers or votes.
-
-From reading, a moved server whose old host keeps a copy of its data directory also starts there.
-
-## Test
-
-`test_replaced_coordinator_exits_with_the_newest_config` in `bindings/tests/test_known_issues_operator.py`
-is expected to fail.
+- **Status: fixed.**
+- **Found by** the model tester `operator`.
+- **Symptom.** With `listen_address` 0.0.0.0 and its successor's config, the old coordinator kept running, unreported.
+- **Cause.** A coordinator took its generation from the config alone.
+- **Fix.** It exits if its data directory holds an earlier generation and its address is not one of this host. Either alone is
+  legitimate: a successor may reuse the directory, or run behind address translation. Not changed: from reading, a moved server
+  also starts on its old host from a copy of its data directory.
+- **Cost.** A successor behind address translation needs an empty data directory.
+- **Test.** `test_replaced_coordinator_exits_with_the_newest_config` in `bindings/tests/test_operator_commands.py`.

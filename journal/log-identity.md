@@ -96,5 +96,5 @@ process had replaced them, and exited.
 | remember the mount point outside the drive | diskless hosts forget it at each boot, and `/etc` is read-only for the units |
 | **an explicit `node format`** | one command per new drive |
 
-`data/NODE` beside the config is exempt, so that a local cluster needs no step. A drive mounted at exactly that path is
-therefore not protected; a symbolic link to one is.
+`data/NODE` beside the config is exempt, so that a local cluster needs no step. A drive mounted at exactly that path
+needs [a marker](bug-default-directory-on-unmounted-drive.md).

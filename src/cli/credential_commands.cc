@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <fmt/ranges.h>
 
 #include "cli/command.h"
 #include "cli/key_commands.h"
@@ -124,12 +125,43 @@ Status run_list(Session& session, const CredentialOptions& /*options*/) {
   return {};
 }
 
+// A server that is cut off from the coordinators gets no directive, but keeps serving. Returns the
+// names of those that this host cannot reach either.
+Result<std::vector<std::string>> send_to_servers(Session& session, const wire::Message& request) {
+  const auto admin = session.get_admin_client();
+  RETURN_IF_ERROR(admin);
+  const auto status = (*admin)->get_cluster_status(cluster::AdminClient::kCallTimeout);
+  RETURN_IF_ERROR(status);
+  std::vector<cluster::NodeCall> calls;
+  std::vector<std::string> names;
+  for (uint32_t id = 0; std::cmp_less(id, status->servers_size()); ++id) {
+    const wire::ClusterStatus::Server& server = status->servers(static_cast<int>(id));
+    if (server.entry().state() == wire::ServerEntry::REMOVED && server.group_count() == 0) continue;
+    calls.push_back({server.entry().address(), request});
+    names.push_back(cluster::get_node_name({cluster::Role::kServer, id}));
+  }
+  const auto responses = (*admin)->call_nodes(calls, cluster::AdminClient::kStatusTimeout);
+  std::vector<std::string> unreachable_names;
+  for (size_t index = 0; index < responses.size(); ++index) {
+    if (!responses[index].is_ok()) unreachable_names.push_back(names[index]);
+  }
+  return unreachable_names;
+}
+
 Status run_revoke(Session& session, const CredentialOptions& options) {
   wire::Message request;
   request.mutable_revoke_credential()->set_credential(options.id);
-  RETURN_IF_ERROR(session.call_leader(std::move(request)));
-  print_result({{"id", options.id}, {"is_revoked", true}}, session.use_json(),
-               fmt::format("revoked credential {}", options.id));
+  RETURN_IF_ERROR(session.call_leader(request));
+  const auto unreachable_names = send_to_servers(session, request);
+  RETURN_IF_ERROR(unreachable_names);
+  std::string text = fmt::format("revoked credential {}", options.id);
+  if (!unreachable_names->empty()) {
+    text += fmt::format("; no answer from {}, which may accept it until they reach a coordinator",
+                        fmt::join(*unreachable_names, ", "));
+  }
+  print_result(
+      {{"id", options.id}, {"is_revoked", true}, {"unreachable_servers", *unreachable_names}},
+      session.use_json(), text);
   return {};
 }
 

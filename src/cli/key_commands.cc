@@ -12,7 +12,6 @@ namespace epochstore::cli {
 namespace {
 
 using cluster::KeyState;
-using NodeKeyStates = std::vector<cluster::NodeKeyState>;
 
 constexpr size_t kMaxNamedCredentialCount = 20;
 
@@ -45,11 +44,11 @@ Status replace_keys(const Config& config, const Credentials& credentials) {
   return write_key_file(config.key_file, credentials);
 }
 
-// Fails if a node is in one of `refused_states`.
-Status check_nodes(const Config& config, const NodeKeyStates& nodes,
+// Fails if a node is in one of `refused_states`. Servers that the survey may lack count as down.
+Status check_nodes(const Config& config, const cluster::KeySurvey& survey,
                    std::initializer_list<KeyState> refused_states) {
   for (const KeyState state : refused_states) {
-    const std::string names = format_nodes_in_state(nodes, state);
+    const std::string names = format_nodes_in_state(survey.nodes, state);
     if (names.empty()) continue;
     if (state == KeyState::kDown) {
       return make_error(ErrorCode::kUnavailable, "the keys of {} are unknown: no answer", names);
@@ -63,7 +62,7 @@ Status check_nodes(const Config& config, const NodeKeyStates& nodes,
         (state == KeyState::kLacksNewKey ? "is refused by " : "is accepted by ") + names,
         config.key_file.native());
   }
-  return {};
+  return std::ranges::count(refused_states, KeyState::kDown) != 0 ? survey.completeness : Status();
 }
 
 // Returns the ids of the valid credentials that were last written with another key than the newest.
@@ -96,9 +95,9 @@ Status run_rotate(Session& session, const KeyOptions& /*options*/) {
                       config.key_file.native());
   }
   // If a node has another key, this file is outdated, or the last rotation is unfinished.
-  const auto nodes = survey_keys(**admin);
-  RETURN_IF_ERROR(nodes);
-  RETURN_IF_ERROR(check_nodes(config, *nodes, {KeyState::kLacksNewKey, KeyState::kBothKeys}));
+  const auto survey = survey_keys(**admin);
+  RETURN_IF_ERROR(survey);
+  RETURN_IF_ERROR(check_nodes(config, *survey, {KeyState::kLacksNewKey, KeyState::kBothKeys}));
   Credentials credentials = config.credentials;
   credentials.previous_secret = credentials.secret;
   generate_random_bytes(credentials.secret);
@@ -113,10 +112,10 @@ Status run_rotate(Session& session, const KeyOptions& /*options*/) {
 }
 
 Status check_retirement(Session& session, cluster::AdminClient& admin) {
-  const auto nodes = survey_keys(admin);
-  RETURN_IF_ERROR(nodes);
+  const auto survey = survey_keys(admin);
+  RETURN_IF_ERROR(survey);
   RETURN_IF_ERROR(
-      check_nodes(admin.get_config(), *nodes, {KeyState::kLacksNewKey, KeyState::kDown}));
+      check_nodes(admin.get_config(), *survey, {KeyState::kLacksNewKey, KeyState::kDown}));
   const auto ids = list_stale_credentials(session, admin.get_config());
   RETURN_IF_ERROR(ids);
   if (ids->empty()) return {};
@@ -155,8 +154,8 @@ Status run_status(Session& session, const KeyOptions& options) {
   const auto admin = get_operator_client(session);
   RETURN_IF_ERROR(admin);
   const Config& config = (*admin)->get_config();
-  const auto nodes = survey_keys(**admin);
-  RETURN_IF_ERROR(nodes);
+  const auto survey = survey_keys(**admin);
+  RETURN_IF_ERROR(survey);
   const auto& previous_key = config.credentials.previous_secret;
   Json report{{"key_id", format_key_id(config.credentials.secret)},
               {"previous_key_id", previous_key ? Json(format_key_id(*previous_key)) : Json()}};
@@ -165,22 +164,23 @@ Status run_status(Session& session, const KeyOptions& options) {
     report["credentials_to_renew"] = ids.is_ok() ? Json(*ids) : Json();
   }
   Json& records = report["nodes"] = Json::array();
-  for (const auto& node : *nodes) {
+  for (const auto& node : survey->nodes) {
     records.push_back({{"name", get_node_name(node.id)}, {"keys", get_key_state_name(node.state)}});
   }
   print_record(report, session.use_json());
   if (!options.require_agreement) return {};
-  RETURN_IF_ERROR(check_nodes(config, *nodes, {KeyState::kLacksNewKey, KeyState::kDown}));
-  return previous_key ? Status() : check_nodes(config, *nodes, {KeyState::kBothKeys});
+  RETURN_IF_ERROR(check_nodes(config, *survey, {KeyState::kLacksNewKey, KeyState::kDown}));
+  return previous_key ? Status() : check_nodes(config, *survey, {KeyState::kBothKeys});
 }
 
 }  // namespace
 
 Status check_new_key_is_distributed(cluster::AdminClient& admin) {
   if (!admin.get_config().credentials.previous_secret) return {};
-  const auto nodes = survey_keys(admin);
-  RETURN_IF_ERROR(nodes);
-  return check_nodes(admin.get_config(), *nodes, {KeyState::kLacksNewKey});
+  const auto survey = survey_keys(admin);
+  RETURN_IF_ERROR(survey);
+  RETURN_IF_ERROR(check_nodes(admin.get_config(), *survey, {KeyState::kLacksNewKey}));
+  return survey->completeness;
 }
 
 void add_key_commands(CommandTable& table) {

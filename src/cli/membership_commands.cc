@@ -2,7 +2,6 @@
 
 #include "cli/cluster_report.h"
 #include "cli/command.h"
-#include "common/file.h"
 
 namespace epochstore::cli {
 namespace {
@@ -98,9 +97,7 @@ Status run_add(Session& session, const AddOptions& options) {
   const auto cluster = session.open_local_cluster();
   RETURN_IF_ERROR(cluster);
   NodeConfig server = options.server;
-  if (!options.data_directory.empty()) {
-    server.data_directory = get_absolute_path(options.data_directory);
-  }
+  set_data_directory(options.data_directory, server);
   const auto node = (*cluster)->add_server(std::move(server));
   RETURN_IF_ERROR(node);
   const bool is_started = (*cluster)->should_start_node(*node);
@@ -112,7 +109,8 @@ Status run_add(Session& session, const AddOptions& options) {
   std::string text = fmt::format("added server {} at {}", node->index, address);
   if (!is_started) {
     text += fmt::format(
-        "; copy the config to its host, run `epochstore node format {}` there, and start it",
+        "; install the config on its host, run `epochstore node format {}` with the installed "
+        "config, and start it",
         get_node_name(*node));
   }
   print_result({{"id", node->index}, {"address", address}, {"is_started", is_started}},

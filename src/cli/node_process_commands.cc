@@ -7,10 +7,13 @@
 
 #include "cli/command.h"
 #include "cluster/data_directories.h"
+#include "cluster/host_aliases.h"
 #include "cluster/key_watcher.h"
+#include "cluster/ports.h"
 #include "cluster/process.h"
 #include "common/version.h"
 #include "coordinator/coordinator.h"
+#include "runtime/network/address.h"
 #include "runtime/process_limits.h"
 #include "runtime/small_block_cache.h"
 #include "server/server.h"
@@ -81,13 +84,15 @@ class NodeProcess {
       CO_RETURN_IF_ERROR(server);
       server_ = *std::move(server);
     } else {
-      auto coordinator =
-          co_await coordinator::Coordinator::start(runtime_, disk_,
-                                                   {.cluster = config.get_cluster_definition(),
-                                                    .index = id.index,
-                                                    .listen_address = address,
-                                                    .identity = get_identity(node),
-                                                    .generations = list_generations(config)});
+      auto coordinator = co_await coordinator::Coordinator::start(
+          runtime_, disk_,
+          {.cluster = config.get_cluster_definition(),
+           .index = id.index,
+           .listen_address = address,
+           .identity = get_identity(node),
+           .generations = list_generations(config),
+           .has_local_address =
+               node.generation == 0 || cluster::is_local_host(split_address(node.address)->host)});
       CO_RETURN_IF_ERROR(coordinator);
       coordinator_ = *std::move(coordinator);
     }
@@ -133,8 +138,19 @@ Status check_node_config(const Config& config, NodeId node) {
                     config.path.native());
 }
 
+// The server's registration then changes its domain in the cluster map.
+void adopt_machine_domain(Runtime& runtime, NodeId node, Config& config) {
+  const NodeConfig& alias = cluster::find_domain_source(config.servers, node.index);
+  NodeConfig& server = config.servers[node.index];
+  if (alias.failure_domain == server.failure_domain) return;
+  runtime.log(LogLevel::kWarning,
+              "{} and {} are addresses of this machine: using the failure domain {:?}, not {:?}",
+              server.address, alias.address, alias.failure_domain, server.failure_domain);
+  server.failure_domain = alias.failure_domain;
+}
+
 Status run_node_process(Session& session, const NodeOptions& options) {
-  const auto config = load_config(session.get_config_path());
+  auto config = load_config(session.get_config_path());
   // A missing config or key file gets the exit code after which the systemd units do not restart.
   if (config.status().code() == ErrorCode::kNotFound) {
     return {ErrorCode::kInvalidArgument, config.status().message()};
@@ -156,6 +172,8 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   RETURN_IF_ERROR(disk);
   const auto lock = cluster::become_lock_holder(get_identity_lock(*config, options.node));
   RETURN_IF_ERROR(lock);
+  record_separate_drive(*config, options.node);
+  if (options.node.role == Role::kServer) adopt_machine_domain(**runtime, options.node, *config);
   const cluster::KeyWatcher watcher(**runtime, config->credentials,
                                     make_credential_loader(*config));
   return NodeProcess(**runtime, **disk).run_node(*config, options.node);

@@ -5,7 +5,6 @@
 #include "cli/output.h"
 #include "cluster/coordinator_replacement.h"
 #include "cluster/data_directories.h"
-#include "common/file.h"
 
 namespace epochstore::cli {
 namespace {
@@ -43,9 +42,7 @@ Status run_replace(Session& session, const ReplaceOptions& options) {
   const auto old_config = load_config(session.get_config_path());
   RETURN_IF_ERROR(old_config);
   NodeConfig replacement = options.replacement;
-  if (!options.data_directory.empty()) {
-    replacement.data_directory = get_absolute_path(options.data_directory);
-  }
+  set_data_directory(options.data_directory, replacement);
   const auto config = cluster::replace_coordinator(old_config->path, options.id, replacement);
   RETURN_IF_ERROR(config);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <thread>
 
 #include "cluster/problems.h"
 #include "cluster/process.h"
@@ -9,6 +10,10 @@
 
 namespace epochstore::cluster {
 namespace {
+
+// A follower's flush may take longer than an answer from its event loop.
+constexpr int kReplicationTimeoutFactor = 2;
+constexpr auto kReplicationPollInterval = std::chrono::milliseconds(5);
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -79,6 +84,35 @@ std::vector<NodeHealth> list_expected_nodes(const Config& config,
     nodes.push_back({{Role::kServer, static_cast<uint32_t>(index)}, entry.address(), Status()});
   }
   return nodes;
+}
+
+// The leader has just ordered the status request through the log, so even in an idle cluster each
+// coordinator has a new entry to store.
+void find_lagging_coordinators(AdminClient& admin, Duration timeout, ClusterHealth& health) {
+  const std::optional<NodeId> leader_id = health.find_leader();
+  if (!leader_id) return;
+  NodeHealth& leader = health.nodes[leader_id->index];
+  const uint64_t required_index = leader.status->applied_log_index();
+  const auto deadline = std::chrono::steady_clock::now() + kReplicationTimeoutFactor * timeout;
+  wire::Message request;
+  request.mutable_get_node_status();
+  while (true) {
+    const auto& indexes = leader.status->stored_log_indexes();
+    for (NodeHealth& node : health.nodes) {
+      node.is_log_lagging = node.id.role == Role::kCoordinator && node.status.is_ok() &&
+                            node.status->is_ready() &&
+                            std::cmp_less(node.id.index, indexes.size()) &&
+                            indexes[static_cast<int>(node.id.index)] < required_index;
+    }
+    if (std::ranges::none_of(health.nodes, &NodeHealth::is_log_lagging) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return;
+    }
+    std::this_thread::sleep_for(kReplicationPollInterval);
+    const Result<wire::Message> response = admin.call_node(leader.address, request, timeout);
+    if (!response.is_ok()) return;
+    leader.status = response->node_status();
+  }
 }
 
 }  // namespace
@@ -169,6 +203,7 @@ ClusterHealth AdminClient::get_health(Duration timeout) {
       health.nodes[index].status = responses[index].status();
     }
   }
+  find_lagging_coordinators(*this, timeout, health);
   health.problems = find_problems(health);
   return health;
 }

@@ -14,6 +14,8 @@ struct NodeHealth {
   NodeId id;
   std::string address;
   Result<wire::NodeStatus> status;  // An error if the node did not answer.
+  // A ready coordinator that has not stored the leader's log in time, so it completes no majority.
+  bool is_log_lagging = false;
 };
 
 struct ClusterHealth {

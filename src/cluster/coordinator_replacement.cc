@@ -38,7 +38,10 @@ Status update_location(const NodeConfig& replacement, NodeConfig& node) {
     RETURN_IF_ERROR(split_address(replacement.listen_address));
     node.listen_address = replacement.listen_address;
   }
-  if (!replacement.data_directory.empty()) node.data_directory = replacement.data_directory;
+  if (!replacement.data_directory.empty()) {
+    node.data_directory = replacement.data_directory;
+    node.is_data_directory_absolute = replacement.is_data_directory_absolute;
+  }
   return {};
 }
 
@@ -80,6 +83,22 @@ Status check_other_coordinators(const Responses& responses, uint32_t index) {
   return make_error(ErrorCode::kUnavailable,
                     "a replacement needs {} other coordinators, and {} answered ({})", quorum,
                     answer_count, fmt::join(failures, "; "));
+}
+
+// One that cannot store a new term cannot take part in the new coordinator's recovery.
+Status check_other_logs(AdminClient& admin, const Responses& responses, uint32_t index) {
+  if (std::ranges::none_of(responses, [](const Result<wire::Message>& response) {
+        return response.is_ok() && response->node_status().is_leader();
+      })) {
+    return {};
+  }
+  Responses usable_responses = responses;
+  for (const NodeHealth& node : admin.get_health().nodes) {
+    if (!node.is_log_lagging) continue;
+    usable_responses[node.id.index] =
+        Status(ErrorCode::kUnavailable, "it does not store the leader's newest log entries");
+  }
+  return check_other_coordinators(usable_responses, index);
 }
 
 Status check_config_is_current(AdminClient& admin) {
@@ -157,6 +176,7 @@ Result<Config> replace_coordinator(const std::filesystem::path& config_path, uin
   const Responses responses = wait_for_other_coordinators(**admin, index);
   RETURN_IF_ERROR(check_config_is_current(**admin));
   RETURN_IF_ERROR(check_other_coordinators(responses, index));
+  RETURN_IF_ERROR(check_other_logs(**admin, responses, index));
   // Saving first keeps a repeated command from giving one generation to two hosts.
   RETURN_IF_ERROR(save_config(*config));
   RETURN_IF_ERROR(announce_replacement(**admin, index, node));

@@ -1,11 +1,14 @@
 #include "cluster/data_directories.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstring>
 
 #include "common/error.h"
+#include "common/file.h"
 #include "runtime/disk/data_directory.h"
 
 namespace epochstore::cluster {
@@ -35,6 +38,46 @@ Status copy_owner(const std::filesystem::path& source,
   return {};
 }
 
+// `node add` formats for the owner of its own copy of the key, which can be root's.
+bool is_unused_directory_of_root(const std::filesystem::path& directory) {
+  struct stat attributes{};
+  std::error_code error;
+  return ::stat(directory.c_str(), &attributes) == 0 && attributes.st_uid == 0 &&
+         std::distance(std::filesystem::directory_iterator(directory, error), {}) == 1;
+}
+
+bool has_default_data_directory(const Config& config, NodeId node) {
+  const std::filesystem::path base = config.path.parent_path();
+  // relative() resolves symbolic links, which may lead to another drive.
+  std::error_code error;
+  return std::filesystem::relative(get_node_config(config, node).data_directory, base, error) ==
+         get_default_data_directory(config, node).lexically_relative(base);
+}
+
+std::filesystem::path get_drive_marker(const Config& config, NodeId node) {
+  return config.path.parent_path() / (get_node_name(node) + ".drive");
+}
+
+// Judges a missing data directory by its parent.
+bool is_on_separate_drive(const Config& config, NodeId node) {
+  const std::filesystem::path& directory = get_node_config(config, node).data_directory;
+  struct stat base{};
+  struct stat data{};
+  return ::stat(config.path.parent_path().c_str(), &base) == 0 &&
+         (::stat(directory.c_str(), &data) == 0 ||
+          ::stat(directory.parent_path().c_str(), &data) == 0) &&
+         data.st_dev != base.st_dev;
+}
+
+// A node that cannot write beside the config has left no marker, so any existing directory may be
+// an empty mount point.
+bool may_be_unmounted(const Config& config, NodeId node) {
+  if (is_on_separate_drive(config, node)) return false;
+  return does_path_exist(get_drive_marker(config, node)) ||
+         (does_path_exist(get_node_config(config, node).data_directory) &&
+          ::access(config.path.parent_path().c_str(), W_OK) != 0);
+}
+
 }  // namespace
 
 std::filesystem::path get_default_data_directory(const Config& config, NodeId node) {
@@ -58,8 +101,9 @@ bool is_formatted(const Config& config, NodeId node) {
 }
 
 Status format_data_directory(const Config& config, NodeId node) {
-  if (is_formatted(config, node)) return {};
   const std::filesystem::path& directory = get_node_config(config, node).data_directory;
+  const bool was_formatted = is_formatted(config, node);
+  if (was_formatted && !is_unused_directory_of_root(directory)) return {};
   if (directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "{} has no data_directory in {}",
                       get_node_name(node), config.path.native());
@@ -70,7 +114,8 @@ Status format_data_directory(const Config& config, NodeId node) {
        path = path.parent_path()) {
     owned_paths.push_back(path);
   }
-  RETURN_IF_ERROR(open_node_directory(config, node));
+  if (!was_formatted) RETURN_IF_ERROR(open_node_directory(config, node));
+  record_separate_drive(config, node);
   return ::geteuid() == 0 ? copy_owner(config.key_file, owned_paths) : Status();
 }
 
@@ -81,17 +126,22 @@ Status check_data_directory_identity(const Config& config, NodeId node) {
 Status check_data_directory(const Config& config, NodeId node) {
   if (is_formatted(config, node)) return {};
   const std::filesystem::path& directory = get_node_config(config, node).data_directory;
-  const std::filesystem::path base = config.path.parent_path();
-  // relative() resolves symbolic links, which may lead to another drive.
-  std::error_code error;
-  if (std::filesystem::relative(directory, base, error) ==
-      get_default_data_directory(config, node).lexically_relative(base)) {
-    return {};
+  if (has_default_data_directory(config, node) && !may_be_unmounted(config, node)) return {};
+  if (::access(get_identity_file(config, node).c_str(), F_OK) != 0 && errno == EACCES) {
+    return make_error(ErrorCode::kNotFound,
+                      "data directory {} is not accessible to uid {}: change its owner, or run "
+                      "`epochstore node format {}` as root if it is unused",
+                      directory.native(), ::geteuid(), get_node_name(node));
   }
   return make_error(ErrorCode::kNotFound,
                     "data directory {} is missing or not formatted: mount its drive, or run "
                     "`epochstore node format {}` if the drive is new",
                     directory.native(), get_node_name(node));
+}
+
+void record_separate_drive(const Config& config, NodeId node) {
+  if (!has_default_data_directory(config, node) || !is_on_separate_drive(config, node)) return;
+  std::ignore = open_file(get_drive_marker(config, node), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644);
 }
 
 }  // namespace epochstore::cluster

@@ -7,7 +7,7 @@
 
 namespace epochstore::cluster {
 
-// That of a local cluster, which shares a drive with the config.
+// That of a local cluster, which usually shares a drive with the config.
 std::filesystem::path get_default_data_directory(const Config& config, NodeId node);
 
 // Held by the node's process, whoever started it. The offset is specific to the cluster and the
@@ -18,12 +18,16 @@ LockLocation get_identity_lock(const Config& config, NodeId node);
 std::optional<pid_t> find_node_pid(const Config& config, NodeId node);
 
 bool is_formatted(const Config& config, NodeId node);
-// Creates the node's data directory. Leaves a formatted one unchanged. Root gives the directory
-// and its new ancestors to the owner of the key file, who is the user that runs the nodes.
+// Creates the node's data directory. Root gives the directory and its new ancestors to the owner of
+// the key file, who is the user that runs the nodes. A formatted one is unchanged, except that root
+// also gives away an unused one of its own.
 Status format_data_directory(const Config& config, NodeId node);
 // Fails if the formatted data directory is in use, or belongs to another node.
 Status check_data_directory_identity(const Config& config, NodeId node);
-// Fails with kNotFound unless the node's data directory is formatted, or is the default one.
+// Fails with kNotFound unless the node's data directory is formatted, or is the default one and is
+// not on a drive that is missing.
 Status check_data_directory(const Config& config, NodeId node);
+// If the default data directory is on another drive than the config, notes that beside the config.
+void record_separate_drive(const Config& config, NodeId node);
 
 }  // namespace epochstore::cluster

@@ -32,7 +32,7 @@ std::string_view get_key_state_name(KeyState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
-Result<std::vector<NodeKeyState>> survey_keys(AdminClient& admin) {
+Result<KeySurvey> survey_keys(AdminClient& admin) {
   Config config = admin.get_config();
   const KeyState expected_state = std::exchange(config.credentials.previous_secret, std::nullopt)
                                       ? KeyState::kBothKeys
@@ -43,7 +43,18 @@ Result<std::vector<NodeKeyState>> survey_keys(AdminClient& admin) {
   request.mutable_get_node_status();
   std::vector<NodeKeyState> nodes;
   std::vector<NodeCall> calls;
-  for (const NodeHealth& node : admin.get_health().nodes) {
+  ClusterHealth health = admin.get_health();
+  if (health.cluster_status.status().code() == ErrorCode::kTimeout &&
+      admin.get_cluster_status(AdminClient::kCallTimeout).is_ok()) {
+    health = admin.get_health();
+  }
+  Status completeness = health.cluster_status.status();
+  if (!completeness.is_ok()) {
+    completeness = make_error(ErrorCode::kUnavailable,
+                              "the keys of servers that {} does not list are unknown: {}",
+                              admin.get_config().path.native(), completeness.message());
+  }
+  for (const NodeHealth& node : health.nodes) {
     nodes.push_back({node.id});
     calls.push_back({node.address, request});
   }
@@ -55,7 +66,7 @@ Result<std::vector<NodeKeyState>> survey_keys(AdminClient& admin) {
                            });
     if (std::ranges::count(nodes, expected_state, &NodeKeyState::state) == std::ssize(nodes) ||
         std::chrono::steady_clock::now() >= deadline) {
-      return nodes;
+      return KeySurvey{std::move(nodes), std::move(completeness)};
     }
     std::this_thread::sleep_for(KeyWatcher::kInterval / 2);
   }

@@ -21,11 +21,17 @@ struct NodeKeyState {
   KeyState state = KeyState::kDown;
 };
 
+struct KeySurvey {
+  std::vector<NodeKeyState> nodes;
+  // An error if no leader named the servers. `nodes` then has only those of the config.
+  Status completeness;
+};
+
 std::string_view get_key_state_name(KeyState state);
 
 // Returns the state of every node, which it finds by a handshake with the newest key alone. While a
 // node's state differs from the key file, it waits a few seconds for nodes to read their own files.
-Result<std::vector<NodeKeyState>> survey_keys(AdminClient& admin);
+Result<KeySurvey> survey_keys(AdminClient& admin);
 
 // Returns a text such as "server-1, server-2", or an empty one if no node is in `state`.
 std::string format_nodes_in_state(std::span<const NodeKeyState> nodes, KeyState state);

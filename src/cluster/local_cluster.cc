@@ -193,7 +193,7 @@ class ProcessCluster final : public LocalCluster {
 
   Status check_config_is_writable() const override {
     Config trial_config = config_;
-    trial_config.path += ".new";
+    trial_config.path = resolve_symbolic_links(config_.path).native() + ".new";
     RETURN_IF_ERROR(save_config(trial_config));
     ::unlink(trial_config.path.c_str());
     return {};

@@ -85,6 +85,12 @@ void add_node_problems(const ClusterHealth& health, const NodeHealth& node, Prob
                                     describe_leader_remedy(health)));
     return;
   }
+  if (node.is_log_lagging) {
+    problems.push_back(make_problem(
+        "coordinator_lagging", name + " does not store the leader's newest log entries",
+        "restart no other coordinator; if it persists, check this one's drive and its links to the "
+        "others, or replace it with `epochstore coordinator replace`"));
+  }
   if (!is_server || !health.cluster_status.is_ok()) return;
   // With another pid, the leader's replica counts describe the server's previous process.
   const auto& server = health.cluster_status->servers(static_cast<int>(node.id.index));

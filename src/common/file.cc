@@ -128,4 +128,10 @@ std::filesystem::path get_absolute_path(const std::filesystem::path& path) {
   return error ? absolute_path : parent / absolute_path.filename();
 }
 
+std::filesystem::path resolve_symbolic_links(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  return error ? path : target;
+}
+
 }  // namespace epochstore

@@ -52,5 +52,7 @@ void spread_subdirectories(const std::filesystem::path& path);
 Result<ScopedDescriptor> lock_directory(const std::filesystem::path& path);
 bool does_path_exist(const std::filesystem::path& path);
 std::filesystem::path get_absolute_path(const std::filesystem::path& path);
+// Returns `path` itself if it does not exist.
+std::filesystem::path resolve_symbolic_links(const std::filesystem::path& path);
 
 }  // namespace epochstore

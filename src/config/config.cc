@@ -70,7 +70,10 @@ Status parse_nodes(const toml::array* tables, bool are_servers, const fs::path& 
     NodeConfig& node = nodes.emplace_back();
     node.address = read_address(reader, "address", kRequired);
     node.listen_address = read_address(reader, "listen_address", kOptional);
-    node.data_directory = read_path(reader, "data_directory", directory);
+    if (const fs::path path = reader.get_string("data_directory", kOptional); !path.empty()) {
+      node.data_directory = directory / path;
+      node.is_data_directory_absolute = path.is_absolute();
+    }
     if (are_servers) {
       node.failure_domain = reader.get_string("failure_domain", kRequired);
       node.is_removed = reader.get_flag("removed");
@@ -170,7 +173,9 @@ toml::array format_nodes(const std::vector<NodeConfig>& nodes, const fs::path& d
     if (!node.listen_address.empty()) table.insert("listen_address", node.listen_address);
     if (!node.failure_domain.empty()) table.insert("failure_domain", node.failure_domain);
     if (!node.data_directory.empty()) {
-      table.insert("data_directory", format_path(node.data_directory, directory));
+      table.insert("data_directory", node.is_data_directory_absolute
+                                         ? node.data_directory.native()
+                                         : format_path(node.data_directory, directory));
     }
     if (node.is_removed) table.insert("removed", true);
     if (node.generation != 0) table.insert("generation", static_cast<int64_t>(node.generation));
@@ -232,7 +237,7 @@ ClusterDefinition Config::get_cluster_definition() const {
     definition.coordinator_addresses.push_back(node.address);
   }
   for (const NodeConfig& node : servers) {
-    definition.initial_servers.push_back({node.address, node.failure_domain});
+    definition.initial_servers.push_back({node.address, node.failure_domain, node.is_removed});
   }
   return definition;
 }
@@ -278,7 +283,12 @@ Status save_config(const Config& config) {
     return replace_private_file(config.path, format_config(config));
   }
   RETURN_IF_ERROR(ensure_key_file(config.key_file, config.credentials));
-  return replace_file(config.path, format_config(config), 0644);
+  return replace_file(resolve_symbolic_links(config.path), format_config(config), 0644);
+}
+
+void set_data_directory(const fs::path& path, NodeConfig& node) {
+  node.is_data_directory_absolute = path.is_absolute();
+  node.data_directory = path.is_absolute() || path.empty() ? path : get_absolute_path(path);
 }
 
 Status validate_topology(const Config& config) {

@@ -36,13 +36,18 @@ Result<Config> load_config(const std::filesystem::path& path);
 // The loader reads the file that holds the secrets of `config`.
 CredentialLoader make_credential_loader(const Config& config);
 
-// Atomically replaces `config.path`. Creates `config.key_file` if it is missing.
+// Atomically replaces `config.path`, or the target of that link. Creates `config.key_file` if it is
+// missing.
 Status save_config(const Config& config);
 
 // Returns the config of a new cluster in `directory`, with a random id and key and no nodes.
 Config generate_config(const std::filesystem::path& directory);
 // Validates `config` and creates its directory. Fails with kAlreadyExists if the file exists.
 Status save_new_config(const Config& config);
+
+// Takes `path` from the operator. An absolute one stays as it is, since the node's host may have
+// other symbolic links than this one.
+void set_data_directory(const std::filesystem::path& path, NodeConfig& node);
 
 // Checks that `config` describes nodes that can form a cluster.
 Status validate_topology(const Config& config);

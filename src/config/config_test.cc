@@ -191,6 +191,8 @@ TEST(HostListTest, ErrorsNameTheLine) {
   EXPECT_THAT(parse_host_list("a\na").status().message(), HasSubstr("line 2: host a is listed"));
   EXPECT_THAT(parse_host_list("a\nb slots=4").status().message(), HasSubstr("line 2: expected"));
   EXPECT_THAT(parse_host_list("a\rb\r").status().message(), HasSubstr("line 1: expected"));
+  EXPECT_THAT(parse_host_list("a\n# rack 2\rb\rc\nd").status().message(),
+              HasSubstr("line 2: expected"));
   EXPECT_THAT(parse_host_list("\n").status().message(), HasSubstr("empty"));
 }
 

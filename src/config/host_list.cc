@@ -67,9 +67,9 @@ Result<std::vector<Host>> parse_host_list(std::string_view text) {
   for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     std::istringstream stream(line.substr(0, line.find('#')));
     const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-    // With CR line endings, two hosts would otherwise be read as a host and its failure domain.
-    const bool has_inner_return = line.find('\r') < line.find_last_not_of("\r \t");
-    if (fields.empty()) continue;
+    // With CR line endings, the next host would be read as a failure domain or part of a comment.
+    const bool has_inner_return = line.find_first_not_of("\r \t", line.find('\r')) != line.npos;
+    if (fields.empty() && !has_inner_return) continue;
     if (fields.size() > 2 || has_inner_return || !std::ranges::all_of(fields, is_valid_host_name)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "line {}: expected HOST [FAILURE_DOMAIN] in ASCII letters, digits, '.', "

@@ -48,9 +48,7 @@ Status write_key_file(const fs::path& path, const Credentials& credentials) {
 }
 
 Status replace_private_file(const fs::path& path, std::string_view contents) {
-  std::error_code error;
-  const fs::path target = fs::canonical(path, error);
-  return replace_file(error ? path : target, contents, 0600);
+  return replace_file(resolve_symbolic_links(path), contents, 0600);
 }
 
 Status check_private_mode(const fs::path& path) {

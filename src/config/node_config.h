@@ -13,6 +13,8 @@ struct NodeConfig {
   std::string listen_address;  // Empty: `address`.
   bool is_removed = false;     // The entry only reserves a retired server id.
   uint64_t generation = 0;     // Coordinators only: the number of replacements.
+  // Otherwise a `data_directory` below the config's directory is saved as a relative path.
+  bool is_data_directory_absolute = false;
 };
 
 }  // namespace epochstore

@@ -10,7 +10,8 @@ namespace epochstore::consensus {
 namespace {
 
 constexpr char kFileName[] = "raft.log";
-constexpr char kTemporaryFileName[] = "raft.log.new";
+constexpr char kSpareFileName[] = "raft.log.new";
+constexpr char kReplacedFileName[] = "raft.log.old";  // Exists only during an exchange.
 constexpr uint32_t kLogVersion = 1;
 constexpr size_t kMaxPaddingBytes = size_t{1} << 20;
 
@@ -52,42 +53,133 @@ Result<LoadedLog> decode_log(std::string_view file) {
   return log;
 }
 
+std::optional<uint64_t> find_file_size(const std::vector<FileInfo>& files, std::string_view name) {
+  const auto file = std::ranges::find(files, name, &FileInfo::name);
+  return file == files.end() ? std::nullopt : std::optional(file->size);
+}
+
+uint64_t compute_frame_size(const wire::LogRecord& record) {
+  return round_up(kDiskFrameHeaderBytes + record.ByteSizeLong(), kDiskBlockBytes);
+}
+
+// Returns a record that changes nothing when it follows `record`.
+wire::LogRecord make_end_marker(const wire::LogRecord& record) {
+  wire::LogRecord marker;
+  marker.set_term(record.term());
+  marker.set_voted_for(record.voted_for());
+  marker.set_first_index(record.first_index() + record.entries_size());
+  return marker;
+}
+
 }  // namespace
 
 Task<Result<LoadedLog>> load_log(Disk& disk) {
   const Result<std::vector<FileInfo>> files = co_await disk.list_files();
   CO_RETURN_IF_ERROR(files);
-  const auto file = std::ranges::find(*files, kFileName, &FileInfo::name);
-  if (file == files->end()) co_return LoadedLog();
-  const Result<Buffer> contents = co_await disk.read_file(kFileName, 0, file->size);
+  const std::string name = find_file_size(*files, kFileName) ? kFileName : kReplacedFileName;
+  const std::optional<uint64_t> size = find_file_size(*files, name);
+  if (!size) co_return LoadedLog();
+  const Result<Buffer> contents = co_await disk.read_file(name, 0, *size);
   CO_RETURN_IF_ERROR(contents);
   co_return decode_log(contents->view());
 }
 
 Task<Status> LogFile::write_record(wire::LogRecord record) {
-  const bool is_replacement = record.has_snapshot();
-  const std::string name = is_replacement ? kTemporaryFileName : kFileName;
-  if (is_replacement) {
-    CO_RETURN_IF_ERROR(co_await disk_.create_file(name));
-    end_offset_ = file_size_ = 0;
+  if (record.has_snapshot()) co_return co_await replace_file(std::move(record));
+  wire::LogRecord marker = make_end_marker(record);
+  CO_RETURN_IF_ERROR(co_await append_record(std::move(record)));
+  if (options_.voter_count > 1) co_return Status();
+  co_return co_await append_record(std::move(marker));
+}
+
+Task<Status> LogFile::find_files() {
+  const Result<std::vector<FileInfo>> files = co_await disk_.list_files();
+  CO_RETURN_IF_ERROR(files);
+  if (const auto size = find_file_size(*files, kFileName)) current_ = {*size, *size};
+  if (const auto size = find_file_size(*files, kSpareFileName)) spare_ = {*size, *size};
+  // The spare file may be overwritten only once no crash can give it the log's name again.
+  CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
+  if (const auto size = find_file_size(*files, kReplacedFileName)) {
+    const std::string name = current_ ? kSpareFileName : kFileName;
+    (current_ ? spare_ : current_) = {*size, *size};
+    CO_RETURN_IF_ERROR(co_await disk_.rename_file(kReplacedFileName, name));
+    CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
   }
-  EPOCHSTORE_CHECK(is_replacement || end_offset_ != 0);
+  has_found_files_ = true;
+  co_return Status();
+}
+
+Task<Status> LogFile::replace_file(wire::LogRecord record) {
+  if (!has_found_files_) CO_RETURN_IF_ERROR(co_await find_files());
+  const uint64_t frame_size = compute_frame_size(record);
+  record_bytes_ = frame_size;
+  reserve_bytes_ = std::max(options_.reserve_bytes, frame_size);
+  // Without a reserve the frame may still fit, which its write shows.
+  if (const Status status = co_await allocate_spare_file(); !spare_) co_return status;
+  // The frames of the file's earlier use must be erased, which takes less time in a shorter file.
+  if (const uint64_t size = frame_size + reserve_bytes_; spare_->nonzero_bytes > size) {
+    CO_RETURN_IF_ERROR(co_await disk_.resize_file(kSpareFileName, size));
+    spare_ = {size, size};
+  }
+  padded_bytes_ = std::max(frame_size, round_up(spare_->nonzero_bytes, kDiskBlockBytes));
+  const Buffer frame = encode_disk_frame(kLogVersion, {}, record, 0, padded_bytes_);
+  CO_RETURN_IF_ERROR(co_await disk_.write_file(kSpareFileName, 0, {frame}));
+  CO_RETURN_IF_ERROR(co_await disk_.sync_file(kSpareFileName));
+  spare_ = {std::max(spare_->allocated_bytes, padded_bytes_), frame_size};
+  end_offset_ = frame_size;
+  co_return co_await exchange_files();
+}
+
+// A crash may undo any subset of the renames since the last sync. Each subset leaves the old or the
+// new log under kFileName, or else the old one under kReplacedFileName.
+Task<Status> LogFile::exchange_files() {
+  if (current_) CO_RETURN_IF_ERROR(co_await disk_.rename_file(kFileName, kReplacedFileName));
+  CO_RETURN_IF_ERROR(co_await disk_.rename_file(kSpareFileName, kFileName));
+  CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
+  std::swap(current_, spare_);
+  if (!spare_) co_return Status();
+  CO_RETURN_IF_ERROR(co_await disk_.rename_file(kReplacedFileName, kSpareFileName));
+  co_return co_await disk_.sync_directory();
+}
+
+Task<Status> LogFile::append_record(wire::LogRecord record) {
+  EPOCHSTORE_CHECK(end_offset_ != 0);
+  record_bytes_ += record.ByteSizeLong();
+  CO_RETURN_IF_ERROR(co_await allocate_spare_file());
 
   // Zeros are written ahead, so that most syncs need no file system journal commit.
-  const size_t frame_size =
-      round_up(kDiskFrameHeaderBytes + record.ByteSizeLong(), kDiskBlockBytes);
-  const bool is_extending = end_offset_ + frame_size > file_size_;
-  const size_t write_size =
-      frame_size + (is_extending ? std::min(end_offset_, kMaxPaddingBytes) : 0);
-  const Buffer frame = encode_disk_frame(kLogVersion, {}, record, end_offset_, write_size);
-  CO_RETURN_IF_ERROR(co_await disk_.write_file(name, end_offset_, {frame}));
-  CO_RETURN_IF_ERROR(co_await disk_.sync_file(name));
-  file_size_ = std::max(file_size_, end_offset_ + write_size);
-  end_offset_ += frame_size;
+  const uint64_t frame_size = compute_frame_size(record);
+  const uint64_t frame_end = end_offset_ + frame_size;
+  uint64_t write_end = frame_end;
+  if (frame_end > padded_bytes_) write_end += std::min(end_offset_, kMaxPaddingBytes);
+  if (frame_end <= current_->allocated_bytes) {
+    write_end = std::min(write_end, current_->allocated_bytes / kDiskBlockBytes * kDiskBlockBytes);
+  }
+  const Buffer frame =
+      encode_disk_frame(kLogVersion, {}, record, end_offset_, write_end - end_offset_);
+  current_->nonzero_bytes = frame_end;  // Also if the write fails in part.
+  CO_RETURN_IF_ERROR(co_await disk_.write_file(kFileName, end_offset_, {frame}));
+  CO_RETURN_IF_ERROR(co_await disk_.sync_file(kFileName));
+  current_->allocated_bytes = std::max(current_->allocated_bytes, write_end);
+  padded_bytes_ = std::max(padded_bytes_, write_end);
+  end_offset_ = frame_end;
+  co_return Status();
+}
 
-  if (!is_replacement) co_return Status();
-  CO_RETURN_IF_ERROR(co_await disk_.rename_file(kTemporaryFileName, kFileName));
-  co_return co_await disk_.sync_directory();
+Task<Status> LogFile::allocate_spare_file() {
+  if (!spare_) {
+    CO_RETURN_IF_ERROR(co_await disk_.create_file(kSpareFileName));
+    spare_ = FileSizes();
+  }
+  if (spare_->allocated_bytes >= record_bytes_ + reserve_bytes_ / 2) co_return Status();
+  const uint64_t size = round_up(record_bytes_ + reserve_bytes_, kDiskBlockBytes);
+  const Status status = co_await disk_.allocate_file(kSpareFileName, size);
+  if (status.code() != ErrorCode::kNoSpace) {
+    // A file system that cannot preallocate has no reserve. Writes report any other error.
+    spare_->allocated_bytes = size;
+    co_return Status();
+  }
+  co_return spare_->allocated_bytes < record_bytes_ + reserve_bytes_ / 4 ? status : Status();
 }
 
 }  // namespace epochstore::consensus

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/task.h"
+#include "consensus/log_options.h"
 #include "consensus/log_state.h"
 #include "runtime/disk/disk.h"
 
@@ -9,7 +10,8 @@ namespace epochstore::consensus {
 struct LoadedLog {
   LogState state;
   // A frame that had been durable is unreadable, so `state` may be older than what the voter
-  // acknowledged. Damage to the last frame looks like a torn write and is not reported.
+  // acknowledged. Damage to the last frame looks like a torn write and is not reported, so a sole
+  // voter's file ends with a frame that changes nothing.
   bool is_damaged = false;
 };
 
@@ -17,18 +19,40 @@ struct LoadedLog {
 Task<Result<LoadedLog>> load_log(Disk& disk);
 
 // Writes the log file: checksummed, block-aligned frames that each hold one LogRecord.
+//
+// A preallocated spare file receives each replacement, and the replaced file becomes the next
+// spare. So a start and a compaction need no free block, even if another program takes every one.
 class LogFile {
  public:
-  explicit LogFile(Disk& disk) : disk_(disk) {}
+  LogFile(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
 
   // Makes `record` durable. One with a snapshot atomically replaces the file, and must come first.
-  // One call at a time.
+  // One call at a time. After kNoSpace for a record without a snapshot, the next must have one.
   Task<Status> write_record(wire::LogRecord record);
 
  private:
+  struct FileSizes {
+    uint64_t allocated_bytes = 0;
+    uint64_t nonzero_bytes = 0;  // All later bytes are zeros.
+  };
+
+  // Also completes an exchange that a crash has interrupted.
+  Task<Status> find_files();
+  Task<Status> replace_file(wire::LogRecord record);
+  Task<Status> exchange_files();
+  Task<Status> append_record(wire::LogRecord record);
+  // Returns kNoSpace if the spare file might become too small for the next replacement.
+  Task<Status> allocate_spare_file();
+
   Disk& disk_;
+  const LogOptions options_;
+  bool has_found_files_ = false;
+  std::optional<FileSizes> current_;  // Empty if the file does not exist.
+  std::optional<FileSizes> spare_;
   uint64_t end_offset_ = 0;
-  uint64_t file_size_ = 0;
+  uint64_t padded_bytes_ = 0;   // The current file has been written up to this offset.
+  uint64_t record_bytes_ = 0;   // Of the current file's records, without frames and padding.
+  uint64_t reserve_bytes_ = 0;  // By which the spare file should exceed `record_bytes_`.
 };
 
 }  // namespace epochstore::consensus

@@ -14,6 +14,8 @@ struct LogOptions {
   uint64_t snapshot_entry_count = 0;
   // Of the snapshot state or the commands in one message; a larger command is sent alone.
   size_t max_message_bytes = size_t{4} << 20;
+  // By how much the log can grow after a compaction on a full drive; at least the snapshot's size.
+  uint64_t reserve_bytes = uint64_t{2} << 20;
 };
 
 }  // namespace epochstore::consensus

@@ -415,6 +415,12 @@ uint64_t RaftCore::get_commit_index() const { return raft_commit_index(raft_.get
 
 uint64_t RaftCore::get_durable_index() const { return raft_->last_stored; }
 
+uint64_t RaftCore::get_stored_index(uint32_t voter) const {
+  if (voter == options_.voter) return get_durable_index();
+  raft_index match_index = 0;
+  return raft_match_index(raft_.get(), get_raft_id(voter), &match_index) == 0 ? match_index : 0;
+}
+
 Duration RaftCore::get_time_to_timeout() const {
   return std::chrono::milliseconds(static_cast<int64_t>(raft_timeout(raft_.get())) -
                                    static_cast<int64_t>(get_milliseconds()));

@@ -59,6 +59,8 @@ class RaftCore {
   // May decrease.
   uint64_t get_commit_index() const;
   uint64_t get_durable_index() const;
+  // 0 for another voter, unless this one leads.
+  uint64_t get_stored_index(uint32_t voter) const;
   Duration get_time_to_timeout() const;
 
  private:

@@ -41,7 +41,7 @@ class RaftLog final : public ReplicatedLog {
         options_(options),
         listener_(listener),
         state_(std::move(state)),
-        file_(disk),
+        file_(disk, options),
         snapshot_receiver_(options.election_timeout),
         confirmation_(options.voter_count),
         recovery_(std::in_place, options.voter, options.voter_count, state_.get_position(),
@@ -109,6 +109,10 @@ class RaftLog final : public ReplicatedLog {
   }
 
   uint64_t get_term() const override { return state_.term; }
+
+  uint64_t get_stored_index(uint32_t voter) const override {
+    return core_ ? core_->get_stored_index(voter) : 0;
+  }
 
   std::optional<std::string> describe_recovery() const override {
     if (!recovery_ || is_awaiting_creation()) return std::nullopt;
@@ -340,8 +344,15 @@ class RaftLog final : public ReplicatedLog {
     while (has_unwritten_state()) {
       const DurableState written{state_.term, state_.voted_for, state_.get_position()};
       const bool is_received_snapshot = is_installing_;
-      if (const Status status = co_await file_.write_record(take_unwritten_state());
-          !status.is_ok()) {
+      const bool is_replacement = needs_replacement_;
+      const Status status = co_await file_.write_record(take_unwritten_state());
+      if (status.code() == ErrorCode::kNoSpace && !is_replacement) {
+        runtime_.get_metrics().increment("raft_full_drive_replacements_total");
+        needs_replacement_ = is_short_of_space_ = true;
+        if (core_ && !is_installing_) compact_log_if_due();
+        continue;
+      }
+      if (!status.is_ok()) {
         has_failed_ = true;
         runtime_.stop_with_error(status);
         co_return;
@@ -408,15 +419,17 @@ class RaftLog final : public ReplicatedLog {
     const uint64_t size_factor =
         std::clamp<uint64_t>(state_.snapshot.state().size() >> 20, 1, kMaxSnapshotSizeFactor);
     const bool is_due =
+        is_short_of_space_ ||
         (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
             std::max<uint64_t>(1, options_.snapshot_entry_count) ||
         applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot.state().size());
     if (!is_due || applied_index_ > core_->get_durable_index() ||
-        applied_index_ == state_.snapshot.index()) {
+        applied_index_ <= state_.snapshot.index()) {
       return;
     }
     core_->compact_log(applied_index_, listener_.save_snapshot());
     applied_bytes_ = 0;
+    is_short_of_space_ = false;
     needs_replacement_ = true;
     runtime_.get_metrics().increment("raft_compactions_total");
     runtime_.get_metrics().set_gauge("raft_snapshot_bytes",
@@ -440,6 +453,7 @@ class RaftLog final : public ReplicatedLog {
   uint64_t unwritten_index_ = kNoIndex;
   // True at first: after a process crash, what was loaded may be neither synced nor well ended.
   bool needs_replacement_ = true;
+  bool is_short_of_space_ = false;  // Until the next compaction.
   bool is_writing_ = false;
   bool is_installing_ = false;
   bool has_failed_ = false;

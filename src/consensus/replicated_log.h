@@ -53,6 +53,8 @@ class ReplicatedLog {
 
   virtual std::optional<uint32_t> get_leader() const = 0;
   virtual uint64_t get_term() const = 0;
+  // At the leader, the last index that `voter` has acknowledged as durable in this term.
+  virtual uint64_t get_stored_index(uint32_t voter) const = 0;
   // Empty once recovery has ended; before that, what it waits for.
   virtual std::optional<std::string> describe_recovery() const = 0;
 };

@@ -270,6 +270,39 @@ TEST(ReplicatedLogTest, SoleVoterRefusesADamagedLog) {
   EXPECT_EQ(voter.get_node().get_stop_error().code(), ErrorCode::kCorruption);
 }
 
+TEST(ReplicatedLogTest, SoleVoterDoesNotTakeADamagedLastEntryForATornWrite) {
+  VoterGroup group(1, {.voter_count = 1});
+  ASSERT_TRUE(group.wait_for_convergence());
+  Voter& voter = group.get_voter(0);
+  voter.submit_command("last command");
+  ASSERT_TRUE(group.simulation.run_until([&] { return voter.get_applied_index() != 0; }, 1s));
+  voter.crash(CrashKind::kPowerLoss);
+  simulation::SimulatedDisk& disk = voter.get_node().get_disk();
+  disk.flip_bit(kLogFileName, disk.capture_image().at(kLogFileName).find("last command"));
+  voter.start();
+  group.simulation.run_for(1s);
+  EXPECT_EQ(voter.get_node().get_stop_error().code(), ErrorCode::kCorruption);
+}
+
+TEST(ReplicatedLogTest, VotersCommitAndRestartOnFullDrives) {
+  for (const uint32_t voter_count : {1, 3}) {
+    VoterGroup group(1, {.voter_count = voter_count, .reserve_bytes = 64 << 10});
+    ASSERT_TRUE(group.commit_command());
+    ASSERT_TRUE(group.wait_for_convergence());
+    // Another program takes every free block, and each one that becomes free.
+    for (Voter& voter : group.voters) voter.get_node().get_disk().get_options().capacity_bytes = 0;
+    for (int round = 0; round < 20; ++round) {
+      for (int count = 0; count < 300; ++count) ASSERT_TRUE(group.commit_command()) << round;
+      for (Voter& voter : group.voters) {
+        ASSERT_TRUE(voter.get_node().is_alive()) << voter.get_node().get_stop_error().to_string();
+        voter.crash(round % 2 == 0 ? CrashKind::kProcess : CrashKind::kPowerLoss);
+        voter.start();
+      }
+    }
+    EXPECT_TRUE(group.commit_command());
+  }
+}
+
 TEST(ReplicatedLogTest, IgnoresMalformedMessages) {
   VoterGroup group(1, {});
   ASSERT_TRUE(group.wait_for_convergence());

@@ -19,6 +19,7 @@ struct VoterGroupOptions {
   uint64_t snapshot_entry_count = 4096;
   size_t max_message_bytes = LogOptions().max_message_bytes;
   size_t min_snapshot_bytes = 0;
+  uint64_t reserve_bytes = 0;  // So that a bit flip at a random offset is likely to hit a frame.
   Duration election_timeout = std::chrono::milliseconds(300);
   Duration max_message_latency = std::chrono::microseconds(500);
   Duration max_disk_latency = std::chrono::microseconds(500);
@@ -71,7 +72,8 @@ class VoterGroup {
       auto log = co_await ReplicatedLog::open(
           node_, node_.get_disk(),
           {index_, group_.options.voter_count, group_.options.election_timeout,
-           group_.options.snapshot_entry_count, group_.options.max_message_bytes},
+           group_.options.snapshot_entry_count, group_.options.max_message_bytes,
+           group_.options.reserve_bytes},
           *this);
       if (log.is_ok()) {
         log_ = *std::move(log);

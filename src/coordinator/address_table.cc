@@ -32,6 +32,7 @@ CoordinatorAddressTable::CoordinatorAddressTable(Runtime& runtime, Disk& disk,
     : runtime_(runtime),
       disk_(disk),
       own_index_(options.index),
+      has_local_address_(options.has_local_address),
       on_stored_(std::move(on_stored)),
       addresses_(options.cluster.coordinator_addresses),
       generations_(options.generations) {
@@ -40,7 +41,9 @@ CoordinatorAddressTable::CoordinatorAddressTable(Runtime& runtime, Disk& disk,
 
 Task<Status> CoordinatorAddressTable::load_replacements() {
   const Result<Buffer> contents = co_await disk_.read_file(kFileName, 0, kMaxFileBytes);
-  if (contents.status().code() != ErrorCode::kNotFound) {
+  if (contents.status().code() == ErrorCode::kNotFound) {
+    CO_RETURN_IF_ERROR(co_await check_own_generation({}));
+  } else {
     CO_RETURN_IF_ERROR(contents);
     const auto frame = decode_disk_frame(contents->view(), /*prefix_size=*/0, /*checksum_seed=*/0);
     if (frame && frame->version != kFileVersion) {
@@ -50,12 +53,32 @@ Task<Status> CoordinatorAddressTable::load_replacements() {
     // Like an old disk, a damaged file is repaired by the peers before recovery can end.
     if (Replacements loaded; frame && loaded.ParseFromString(std::string(frame->message))) {
       CO_RETURN_IF_ERROR(apply_replacements(loaded));
+      CO_RETURN_IF_ERROR(co_await check_own_generation(loaded));
     } else {
       runtime_.log(LogLevel::kWarning, "the file {} is damaged; recovering it from peers",
                    kFileName);
     }
   }
   co_return co_await store_replacements();
+}
+
+// A successor may reuse the data directory, and behind address translation its address is not
+// local. Both together identify the replaced coordinator, started with its successor's config.
+Task<Status> CoordinatorAddressTable::check_own_generation(Replacements stored) {
+  const auto own =
+      std::ranges::find(stored.entries(), own_index_, &Replacements::Entry::coordinator);
+  const uint64_t generation = own == stored.entries().end() ? 0 : own->generation();
+  if (has_local_address_ || generation >= generations_[own_index_]) co_return Status();
+  const Result<std::vector<FileInfo>> files = co_await disk_.list_files();
+  CO_RETURN_IF_ERROR(files);
+  if (std::ranges::count(*files, kTemporaryFileName, &FileInfo::name) == std::ssize(*files))
+    co_return Status();
+  co_return make_error(ErrorCode::kConflict,
+                       "generation {} of coordinator {}, which this data directory holds, was "
+                       "replaced by generation {} at {}, which is no address of this host: start "
+                       "it only there, or on an empty data directory if that address leads here",
+                       generation, own_index_, generations_[own_index_],
+                       quote_text(addresses_[own_index_]));
 }
 
 Status CoordinatorAddressTable::merge_replacements(const Replacements& replacements) {

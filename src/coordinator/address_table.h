@@ -36,12 +36,14 @@ class CoordinatorAddressTable {
   // Returns whether anything changed.
   Result<bool> apply_replacements(const wire::CoordinatorReplacements& replacements);
   wire::CoordinatorReplacements list_replacements() const;
+  Task<Status> check_own_generation(wire::CoordinatorReplacements stored);
   Task<Status> store_replacements();
   void stop_with_error(const Status& error);
 
   Runtime& runtime_;
   Disk& disk_;
   const uint32_t own_index_;
+  const bool has_local_address_;
   Callback<> on_stored_;
   std::vector<std::string> addresses_;
   std::vector<uint64_t> generations_;

@@ -165,7 +165,12 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     status.set_has_no_log(log_->is_empty());
     if (log_->is_empty() && !recovery && !log_->get_leader())
       creation_.describe_missing_log(status);
-    if (leader_) leader_->describe_log_problems(status);
+    if (leader_) {
+      leader_->describe_log_problems(status);
+      status.set_applied_log_index(applied_index_);
+      for (uint32_t voter = 0; voter < options_.cluster.coordinator_addresses.size(); ++voter)
+        status.add_stored_log_indexes(log_->get_stored_index(voter));
+    }
     runtime_.get_metrics().set_gauge("applied_log_index", static_cast<double>(applied_index_));
     for (const auto& [name, value] : runtime_.get_metrics().get_values()) {
       auto& metric = *status.add_metrics();
@@ -240,7 +245,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
 
   Runtime& runtime_;
   const CoordinatorOptions options_;
-  CreationGuard creation_{options_.cluster.initial_servers.size()};
+  CreationGuard creation_{static_cast<size_t>(
+      std::ranges::count(options_.cluster.initial_servers, false, &ServerLocation::is_removed))};
   LogInstaller installer_;
   StateMachine state_;
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};

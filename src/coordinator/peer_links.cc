@@ -4,6 +4,7 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr size_t kPaddingBytes = size_t{10} << 10;
 
 }  // namespace
 
@@ -36,13 +37,19 @@ void PeerLinks::send_consensus(uint32_t peer, std::string bytes) {
   *message.mutable_sender_replacements() = address_table_.get_stored_replacements();
   PeerConnection& connection = *links_[peer].connection;
   if (links_[peer].address != address_table_.get_address(peer)) connection.disconnect();
-  if (connection.get_queued_bytes() > kMaxQueuedBytes || !connection.send(message))
+  if (links_[peer].needs_padding || !connection.is_connected())
+    message.mutable_padding()->resize(kPaddingBytes);
+  if (connection.get_queued_bytes() > kMaxQueuedBytes || !connection.send(message)) {
     runtime_.get_metrics().increment("dropped_consensus_messages_total");
+    return;
+  }
+  links_[peer].needs_padding = false;
 }
 
 // Answers arrive on the peer's own link, so only pings show whether this one works.
 void PeerLinks::ping_peers() {
-  for (const Link& link : links_) {
+  for (Link& link : links_) {
+    link.needs_padding = true;
     if (!link.connection->is_connected() || link.connection->has_calls()) continue;
     wire::Message ping;
     ping.mutable_ping();

@@ -11,6 +11,10 @@ namespace epochstore::coordinator {
 
 // Carries one-way messages to the other coordinators. They tolerate loss, so a message is
 // dropped when its link is down or congested.
+//
+// A path that drops only large packets would carry Raft's heartbeats and votes, but not the
+// servers' reports. So a connection's first message, and one per ping interval, is padded beyond a
+// jumbo frame. On such a path the connection stalls, and a coordinator with working links leads.
 class PeerLinks {
  public:
   PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
@@ -22,6 +26,7 @@ class PeerLinks {
   struct Link {
     std::unique_ptr<PeerConnection> connection;
     std::string address;  // Of the last connection.
+    bool needs_padding = true;
   };
 
   void ping_peers();

@@ -53,6 +53,7 @@ struct Settings {
 struct ServerLocation {
   std::string address;
   std::string failure_domain;
+  bool is_removed = false;  // The entry only reserves a retired server id.
 };
 
 // What protocol code knows of cluster.toml.

@@ -131,6 +131,7 @@ Timeouts::Timeouts(const Settings& settings) {
   client_reconnection = scale(suspect, 6, 6, 8);
   max_third_copy_wait = 3 * lag;
   overload_learner_delay = 6 * lag;
+  stuck_learner = peer_call;
 
   check_order(*this, heartbeat, election);
 }

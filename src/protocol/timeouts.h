@@ -66,6 +66,7 @@ struct Timeouts {
   Duration client_reconnection;     // After an election, inherited timeouts are this much longer.
   Duration max_third_copy_wait;     // Even for a replica that keeps making progress.
   Duration overload_learner_delay;  // While many servers are suspected at once.
+  Duration stuck_learner;           // For this long, a learner's server has copied nothing.
 };
 
 }  // namespace epochstore

@@ -70,6 +70,7 @@ class ClusterState {
   bool is_revoked(uint64_t credential_id) const {
     return credential_id < min_credential_ || revoked_.contains(credential_id);
   }
+  void revoke_credential(uint64_t credential_id) { revoked_.insert(credential_id); }
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
 
  private:

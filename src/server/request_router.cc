@@ -85,7 +85,7 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
   const wire::Message& message = request.message;
   // Before the first directive, memberships, decisions and revocations are all unknown.
   if (!context_.cluster.is_synchronized() && !message.has_get_node_status() &&
-      !message.has_get_inventory()) {
+      !message.has_get_inventory() && !message.has_revoke_credential()) {
     if (!co_await context_.wait_until([this] { return context_.cluster.is_synchronized(); },
                                       context_.settings.suspect_timeout)) {
       co_return make_error(ErrorCode::kUnavailable,
@@ -122,6 +122,12 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
       co_return replication_.handle_list_losses(message.list_losses());
     case wire::Message::kAcceptLoss:
       co_return replication_.handle_accept_loss(message.accept_loss());
+    case wire::Message::kRevokeCredential: {
+      context_.cluster.revoke_credential(message.revoke_credential().credential());
+      Reply reply;
+      reply.message.mutable_empty();
+      co_return reply;
+    }
     case wire::Message::kGetNodeStatus: {
       Reply reply;
       *reply.message.mutable_node_status() = get_node_status_();

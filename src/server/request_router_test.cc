@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {
@@ -53,6 +55,33 @@ TEST_F(RequestRouterTest, RevocationAppliesToOpenConnections) {
   coordinator.state.add_revoked_credentials(5);
   publish_state();
   EXPECT_EQ(read_key(), "<permission_denied>");
+}
+
+TEST_F(RequestRouterTest, OperatorRevokesACredentialAtAServerWithoutALeader) {
+  commit_put(1, "key", "value");
+  simulation.isolate_node(coordinator_node);
+  wire::Message request;
+  request.mutable_revoke_credential()->set_credential(5);
+  const auto other_holder = connect_client(0, {Access::kReadWrite, kContainer, 6});
+  EXPECT_EQ(simulation.run_task(start_call(*other_holder, request)).status().code(),
+            ErrorCode::kPermissionDenied);
+  ASSERT_TRUE(call_server(0, request).is_ok());
+  const auto holder = connect_client(0, {Access::kReadOnly, kContainer, 5});
+  EXPECT_EQ(describe_value(simulation.run_task(start_call(*holder, make_get(1, "key")))),
+            "<permission_denied>");
+}
+
+// See journal/bug-cut-off-server-accepts-revoked-credential.md.
+TEST_F(RequestRouterTest, KnownIssueRevocationAppliesAtAServerThatOnlyTheHolderReaches) {
+  commit_put(1, "key", "value");
+  simulation.isolate_node(coordinator_node);
+  coordinator.state.add_revoked_credentials(5);
+  publish_state();
+  simulation.run_for(std::chrono::minutes(1));
+  const auto holder = connect_client(0, {Access::kReadOnly, kContainer, 5});
+  const std::string value =
+      describe_value(simulation.run_task(start_call(*holder, make_get(1, "key"))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "value"), "value");
 }
 
 TEST_F(RequestRouterTest, InvalidRequestsGetErrorsAndChangeNothing) {

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import unittest
 
-from cli_fixture import TIMEOUT_SECONDS, CliTestCase, is_running, wait_until
+from cli_fixture import EXECUTABLE, TIMEOUT_SECONDS, CliTestCase, is_running, wait_until
 
 
 def make_other_address(node):
@@ -99,6 +99,22 @@ class CoordinatorTest(CliTestCase):
             self.run_command("coordinator", "replace", name, *location)
             self.assertFalse(is_running(nodes[name]["pid"]))
             self.check_reads_and_writes()
+
+    def test_status_names_a_coordinator_whose_disk_hangs(self):
+        # The library blocks the directory sync of a compaction, which follows every entry here.
+        self.environment["LD_PRELOAD"] = str(EXECUTABLE.with_name("libhang_disk.so"))
+        asan_options = self.environment.get("ASAN_OPTIONS", "")
+        self.environment["ASAN_OPTIONS"] = f"{asan_options}:verify_asan_link_order=0"
+        self.stop_cluster_on_cleanup("cluster")
+        options = ["--group-count", 16, "--set", "log_snapshot_entry_count=1"]
+        self.run_command("cluster", "up", "--directory", "cluster", *options)
+        flag_file = self.directory / "cluster/data/coordinator-2/HANG"
+        flag_file.touch()
+        self.addCleanup(flag_file.unlink, missing_ok=True)
+        wait_until(lambda: "coordinator-2 does not store" in self.get_status_text())
+        self.run_command("cluster", "status", "--check", exit_code=4)
+        flag_file.unlink()
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
 
     def test_nodes_with_a_wrong_key_count_as_down(self):
         nodes = self.start_cluster_with_data(3, 3)

@@ -88,6 +88,16 @@ class HostsTest(CliTestCase):
         status = self.run_json("cluster", "status", "--check")
         self.assertEqual([node["state"] for node in status["nodes"]], ["up"] * 5)
 
+    def test_add_keeps_a_linked_config_and_an_absolute_data_directory(self) -> None:
+        self.start_cluster()
+        link, target = self.directory / "cluster/cluster.toml", self.directory / "shared.toml"
+        link.rename(target)
+        link.symlink_to(target)
+        data_directory = self.directory / "cluster/drive/server-3"
+        self.run_command("node", "add", "--no-wait", "--data-directory", data_directory)
+        self.assertTrue(link.is_symlink())
+        self.assertIn(str(data_directory), target.read_text())
+
     def test_add_of_a_new_host_needs_its_rack(self) -> None:
         self.start_cluster()
         path = self.directory / "cluster/cluster.toml"

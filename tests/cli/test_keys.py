@@ -1,6 +1,7 @@
 """Rotation of the cluster key: the commands, their refusals, and the files that they write."""
 
 import os
+import re
 import shutil
 import signal
 import unittest
@@ -80,6 +81,26 @@ class KeyRotationTest(CliTestCase):
         self.assertIn("is accepted by server-2:", error)
         shutil.copy(self.key_file, host)
         self.wait_for_key_file()
+
+    def test_check_fails_if_no_leader_names_the_servers(self) -> None:
+        config = self.copy_config("operator") / "cluster.toml"
+        self.run_command("cluster", "down")
+        shutil.rmtree(self.directory / "cluster/data/coordinator-0")
+        self.start_command("coordinator", "--id", 0)  # Without a log, it answers but never leads.
+        wait_until(lambda: self.get_nodes()["coordinator-0"]["state"] != "down")
+        config.write_text(re.sub(r"\[\[servers\]\][^\[]*", "", config.read_text()))
+        error = self.run_command("key", "status", "--check", "--config", config, exit_code=4)
+        self.assertIn("does not list are unknown", error)
+
+    def test_revocation_is_sent_to_each_server(self) -> None:
+        self.run_command("credential", "issue", "ocean", "--output", "alice.toml")
+        os.kill(pid := self.get_pids()["server-2"], signal.SIGKILL)
+        wait_until(lambda: not is_running(pid))
+        result = self.run_json("credential", "revoke", 1)
+        self.assertIn("server-2", result["unreachable_servers"])
+        wait_until(
+            lambda: self.run_json("credential", "revoke", 1)["unreachable_servers"] == ["server-2"]
+        )
 
     def test_node_keeps_its_key_while_the_file_is_invalid(self) -> None:
         config = self.copy_config("copy") / "cluster.toml"

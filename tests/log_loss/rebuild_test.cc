@@ -387,6 +387,7 @@ TEST(RebuildPropertyTest, RestoresEveryCommitThatReturned) {
       cluster.stop_server(absent_server);
       cluster.server_nodes[absent_server]->get_disk().restore_image({});
       cluster.start_server(absent_server);
+      cluster.simulation.run_for(1s);  // The leader refuses clients until the server has reported.
     }
     ASSERT_EQ(cluster.commit_epoch(epoch + 1, 5, 2).to_string(), "ok");
     cluster.simulation.run_for(10s);

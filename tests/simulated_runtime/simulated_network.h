@@ -67,6 +67,8 @@ class SimulatedNetwork {
   void limit_send_rate(const Host& host, uint64_t bytes_per_second) {
     uplinks_[host.index] = {bytes_per_second};
   }
+  // A frame above one packet from or to `host` then stalls its connection, as with an MTU mismatch.
+  void drop_large_packets(const Host& host) { small_packet_hosts_.insert(host.index); }
   // Both ends of each connection of `host` get `on_close`, and frames in transit are lost.
   void reset_connections(const Host& host);
 
@@ -122,6 +124,7 @@ class SimulatedNetwork {
   std::map<std::string, Binding> bindings_;
   std::set<std::pair<size_t, size_t>> blocked_links_;
   std::set<size_t> isolated_hosts_;
+  std::set<size_t> small_packet_hosts_;
   std::map<size_t, Uplink> uplinks_;  // By host index.
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t frame_count_ = 0;

@@ -37,9 +37,8 @@ std::string format_identity_fields(const Config& config, const AgentOptions& opt
   const std::filesystem::path secret_path =
       config.key_file.empty() ? config.path : config.key_file.lexically_normal();
   std::string fields =
-      fmt::format("{} {} {} {} {} {} {} {:?} ", get_build_version(), get_format_fingerprint(),
+      fmt::format("{} {} {} {} {} {} {:?} ", get_build_version(), get_format_fingerprint(),
                   ::geteuid(), options.job.job_key, config.credentials.cluster_id,
-                  config.get_cluster_definition().coordinator_addresses,
                   unreachable_timeout.count(), secret_path.native());
   append_principal(fields, config.credentials.principal);
   return fields;
@@ -77,9 +76,12 @@ Result<AgentOptions> read_agent_options() {
 
 AgentIdentity compute_agent_identity(const Config& config, const AgentOptions& options,
                                      std::chrono::milliseconds unreachable_timeout) {
-  const Secret token =
-      compute_mac(config.credentials.secret,
-                  "agent token " + format_identity_fields(config, options, unreachable_timeout));
+  // The addresses reach the name only through the token, since a later agent of the same client
+  // may find those of a replaced coordinator in the file.
+  const Secret token = compute_mac(
+      config.credentials.secret,
+      fmt::format("agent token {} {}", config.get_cluster_definition().coordinator_addresses,
+                  format_identity_fields(config, options, unreachable_timeout)));
   return {compute_agent_name(config, options, unreachable_timeout, token), encode_hex(token)};
 }
 

@@ -4,12 +4,22 @@
 
 #include "common/lookup.h"
 #include "coordinator/leader/space_problems.h"
+#include "protocol/problem.h"
 
 namespace epochstore::coordinator {
 namespace {
 
 constexpr int kMaxReportDelayFactor = 4;
 constexpr auto kTransferRateWindow = std::chrono::seconds(1);
+
+wire::Problem describe_stuck_learners(ServerId server) {
+  wire::Problem problem = make_problem(
+      "move_stuck", fmt::format("server-{} copies nothing of the groups that move to it", server),
+      "check its log and its links to the other servers, or retire it with `epochstore node "
+      "remove`");
+  problem.set_allows_restart(true);
+  return problem;
+}
 
 }  // namespace
 
@@ -56,7 +66,28 @@ void ServerMonitor::handle_tick() {
   if (window < kTransferRateWindow) return;
   transfer_bytes_per_second_ =
       static_cast<double>(std::exchange(window_transferred_bytes_, 0)) / window.count();
+  record_learner_waits(context_.get_time() - window_start_time_);
   window_start_time_ = context_.get_time();
+}
+
+void ServerMonitor::record_learner_waits(Duration elapsed) {
+  for (const ServerId id : servers_.get_ids()) {
+    std::optional<Session>& session = servers_[id].session;
+    if (!session) continue;
+    session->learner_wait = has_waiting_learner(id) ? session->learner_wait + elapsed : Duration();
+  }
+}
+
+// With a single source, the fault may be the source's, and any other learner would wait too.
+bool ServerMonitor::has_waiting_learner(ServerId server) const {
+  const Membership& membership = context_.get_membership();
+  return std::ranges::any_of(membership.get_groups_of(server), [&](GroupId group) {
+    const wire::GroupEntry& entry = membership.get_group(group);
+    const auto is_complete = [&](const auto& member) { return is_caught_up(group, member); };
+    const wire::Member& member = *find_member(entry, server);
+    return member.is_learner() && !is_complete(member) &&
+           std::ranges::count_if(entry.members(), is_complete) >= kMinCopyCount;
+  });
 }
 
 // A closed session and a failed disk have log lines of their own.
@@ -106,6 +137,7 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   }
   if (session.has_report && report.transferred_bytes() > session.transferred_bytes) {
     window_transferred_bytes_ += report.transferred_bytes() - session.transferred_bytes;
+    session.learner_wait = {};
   }
   space_.record_report(id, report);
   const bool was_slow = slow_server_detector_.is_slow(id);
@@ -371,6 +403,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
       status.set_rebuild_remaining_bytes(status.rebuild_remaining_bytes() +
                                          session->remaining_transfer_bytes);
     }
+    if (has_stuck_learners(id)) *status.add_problems() = describe_stuck_learners(id);
   }
   const IdVector<GroupId, MemberMask> lagging_members = find_lagging_members();
   for (const GroupId group : membership.get_group_ids()) {

@@ -70,6 +70,12 @@ class ServerMonitor {
     return std::max(context_.get_time() - servers_[server].due_time, Duration::zero());
   }
   Duration get_progress_time(ServerId server) const { return servers_[server].progress_time; }
+  // The server is up and has a learner with two complete sources, but has copied nothing for
+  // Timeouts::stuck_learner.
+  bool has_stuck_learners(ServerId server) const {
+    const std::optional<Session>& session = servers_[server].session;
+    return session && session->learner_wait > context_.timeouts.stuck_learner && is_up(server);
+  }
   bool has_reported_incarnation(ServerId server) const;
   // The map version in its last report; 0 without a session.
   uint64_t get_map_version(ServerId server) const {
@@ -125,6 +131,7 @@ class ServerMonitor {
     uint64_t available_bytes = 0;
     uint64_t transferred_bytes = 0;
     uint64_t remaining_transfer_bytes = 0;
+    Duration learner_wait{};  // For how long it has had a learner and copied nothing.
   };
   struct Server {
     AdaptiveTimeout max_report_delay;
@@ -143,6 +150,8 @@ class ServerMonitor {
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
+  void record_learner_waits(Duration elapsed);
+  bool has_waiting_learner(ServerId server) const;
   void record_container(Session& session, const wire::ContainerReport& report,
                         absl::FunctionRef<void(uint64_t, GroupId)> on_progress) const;
   const Replica* find_replica(uint64_t container, GroupId group, const wire::Member& member) const;

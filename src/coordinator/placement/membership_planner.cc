@@ -57,7 +57,10 @@ class Planner {
       urgent_learner_count_ += has_urgent_learner(group);
     }
     for (const ServerId server : servers_.get_ids()) {
-      if (servers_[server].is_up && !servers_[server].is_leaving) loads.add_candidate(server);
+      if (servers_[server].is_up && !servers_[server].is_leaving &&
+          !monitor_.has_stuck_learners(server)) {
+        loads.add_candidate(server);
+      }
     }
     for (const auto& [group, kept] : unsettled_groups) {
       promote_learners(group);
@@ -103,7 +106,21 @@ class Planner {
   }
 
   bool is_live(const wire::Member& member) const {
-    return !servers_[ServerId(member.server())].is_down;
+    return !servers_[ServerId(member.server())].is_down && !is_stuck(member);
+  }
+
+  bool is_stuck(const wire::Member& member) const {
+    return member.is_learner() && monitor_.has_stuck_learners(ServerId(member.server()));
+  }
+
+  // A move that only balances the load keeps a stuck learner, so that its problem stays visible.
+  bool is_abandoned(GroupId group, const wire::Member& member) const {
+    if (!is_stuck(member) || monitor_.is_caught_up(group, member)) return false;
+    const auto& members = membership_.get_group(group).members();
+    return !member.has_replaced_server() || members.size() != kReplicaCount + 1 ||
+           std::ranges::any_of(members, [this](const wire::Member& other) {
+             return servers_[ServerId(other.server())].is_leaving;
+           });
   }
 
   int count_live_domains(GroupId group) const {
@@ -139,7 +156,7 @@ class Planner {
     const auto is_being_replaced = [&](ServerId server) {
       return std::ranges::any_of(members, [&](const wire::Member& member) {
         return member.has_replaced_server() && member.replaced_server() == server.value &&
-               !servers_[ServerId(member.server())].is_leaving;
+               !servers_[ServerId(member.server())].is_leaving && !is_abandoned(group, member);
       });
     };
     std::vector<std::tuple<bool, bool, bool, bool, uint64_t, int>> ranking;
@@ -147,6 +164,7 @@ class Planner {
       const wire::Member& member = members[index];
       const Server& server = servers_[ServerId(member.server())];
       if (server.is_leaving && !(may_keep_leaving && server.is_up)) continue;
+      if (is_abandoned(group, member)) continue;
       ranking.emplace_back(
           server.is_leaving, is_departing(member) || is_being_replaced(ServerId(member.server())),
           !monitor_.is_caught_up(group, member), !server.is_up, member.assignment(), index);
@@ -259,7 +277,8 @@ class Planner {
     const bool is_full = members.size() >= kMaxMemberCount;
     if (is_full) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
     const auto get_priority = [this](const wire::Member& member) {
-      return std::pair(!servers_[ServerId(member.server())].is_up, is_departing(member));
+      return std::tuple(!servers_[ServerId(member.server())].is_up, is_departing(member),
+                        is_stuck(member));
     };
     const wire::Member* surplus = nullptr;
     for (const wire::Member& member : members) {

@@ -62,6 +62,28 @@ TEST_F(MembershipTest, ReplacesALostServerAfterTheDelayAndUsesItWhenItReturns) {
   EXPECT_LE(get_map().version(), 16);
 }
 
+TEST_F(MembershipTest, StuckLearnerIsReportedAndDoesNotBlockARebuild) {
+  start_cluster(4, 40);
+  EXPECT_EQ(commit_epoch(1), 3);
+  expect_success(parse_text("add_server <address: 'server-4' failure_domain: 'new-rack'>"));
+  start_server();
+  servers_[4]->can_transfer = false;
+  simulation_.run_for(40s);
+  EXPECT_THAT(get_cluster_status().problems(),
+              ElementsAre(::testing::Property(&wire::Problem::kind, "move_stuck")));
+
+  servers_[0]->stop_process();
+  set_server_state(0, "REMOVED");
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 0);
+  EXPECT_EQ(list_loads()[0], 0);
+
+  servers_[4]->can_transfer = true;
+  expect_three_domains_with_epoch(1);
+  EXPECT_THAT(list_loads(), ElementsAre(0, 30, 30, 30, 30));
+  EXPECT_THAT(get_cluster_status().problems(), ::testing::IsEmpty());
+}
+
 TEST_F(MembershipTest, WeighsDrivesThroughALossAndALeaderChange) {
   start_cluster(6, 60, 3);
   EXPECT_EQ(commit_epoch(1), 3);

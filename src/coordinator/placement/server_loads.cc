@@ -9,6 +9,15 @@
 #include "coordinator/state/membership.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+void add_active_candidates(const wire::ClusterMap& map, ServerLoads& loads) {
+  for (const ServerId server : list_ids<ServerId>(map.servers_size())) {
+    if (map.servers(server.value).state() == wire::ServerEntry::ACTIVE) loads.add_candidate(server);
+  }
+}
+
+}  // namespace
 
 ServerLoads::ServerLoads(const wire::ClusterMap& map, IdVector<ServerId, double> weights)
     : map_(map),
@@ -135,7 +144,7 @@ void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& ma
         loads.add_replicas(ServerId(member.server()), 1);
       }
     }
-    for (const ServerId server : weights.get_ids()) loads.add_candidate(server);
+    add_active_candidates(map, loads);
     const std::vector<ServerLoads::Move> moves = loads.plan_moves(replicas);
     if (moves.empty()) return;
     for (const ServerLoads::Move& move : moves) {
@@ -155,10 +164,11 @@ Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
     wire::ServerEntry& server = *map.add_servers();
     server.set_address(location.address);
     server.set_failure_domain(location.failure_domain);
+    if (location.is_removed) server.set_state(wire::ServerEntry::REMOVED);
   }
   const IdVector<ServerId, double> weights(map.servers_size(), 1);
   ServerLoads loads(map, weights);
-  for (const ServerId server : list_ids<ServerId>(map.servers_size())) loads.add_candidate(server);
+  add_active_candidates(map, loads);
   for (uint32_t id = 0; id < cluster.group_count; ++id) {
     wire::GroupEntry& group = *map.add_groups();
     std::vector<ServerId> peers;

@@ -47,7 +47,8 @@ bool is_equal_mac(std::string_view received, const Secret& expected, size_t offs
 
 }  // namespace
 
-Handshake::Handshake(Role role, const Credentials& credentials, Callback<> reload_credentials)
+Handshake::Handshake(Role role, const Credentials& credentials,
+                     std::function<Status()> reload_credentials)
     : credentials_(credentials),
       reload_credentials_(std::move(reload_credentials)),
       expected_bytes_(kHelloBytes) {
@@ -148,7 +149,7 @@ Status Handshake::receive_challenge() {
   RETURN_IF_ERROR(check_preamble(message_));
   std::optional<Secret> secret = find_challenge_secret();
   if (!secret && reload_credentials_) {
-    reload_credentials_();
+    RETURN_IF_ERROR(reload_credentials_());
     secret = find_challenge_secret();
   }
   if (!secret) {

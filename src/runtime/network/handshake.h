@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -23,8 +24,10 @@ class Handshake {
   enum class Role : uint8_t { kInitiator, kAcceptor };
 
   // `credentials` outlive the handshake, and their secrets may change during it. An initiator calls
-  // `reload_credentials` before it gives up on an acceptor that proves none of them.
-  Handshake(Role role, const Credentials& credentials, Callback<> reload_credentials = nullptr);
+  // `reload_credentials` before it gives up on an acceptor that proves none of them, and fails
+  // with that call's error if it has one.
+  Handshake(Role role, const Credentials& credentials,
+            std::function<Status()> reload_credentials = nullptr);
 
   // Consumes the handshake's part of `input`. After a failure, take_output() may still return a
   // message that tells the peer the cause.
@@ -44,7 +47,7 @@ class Handshake {
   std::optional<Secret> find_challenge_secret() const;
 
   const Credentials& credentials_;
-  Callback<> reload_credentials_;
+  std::function<Status()> reload_credentials_;
   Principal principal_;
   Secret secret_{};
   size_t expected_bytes_ = 0;

@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "common/error.h"
+
 namespace epochstore {
+namespace {
+
+constexpr auto kFileCopyTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 KeyRing::KeyRing(const Credentials& credentials, CredentialLoader loader, Metrics& metrics)
     : credentials_(credentials),
@@ -22,9 +29,20 @@ void KeyRing::set_secrets(const Credentials& credentials) {
   }
 }
 
-void KeyRing::reload_secrets() {
-  if (!loader_) return;
-  if (const Result<Credentials> loaded = loader_(); loaded.is_ok()) set_secrets(*loaded);
+Status KeyRing::reload_secrets() {
+  if (!loader_) return {};
+  const Result<Credentials> loaded = loader_();
+  if (loaded.is_ok()) set_secrets(*loaded);
+  // kConflict is a complete file with another credential.
+  if (loaded.is_ok() || loaded.status().code() == ErrorCode::kConflict) {
+    first_error_time_.reset();
+    return {};
+  }
+  const auto now = std::chrono::steady_clock::now();
+  if (!first_error_time_) first_error_time_ = now;
+  if (now - *first_error_time_ > kFileCopyTimeout) return {};
+  return make_error(ErrorCode::kUnavailable, "the peer has another key, and {}",
+                    loaded.status().message());
 }
 
 }  // namespace epochstore

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <list>
+#include <optional>
 
 #include "common/metrics.h"
 #include "runtime/network/credentials.h"
@@ -26,8 +28,9 @@ class KeyRing {
   const Credentials& get_credentials() const { return credentials_; }
   // Takes the secrets of `credentials`, and ends the uses of all others.
   void set_secrets(const Credentials& credentials);
-  // Takes the secrets from the loader. After an error they are unchanged.
-  void reload_secrets();
+  // Takes the secrets from the loader. After an error they are unchanged. Returns kUnavailable for
+  // the first seconds of errors, in which the file may be in the middle of a copy.
+  Status reload_secrets();
 
   UsePosition add_use(Use use) { return uses_.insert(uses_.end(), std::move(use)); }
   void remove_use(UsePosition position) { uses_.erase(position); }
@@ -37,6 +40,7 @@ class KeyRing {
   const CredentialLoader loader_;
   double& key_count_;
   std::list<Use> uses_;
+  std::optional<std::chrono::steady_clock::time_point> first_error_time_;
 };
 
 }  // namespace epochstore

@@ -160,6 +160,17 @@ TEST_F(TcpNetworkTest, LoadsTheSecretAgainOnlyAfterARefusal) {
   EXPECT_EQ(wait_for_close(connect_client(get_address())).code(), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(TcpNetworkTest, RefusalIsNotFinalWhileTheKeyFileIsBeingCopied) {
+  const Credentials new_key{credentials_.cluster_id, {}, Secret{1}};
+  Result<Credentials> loaded = Status(ErrorCode::kInvalidArgument, "the key file is empty");
+  client_ = *SystemRuntime::create(
+      {.credentials = credentials_, .credential_loader = [&] { return loaded; }});
+  server_->set_secrets(new_key);
+  EXPECT_EQ(wait_for_close(connect_client(get_address())).code(), ErrorCode::kUnavailable);
+  loaded = new_key;
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+}
+
 TEST_F(TcpNetworkTest, DeliversFramesOfAllSizesInOrder) {
   Endpoint& client = connect_client(get_address());
   const std::vector<size_t> sizes = {0, 1, 32 << 10, 7, 20 << 20, 0, (32 << 10) - 17, 100'001};

@@ -90,8 +90,9 @@ TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string p
     : context_(context),
       role_(role),
       peer_name_(std::move(peer_name)),
-      handshake_(std::make_unique<Handshake>(role, context.key_ring.get_credentials(),
-                                             [&context] { context.key_ring.reload_secrets(); })),
+      handshake_(
+          std::make_unique<Handshake>(role, context.key_ring.get_credentials(),
+                                      [&context] { return context.key_ring.reload_secrets(); })),
       timer_(context.loop.start_timer(kHandshakeTimeout, [this] {
         fail({ErrorCode::kUnavailable, "the handshake timed out"});
       })) {}

@@ -1,5 +1,6 @@
-"""Open bugs of the operator's commands. Each reason names the bug's journal file."""
+"""The operator's commands, in private network namespaces."""
 
+import json
 import os
 import subprocess
 import sys
@@ -7,10 +8,6 @@ import tomllib
 
 import pytest
 from harness import EXECUTABLE, TIMEOUT_SECONDS
-
-
-def mark_known_issue(slug):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{slug}.md")
 
 
 def run_script(directory, source, *launcher):
@@ -35,31 +32,27 @@ def run_isolated_script(directory, source):
     return run_script(directory, prelude + source, *launcher)
 
 
-@mark_known_issue("format-places-groups-on-removed-servers")
 def test_cluster_is_formatted_without_its_removed_servers(output_directory):
     source = """
         epochstore cluster up --directory site --coordinators 1 --group-count 16
         for id in 0 1 2; do epochstore node add --no-wait; epochstore node remove $id; done
         epochstore cluster down
         rm -r site/data
-        epochstore cluster up --timeout-seconds 8 2>&1 || true
+        epochstore cluster up
     """
     assert "the cluster is healthy" in run_isolated_script(output_directory, source)
 
 
-@mark_known_issue("replaced-coordinator-returns-with-new-config")
 def test_replaced_coordinator_exits_with_the_newest_config(output_directory):
     source = """
         epochstore cluster up --directory site --group-count 16
         epochstore coordinator replace 2 --address 192.0.2.1:7400 --listen-address 0.0.0.0:7400
         flock site/data/coordinator-2 true  # Waits until the replaced coordinator has exited.
-        timeout 8 epochstore coordinator --id 2 || echo $?
+        timeout 30 epochstore coordinator --id 2 2>&1 || true
     """
-    timeout_exit_code = "124"
-    assert run_isolated_script(output_directory, source) != timeout_exit_code
+    assert "no address of this host" in run_isolated_script(output_directory, source)
 
 
-@mark_known_issue("node-add-formats-for-root")
 def test_added_data_directory_belongs_to_the_service_user(output_directory):
     source = """
         printf '127.0.0.%s\n' 1 2 3 > hosts.txt
@@ -78,7 +71,6 @@ def test_added_data_directory_belongs_to_the_service_user(output_directory):
     assert run_isolated_script(output_directory, source) == "65534"
 
 
-@mark_known_issue("remote-data-directory-resolved-locally")
 def test_data_directory_of_another_host_ignores_local_symbolic_links(output_directory):
     expected = f"{output_directory}/nvme0/epochstore/server-3"
     source = f"""
@@ -100,18 +92,19 @@ def list_agent_pids():
     return re.findall(r'"epochstore-agen",pid=(\d+)', subprocess.getoutput("ss -xlp"))
 
 container = epochstore.connect().create_container("ocean")
-for number in range(1, 11):
+for number in range(1, 61):
     with container.open_epoch(number) as epoch:
         epoch.attrs["number"] = number
     if number == 1:
         subprocess.check_call("epochstore coordinator replace 2 --address 127.0.0.2:7400".split())
         os.kill(int(list_agent_pids()[0]), signal.SIGKILL)
     time.sleep(0.5)
+    if number >= 10 and list_agent_pids():
+        break
 print(len(list_agent_pids()))
 """
 
 
-@mark_known_issue("agent-cannot-restart-after-coordinator-replace")
 def test_job_starts_another_agent_after_a_coordinator_replacement(output_directory):
     (output_directory / "job.py").write_text(AGENT_JOB)
     source = f"""
@@ -119,3 +112,31 @@ def test_job_starts_another_agent_after_a_coordinator_replacement(output_directo
         EPOCHSTORE_AGENT=on {sys.executable} job.py
     """
     assert run_isolated_script(output_directory, source) == "1"
+
+
+def test_addresses_of_one_machine_are_one_failure_domain(output_directory):
+    source = """
+        for address in 10.9.0.1 10.9.0.2; do ip address add $address dev lo; done
+        printf '%s\\n' 10.9.0.1 10.9.0.2 127.0.0.3 127.0.0.4 > hosts.txt
+        epochstore cluster init --directory site --hosts hosts.txt --data-directory $PWD/drive
+        epochstore node format --all
+        epochstore cluster up
+        epochstore cluster status --json > status.json
+    """
+    run_isolated_script(output_directory, source)
+    nodes = json.loads((output_directory / "status.json").read_text())["nodes"]
+    domains = [node["failure_domain"] for node in nodes if node["role"] == "server"]
+    assert domains == ["10.9.0.1", "10.9.0.1", "127.0.0.3", "127.0.0.4"]
+
+
+def test_node_refuses_the_empty_mount_point_of_its_default_data_directory(output_directory):
+    source = """
+        mkdir -p site/data/server-0 drive
+        mount -t tmpfs drive drive
+        mount --bind drive site/data/server-0
+        epochstore cluster up --directory site --coordinators 1 --group-count 16
+        epochstore cluster down
+        umount --lazy site/data/server-0
+        timeout 30 epochstore server --id 0 2>&1 || true
+    """
+    assert "mount its drive" in run_isolated_script(output_directory, source)

@@ -1,0 +1,32 @@
+#include "cluster/host_aliases.h"
+
+#include <gtest/gtest.h>
+
+namespace epochstore::cluster {
+namespace {
+
+TEST(HostAliasesTest, NamesOfOneMachineShareAFailureDomain) {
+  std::vector<NodeConfig> servers;
+  for (const std::string host : {"other", "store", "fabric-7", "third"})
+    servers.push_back({.address = host + ":7401", .failure_domain = host});
+  const auto find_domain = [&](size_t index) {
+    return find_domain_source(
+               servers, index,
+               [](const std::string& host) { return host == "store" || host == "fabric-7"; })
+        .failure_domain;
+  };
+  EXPECT_EQ(find_domain(1), "store");
+  EXPECT_EQ(find_domain(2), "store");
+  EXPECT_EQ(find_domain(3), "third");
+  servers[1].is_removed = true;
+  EXPECT_EQ(find_domain(2), "store");
+  servers[1].is_removed = false;
+  servers[2].failure_domain = "rack1";
+  EXPECT_EQ(find_domain(1), "rack1");
+  EXPECT_EQ(find_domain(2), "rack1");
+}
+
+TEST(HostAliasesTest, LoopbackAddressesAreSeparateHosts) { EXPECT_FALSE(is_own_host("127.0.0.1")); }
+
+}  // namespace
+}  // namespace epochstore::cluster
