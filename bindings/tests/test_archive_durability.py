@@ -33,10 +33,10 @@ def test_every_file_and_directory_is_synced_before_the_archive_is_complete(
     write_field(container)
     archive = output_directory / "new/parent/archive"
     *synced_paths, root_metadata, last_path = list_synced_paths(container.name, archive)
-    # The root's zarr.json and the manifest are synced under temporary names.
+    # The root's zarr.json is synced under a temporary name.
     assert (root_metadata.parent, last_path) == (archive / "_epochstore", archive)
     unsynced_paths = {output_directory, *output_directory.rglob("*")} - set(synced_paths)
-    assert unsynced_paths == {archive / "zarr.json", archive / "_epochstore/manifest.json"}
+    assert unsynced_paths == {archive / "zarr.json"}
 
 
 def test_log_whose_sync_failed_is_not_trusted(container, output_directory, make_fault_environment):
@@ -115,8 +115,9 @@ def convert_to_earlier_release(archive, checksums=None):
         path.unlink()
 
 
+@pytest.mark.parametrize("is_missing_file", [False, True])
 def test_blocks_with_the_placeholder_of_an_earlier_release_are_replaced(
-    container, output_directory
+    container, output_directory, is_missing_file
 ):
     with write_epoch(container) as epoch:
         array = epoch.require_array("tide", 7, "c8", chunk_shape=4)
@@ -128,6 +129,8 @@ def test_blocks_with_the_placeholder_of_an_earlier_release_are_replaced(
     (output_directory / "tide/c/1").write_bytes(elements)
     mask = (output_directory / "_epochstore/masks/0/1").read_bytes()
     convert_to_earlier_release(output_directory, {1: compute_hash(mask, compute_hash(elements))})
+    if is_missing_file:
+        (output_directory / "tide/c/1").unlink()
     assert run_cli(*export)["written_bytes"] == len(elements)
     is_missing = xarray.open_zarr(output_directory)["tide"].isnull()
     assert is_missing.values.tolist() == [False] * 5 + [True] * 2
@@ -164,3 +167,18 @@ def test_last_rank_repairs_damage_that_keeps_the_file_times(container, memory_di
     expected = corrupt_silently(memory_directory / "field/c/0/0")
     run_cli(*export, "--rank", 1)
     assert (memory_directory / "field/c/0/0").read_bytes() == expected
+
+
+def test_export_into_a_copied_archive_needs_none_of_its_unsynced_files(
+    container, output_directory, list_synced_paths
+):
+    write_field(container)
+    with write_epoch(container) as epoch:
+        epoch.require_array("unwritten", 4)
+    run_cli("export", container.name, output_directory / "original")
+    archive = shutil.copytree(output_directory / "original", output_directory / "copy")
+    (copied_log,) = (archive / "_epochstore/logs").iterdir()
+    assert archive / "_epochstore/manifest.json" in list_synced_paths(container.name, archive)
+    copied_log.write_bytes(b"")  # What the disk has.
+    run_cli("import", container.name, archive)
+    assert read_contents(container, 3) == read_contents(container, 2)

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "archive/archive_reader.h"
+#include "archive/dataset_rules.h"
 #include "archive/file_io.h"
 #include "archive/layout.h"
 #include "archive/task_log.h"
@@ -164,6 +165,17 @@ Result<Manifest> claim_directory(const Container& container, const Snapshot& sna
                                  manifest->epoch);
 }
 
+// The manifest may have been copied here. Returns its version.
+Result<uint64_t> sync_manifest(const fs::path& directory) {
+  const fs::path path = directory / kManifestPath;
+  const auto file = open_file(path, O_RDONLY);
+  RETURN_IF_ERROR(file);
+  RETURN_IF_ERROR(sync_file(file->get(), path));
+  struct stat status{};
+  if (::fstat(file->get(), &status) != 0) return make_system_error(errno, "stat " + path.native());
+  return compute_file_version(status);
+}
+
 // The file of one key range, while it is written. Without `file`, it only computes the checksum.
 struct PairFile {
   Task<Status> append_pairs(std::span<const KeyValuePair> pairs) {
@@ -203,12 +215,14 @@ enum class Check : uint8_t {
 class TaskExporter {
  public:
   TaskExporter(const Snapshot& snapshot, fs::path directory, const Manifest& manifest,
-               bool is_same_commit, bool should_record_checks, TaskLogWriter& log)
+               uint64_t manifest_version, bool is_same_commit, bool should_record_checks,
+               TaskLogWriter& log)
       : client_(*snapshot.get_state().client),
         source_(snapshot),
         directory_(std::move(directory)),
         layout_(directory_, manifest.plan),
         manifest_(manifest),
+        manifest_version_(manifest_version),
         is_same_commit_(is_same_commit),
         should_record_checks_(should_record_checks),
         log_(log) {}
@@ -282,6 +296,16 @@ class TaskExporter {
     const auto actual = task.object.array ? read_block(task, block) : copy_pairs(task, no_output);
     RETURN_IF_ERROR(actual);
     if (actual->coverage == expected.coverage && actual->checksum == expected.checksum) return {};
+    if (task.object.array && actual->coverage == expected.coverage) {
+      // The placeholders that an earlier release may have chosen.
+      const ArraySpec& spec = *task.object.array;
+      auto placeholders = find_missing_values(spec, task.object.attributes).missing_values;
+      placeholders.push_back(spec.fill_value);
+      for (const std::string& placeholder : placeholders) {
+        block.replace_placeholder(placeholder);
+        if (compute_block_checksum(block) == expected.checksum) return {};
+      }
+    }
     return make_other_export_error(directory_, manifest_, /*is_same_container=*/false,
                                    manifest_.epoch);
   }
@@ -305,7 +329,9 @@ class TaskExporter {
     return paths;
   }
 
-  static Result<uint64_t> read_version(const CopyTask& task, std::span<const fs::path> paths) {
+  Result<uint64_t> read_version(const CopyTask& task, std::span<const fs::path> paths) const {
+    // In a copy of the archive, the record of a task without files may not be on the disk either.
+    if (paths.empty()) return manifest_version_ + task.index;
     uint64_t version = task.index;
     for (const fs::path& path : paths) {
       struct stat status{};
@@ -363,6 +389,7 @@ class TaskExporter {
   const fs::path directory_;
   const Layout layout_;
   const Manifest& manifest_;
+  const uint64_t manifest_version_;
   const bool is_same_commit_;  // Otherwise the recorded tasks may be those of another cluster.
   const bool should_record_checks_;  // So that the last process need not repeat them.
   TaskLogWriter& log_;
@@ -392,6 +419,8 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
                                      const client::WorkShare& share) {
   const auto manifest = claim_directory(container, snapshot, commit, directory);
   RETURN_IF_ERROR(manifest);
+  const auto manifest_version = sync_manifest(directory);
+  RETURN_IF_ERROR(manifest_version);
   auto log_file = TaskLogWriter::create_log(directory);
   RETURN_IF_ERROR(log_file);
   TaskLogWriter log(directory, *std::move(log_file), manifest->checksum);
@@ -404,7 +433,8 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
   // In the repeated export of a complete archive, every process is the last, and reads one share.
   const bool is_incomplete = !was_complete || recorded->count_missing_tasks() > 0;
   const auto initial_sizes = is_incomplete ? recorded->get_log_sizes() : RecordedTasks::LogSizes();
-  TaskExporter exporter(snapshot, directory, *manifest, manifest->commit == commit,
+  TaskExporter exporter(snapshot, directory, *manifest, *manifest_version,
+                        manifest->commit == commit,
                         /*should_record_checks=*/is_incomplete, log);
   RETURN_IF_ERROR(exporter.export_share(share, *recorded, Check::kChecksum));
 

@@ -58,7 +58,6 @@ Result<RecordedTasks> RecordedTasks::read_logs(const fs::path& directory, const 
     } else {
       const auto coverage = static_cast<client::Coverage>(kind);
       tasks.own_records_[index / share.rank_count] = {coverage, value};
-      if (coverage == client::Coverage::kNone) tasks.own_versions_.emplace_back(index, true);
     }
   };
 
@@ -123,10 +122,7 @@ std::string TaskLogWriter::encode_record(uint64_t task_index, uint32_t kind, uin
 
 Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, uint64_t version,
                                  std::span<const fs::path> paths) {
-  std::string bytes;
-  if (record.coverage != client::Coverage::kNone) {
-    bytes = encode_record(task_index, kVersionKind, version);
-  }
+  std::string bytes = encode_record(task_index, kVersionKind, version);
   bytes += encode_record(task_index, static_cast<uint32_t>(record.coverage), record.checksum);
   std::unique_lock lock(mutex_);
   pending_records_ += bytes;

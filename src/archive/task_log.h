@@ -40,8 +40,7 @@ class RecordedTasks {
   std::optional<TaskRecord> find_record(uint64_t task_index) const;
   // Of all shares.
   uint64_t count_missing_tasks() const;
-  // Whether a task of the share was durably recorded with `version`. The version of a task without
-  // files is its index.
+  // Whether a task of the share was durably recorded with `version`.
   bool has_version(uint64_t version, bool must_be_recent = false) const;
   const LogSizes& get_log_sizes() const { return log_sizes_; }
 
