@@ -2,6 +2,7 @@
 //   SYNC_LOG_PATH       appends the path of each successful fsync() to this file
 //   FAILING_SYNC_PATH   fsync() fails with EIO for a path that contains this text
 //   FULL_DISK_PATH      write() to such a path fails with ENOSPC once remaining_write_count is 0
+//   FAILING_RENAME_PATH renameat() and renameat2() to such a name fail with EPERM
 //   SLOW_READ_PATH      pread() takes 100 ms for a path that contains this text
 //   SLOW_STAT_PATH      likewise for lstat()
 //   STOPPING_STAT_PATH  raises SIGSTOP in the first lstat() of such a path
@@ -52,6 +53,19 @@ int fsync(int descriptor) {
   const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600);
   dprintf(log, "%s\n", path);
   return close(log);
+}
+
+int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,
+              unsigned flags) {
+  if (is_selected(new_path, "FAILING_RENAME_PATH")) {
+    errno = EPERM;
+    return -1;
+  }
+  return (int)syscall(SYS_renameat2, old_directory, old_path, new_directory, new_path, flags);
+}
+
+int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) {
+  return renameat2(old_directory, old_path, new_directory, new_path, 0);
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.

@@ -463,3 +463,18 @@ def test_unmodified_veros_restarts_from_stored_files(client, output_directory):
         for group in expected.values():
             for variable in group.values():
                 assert actual[variable.name][...].tobytes() == variable[...].tobytes()
+
+
+def test_failed_rename_restores_the_replaced_files(
+    container, output_directory, make_fault_environment
+):
+    source, target = output_directory / "source", output_directory / "target"
+    for directory, names in (source, ["a", "b", "protected"]), (target, ["a", "protected"]):
+        directory.mkdir()
+        for name in names:
+            (directory / name).write_text(directory.name)
+    run_cli("put-files", container.name, source)
+    expected = read_tree(target)
+    environment = make_fault_environment(FAILING_RENAME_PATH="protected")
+    run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
+    assert read_tree(target) == expected

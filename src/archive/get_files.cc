@@ -103,7 +103,8 @@ class TreeWriter {
         root_(std::move(root)),
         tree_(tree),
         temporary_files_(temporary_files),
-        process_count_(process_count) {}
+        process_count_(process_count),
+        renamings_(tree.size()) {}
 
   Status create_directory(const FileEntry& entry) const {
     const auto create = [&](int parent, const char* name, auto /*temporary*/) {
@@ -179,10 +180,31 @@ class TreeWriter {
     });
   }
 
+  // A replaced file gets the temporary name, if the file system can exchange names.
   Status rename_temporary_file(const FileEntry& entry) const {
-    return run_in_parent(entry, "replace", [](int parent, const char* name, const char* temporary) {
-      return ::renameat(parent, temporary, parent, name) == 0;
-    });
+    Renaming& renaming = renamings_[get_file_index(entry)];
+    return run_in_parent(entry, "replace",
+                         [&](int parent, const char* name, const char* temporary) {
+                           if (::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0) {
+                             renaming = Renaming::kExchanged;
+                             return true;
+                           }
+                           const bool is_new_name = errno == ENOENT;
+                           if (::renameat(parent, temporary, parent, name) != 0) return false;
+                           if (is_new_name) renaming = Renaming::kCreated;
+                           return true;
+                         });
+  }
+
+  Status undo_rename(const FileEntry& entry) const {
+    const Renaming renaming = renamings_[get_file_index(entry)];
+    if (renaming == Renaming::kNothingToUndo) return {};
+    std::ignore =
+        run_in_parent(entry, "restore", [&](int parent, const char* name, const char* temporary) {
+          return renaming == Renaming::kCreated ? ::unlinkat(parent, name, 0) == 0
+                                                : ::renameat(parent, temporary, parent, name) == 0;
+        });
+    return {};
   }
 
   Status remove_temporary_file(const FileEntry& entry) const {
@@ -194,6 +216,12 @@ class TreeWriter {
 
  private:
   using Operation = std::function<bool(int, const char*, const char*)>;
+
+  enum class Renaming : uint8_t { kNothingToUndo, kCreated, kExchanged };
+
+  size_t get_file_index(const FileEntry& entry) const {
+    return static_cast<size_t>(&entry - tree_.data());
+  }
 
   // `operation` gets the entry's parent directory, its name and its temporary name. It returns
   // false with errno set. A directory can deny its owner access, after an earlier get_files(), and
@@ -229,8 +257,7 @@ class TreeWriter {
       start = end + 1;
     }
     const std::string temporary =
-        S_ISDIR(entry.mode) ? ""
-                            : temporary_files_.get_name(static_cast<size_t>(&entry - tree_.data()));
+        S_ISDIR(entry.mode) ? "" : temporary_files_.get_name(get_file_index(entry));
     if (operation(parent, &entry.path[start], temporary.c_str())) return {};
     error_number = errno;
     return make_system_error(error_number,
@@ -242,6 +269,7 @@ class TreeWriter {
   const FileTree& tree_;
   const TemporaryFiles& temporary_files_;
   const uint32_t process_count_;
+  mutable std::vector<Renaming> renamings_;  // By file index; each has one thread at a time.
 };
 
 // A tree without content has no block object, and no task that would open it.
@@ -307,8 +335,11 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
         return copy_blocks(snapshot, tasks.list_blocks(index), writer);
       }));
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
-  RETURN_IF_ERROR(visit_files(&TreeWriter::rename_temporary_file));
-  std::move(remove_files).Cancel();
+  if (Status status = visit_files(&TreeWriter::rename_temporary_file); !status.is_ok()) {
+    std::ignore = visit_files(&TreeWriter::undo_rename);
+    return status;
+  }
+  std::move(remove_files).Invoke();
   for (auto entry = directories.rbegin(); entry != directories.rend(); ++entry) {
     RETURN_IF_ERROR(writer.set_directory_mode(*entry, /*added_bits=*/0));
   }
