@@ -1,6 +1,7 @@
 """A client's base moves only by the snapshots that its caller receives."""
 
 import pickle
+from copy import deepcopy
 
 import pytest
 import xarray
@@ -123,3 +124,12 @@ def test_interrupted_takeover_keeps_the_base(container, monkeypatch, method, res
         container.open_epoch(3, run_id="new") as epoch,
     ):
         epoch.attrs["total"] = 1
+
+
+def test_deep_copy_keeps_the_base(container):
+    write_total(container, 0)
+    with container.acquire_snapshot() as snapshot:
+        write_total(epochstore.connect().open_container(container.name), 100)
+        container_copy, snapshot_copy = deepcopy((container, snapshot))
+        with pytest.raises(epochstore.EpochAbortedError):
+            write_total(container_copy, snapshot_copy.attrs["total"] + 1)

@@ -2,6 +2,7 @@
 
 import gc
 import os
+import pickle
 import socket
 import sys
 
@@ -10,7 +11,8 @@ import dask.array
 import numpy as np
 import pytest
 import xarray
-from harness import list_pins, start_process
+from harness import EXECUTABLE, list_pins, run_command, start_process, wait_until
+from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
 import epochstore
@@ -37,7 +39,7 @@ def test_dataset_that_a_worker_opened_keeps_its_pin_until_it_is_closed(container
         dask_client.run(gc.collect)
         commit_values(container, [4])
         assert dataset["sst"].values.tolist() == [1] * 4
-    assert not [pin for pin in list_pins(container) if pin.get("pin")]
+    assert count_pins(container) == 0
 
 
 def test_released_snapshot_fails_the_task_and_not_the_worker(container, dask_client):
@@ -92,3 +94,59 @@ def test_worker_with_a_host_name_writes(container, dask_client):
         ):
             dask_client.wait_for_workers(2, timeout=TIMEOUT_SECONDS)
             assert write_lazy_dataset(container) == 1
+
+
+def test_tasks_on_containers_of_different_clients_are_not_merged(container, dask_client):
+    futures = []
+    for value in range(2):
+        commit_values(container, [value])
+        reopened = epochstore.connect().open_container(container.name)
+        futures.append(dask_client.submit(epochstore.Container.get_committed_epoch, reopened))
+        assert futures[-1].result(TIMEOUT_SECONDS) == value + 1
+
+
+def test_worker_writes_for_a_client_that_connected_after_a_log_rebuild(ocean, output_directory):
+    directory = output_directory / "cluster"
+    with start_dask_cluster(output_directory, worker_count=1):
+        write_lazy_dataset(ocean)
+        run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+        with run_without_logs(directory):
+            run_command(EXECUTABLE, "cluster", "rebuild-log", "--directory", directory)
+        run_command(EXECUTABLE, "cluster", "up", "--directory", directory)
+        assert write_lazy_dataset(epochstore.connect().open_container(ocean.name)) > 1
+
+
+def count_pins(container):
+    return sum(bool(pin.get("pin")) for pin in list_pins(container))
+
+
+def test_task_releases_the_pin_of_a_dataset_that_a_task_opened(container, dask_client):
+    def open_and_close(source):
+        pickle.loads(pickle.dumps(xarray.open_dataset(source, engine="epochstore"))).close()
+
+    commit_values(container, [1])
+    dask_client.submit(open_and_close, container).result(TIMEOUT_SECONDS)
+    assert count_pins(container) == 0
+
+
+def test_task_does_not_release_the_pin_of_its_caller(container, dask_client):
+    commit_values(container, [1])
+    with xarray.open_mfdataset([container], engine="epochstore", parallel=True) as dataset:
+        dask_client.submit(lambda data: pickle.loads(data).close(), pickle.dumps(dataset)).result()
+        assert count_pins(container) == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.SnapshotReleasedError,
+    reason="journal/bug-dask-task-variable-loses-pin.md",
+)
+def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client):
+    def open_variable(source):
+        return pickle.dumps(xarray.open_dataset(source, engine="epochstore")["sst"])
+
+    commit_values(container, [1])
+    variable = pickle.loads(dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS))
+    wait_until(lambda: dask_client.run(gc.collect) and count_pins(container) == 0)
+    commit_values(container, [2, 3, 4])
+    assert variable.values.tolist() == [1] * 4

@@ -51,6 +51,9 @@ class Container {
   // Equal in every process. A container that is created again under the same name, or in another
   // cluster, has a different identity.
   std::string get_identity() const;
+  // Identifies the last `cluster rebuild-log` before this client first opened the container, or is
+  // 0. A later rebuild fences the client's writes.
+  uint64_t get_rebuild_id() const;
 
   // These three are for a library between the client and its callers.
   // Returns a handle with a base of its own (see EpochOptions::independent), as a new client's has.

@@ -246,6 +246,8 @@ const std::string& ContainerClient::get_name() const { return state_->name; }
 
 ContainerId ContainerClient::get_id() const { return state_->id; }
 
+uint64_t ContainerClient::get_rebuild_id() const { return state_->rebuild_id; }
+
 ContainerClient ContainerClient::create_separate_handle() const {
   return {*context_, state_, std::make_shared<CallerState>()};
 }

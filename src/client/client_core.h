@@ -41,6 +41,7 @@ class ContainerClient {
 
   const std::string& get_name() const;
   ContainerId get_id() const;
+  uint64_t get_rebuild_id() const;
   CallerState& get_caller() const { return *caller_; }
   ContainerClient create_separate_handle() const;
   void record_snapshot(EpochNumber epoch) const;

@@ -2,8 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Callable
-from functools import partial
+from typing import Any
 
 from .reader import Snapshot
 
@@ -18,21 +17,31 @@ def is_in_dask_task() -> bool:
     return True
 
 
-def hold_snapshot(snapshot: Snapshot) -> Callable[[], None]:
-    """Keeps the pin until this worker exits, or a Dask client's process calls the result."""
-    token = snapshot._token
-    _held_snapshots[token] = snapshot
-    return partial(_release_from_client, token)
+def hold_snapshot(snapshot: Snapshot) -> str:
+    """Keeps the pin until this worker exits, or a HeldPinReleaser of the result is called."""
+    _held_snapshots[snapshot._token] = snapshot
+    return snapshot._token
 
 
-def _release_from_client(token: str) -> None:
-    if is_in_dask_task():  # Another task only borrows the pin.
-        return
-    try:
-        dask_client = sys.modules["distributed"].default_client()
-    except (KeyError, ValueError):  # The cluster is closed.
-        return
-    dask_client.run(_release_held_snapshot, token, on_error="ignore")
+class HeldPinReleaser:
+    """The close function of a dataset that a task has opened, in any other process."""
+
+    def __init__(self, token: str | None) -> None:
+        self._token = token
+
+    def __call__(self) -> None:
+        if self._token is None:
+            return
+        try:
+            dask_client = sys.modules["distributed"].get_client()
+        except (KeyError, ValueError):  # The cluster is closed.
+            return
+        dask_client.run(_release_held_snapshot, self._token, on_error="ignore")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # Workers pass the pin on with a result. A task only borrows that of a client's process.
+        is_worker = "distributed" in sys.modules and sys.modules["distributed"].Worker._instances
+        return HeldPinReleaser, (self._token if is_worker else None,)
 
 
 async def _release_held_snapshot(token: str) -> None:

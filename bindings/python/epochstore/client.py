@@ -7,7 +7,7 @@ import uuid
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, Self
 
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
@@ -221,6 +221,9 @@ class Container(HandleOwner[_core.Container]):
     def __reduce__(self) -> tuple[Any, ...]:
         return Container, (self._client, self.name, self._identity)
 
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
     def __repr__(self) -> str:
         return f"<epochstore.Container {self.name!r}>"
 
@@ -258,6 +261,9 @@ class _ConnectionKey(NamedTuple):
     options: "_Options"
     cluster_identity: str
     config_modification_time: float
+    # A log rebuild fences earlier connections. These are the rebuilds that the client knows from
+    # its containers, or a random number until it has opened one.
+    rebuild_ids: tuple[int, ...] | int
 
 
 class Client(HandleOwner[_core.Client]):
@@ -268,6 +274,8 @@ class Client(HandleOwner[_core.Client]):
 
     def __init__(self, key: _ConnectionKey, handle: _core.Client | None = None) -> None:
         super().__init__(handle or (lambda: _get_shared_connection(key, os.getpid())))
+        # Dask merges tasks whose arguments have equal pickles.
+        self._origin_id = uuid.uuid4().hex
         self.config_path = key.config_path
         self._key = key
         self._default_run_id = uuid.uuid4().hex
@@ -320,12 +328,18 @@ class Client(HandleOwner[_core.Client]):
         return self._handle.get_metrics()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Client, (self._key,)
+        return Client, (self._key,), {"_origin_id": self._origin_id}
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self  # A copy through __reduce__ would not have the base.
 
     def __repr__(self) -> str:
         return f"<epochstore.Client {self.config_path!r}>"
 
     def _wrap_container(self, name: str, handle: _core.Container) -> Container:
+        known_ids = self._key.rebuild_ids if isinstance(self._key.rebuild_ids, tuple) else ()
+        rebuild_ids = {*known_ids, handle.get_rebuild_id()} - {0}
+        self._key = self._key._replace(rebuild_ids=tuple(sorted(rebuild_ids)))
         return Container(self, name, handle.get_identity(), self._attach_base(handle))
 
     def _reopen_container(self, name: str, identity: str) -> _core.Container:
@@ -374,7 +388,11 @@ def connect(
     options = (buffer_bytes, unreachable_timeout, connect_timeout)
     handle = _core.connect(os.fsencode(absolute_path), *options)
     key = _ConnectionKey(
-        absolute_path, options, handle.get_cluster_identity(), os.path.getmtime(absolute_path)
+        absolute_path,
+        options,
+        handle.get_cluster_identity(),
+        os.path.getmtime(absolute_path),
+        uuid.uuid4().int,
     )
     return Client(key, handle)
 

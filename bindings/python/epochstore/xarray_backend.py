@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import math
 import os
 import uuid
@@ -22,7 +21,7 @@ from xarray.conventions import decode_cf_variable
 from xarray.core import indexing
 
 from ._casting import cast_values
-from ._dask_worker import hold_snapshot, is_in_dask_task
+from ._dask_worker import HeldPinReleaser, hold_snapshot, is_in_dask_task
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._time_decoding import ExactDatetimeCoder, is_date_unit
 from ._vectorized_read import read_vectorized
@@ -111,7 +110,7 @@ class _PinReleaser:
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._snapshot is not None and self._is_from_task:
-            return functools.partial, (hold_snapshot(self._snapshot),)
+            return HeldPinReleaser, (hold_snapshot(self._snapshot),)
         return _PinReleaser, ()
 
 

@@ -447,6 +447,7 @@ void bind_container(nb::module_& module) {
   nb::class_<Container> container(module, "Container");
   bind_retention(container);
   container.def("get_identity", &Container::get_identity)
+      .def("get_rebuild_id", &Container::get_rebuild_id)
       .def("create_separate_handle", &Container::create_separate_handle)
       .def("record_snapshot",
            [](const Container& self, EpochNumber epoch) {

@@ -29,6 +29,8 @@ std::string Container::get_identity() const {
                      state_->container.get_id().value);
 }
 
+uint64_t Container::get_rebuild_id() const { return state_->container.get_rebuild_id(); }
+
 Container Container::create_separate_handle() const {
   return Container(
       std::make_shared<State>(state_->client, state_->container.create_separate_handle()));
