@@ -7,6 +7,8 @@ Status: open for what xarray decodes differently without the engine. Found by th
 | `missing_value = 1e20` on `float32` was data in NetCDF, and `_FillValue = "NA"` on bytes was data in the engine. | Each reader converted other markers to the array's type. | All convert every marker by one rule, which also covers `_Unsigned`. |
 | `_FillValue = -99999999` on `float32` was ignored. | Only floating-point markers could round. | Integers round too. |
 | Missing integers with `units = "days"` read as the minimum of int64 in both exports. | xarray masks them for a conversion to durations that does not follow, unless they are packed. | The exports add a `scale_factor` of 1. An imported variable keeps its attributes in NetCDF. |
+| An infinite `missing_value` beside a `_FillValue` was data in Zarr. | Of the two, only `_FillValue` can be infinite in JSON. | They swap roles. Two such markers still cannot be expressed. |
+| netCDF4 masked an unmarked `uint8` 255 in the NetCDF export. | It is the default fill value. | Unmarked byte variables have no fill mode. netCDF4 masks the default of wider types, such as 65,535, in any mode; xarray does not. |
 | An `int64` next to its marker was masked. | xarray compares in `float64`. | The engine raises an error. |
 
 Archives of earlier releases are [brought to these rules](bug-export-confirms-unsynced-archive.md) when an export resumes. No other cost.

@@ -226,3 +226,44 @@ def test_xarray_decodes_the_zarr_export_like_the_engine(
         array[0] = 180
     expected, *_, actual = load_all_ways(container, output_directory)
     assert actual.equals(expected)
+
+
+@pytest.mark.parametrize("fill_value", [-999.0, np.nan])
+def test_infinite_missing_value_is_masked_beside_a_fill_value(
+    container, output_directory, fill_value
+):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("depth", 4, "f4", fill_value=fill_value)
+        array.attrs["missing_value"] = np.inf
+        array[:3] = [1, np.inf, fill_value]
+    for actual in load_all_ways(container, output_directory):
+        assert_array_equal(actual["depth"], [1, np.nan, np.nan, np.nan])
+
+
+@pytest.mark.parametrize(("dtype", "value"), [("u1", 255), ("i1", -127)])
+def test_unmarked_byte_is_data_in_the_netcdf_export(container, output_directory, dtype, value):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("brightness", 2, dtype)[0] = value
+    with container.acquire_snapshot() as snapshot:
+        export_netcdf(snapshot, output_directory / "output.nc")
+    with netCDF4.Dataset(output_directory / "output.nc") as file:
+        assert file["brightness"][:].tolist() == [value, 0]
+
+
+@pytest.mark.parametrize("is_same_epoch", [False, True])
+def test_reordered_coordinate_does_not_relabel_other_variables(container, is_same_epoch):
+    variables = {"sst": ("lat", [28.0, 2.0]), "salinity": ("lat", [35.0, 33.0])}
+    expected = xarray.Dataset(variables, {"lat": [0.0, 70.0]})
+    reordered = expected.isel(lat=slice(None, None, -1))
+    if not is_same_epoch:
+        write_dataset(container, expected)
+    epoch = container.open_epoch(container.get_next_epoch())
+    if is_same_epoch:
+        write_dataset(epoch, expected)
+    write_dataset(epoch, reordered[["salinity"]])
+    with pytest.raises(epochstore.InvalidArgumentError, match="'lat'.*'sst'"):
+        epoch.commit()
+    write_dataset(epoch, reordered[["sst"]])
+    epoch.commit()
+    xarray.testing.assert_equal(xarray.load_dataset(container), reordered)
+    write_dataset(container, expected[["lat"]])  # The caller only corrects the labels.

@@ -5,6 +5,7 @@ import collections
 import dask
 import dask.array
 import numpy as np
+import pandas
 import pytest
 import xarray
 
@@ -52,3 +53,13 @@ def test_write_dataset_keeps_the_masks_of_dask_blocks(container, encoding):
     write_dataset(container, xarray.Dataset({"sst": variable}))
     actual = xarray.load_dataset(container, engine="epochstore")["sst"].values
     np.testing.assert_array_equal(actual, [10, np.nan])
+
+
+def test_data_frame_with_mixed_columns_keeps_its_integers(container):
+    frame = pandas.DataFrame({"cell_id": [2**60 + 1], "depth": [4.0]})
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("cells", (1, 2), "i8")[:] = frame
+        with pytest.raises(epochstore.InvalidArgumentError, match=str(2**60 + 1)):
+            epoch.require_array("rounded", (1, 2), "f8")[:] = frame
+    with container.acquire_snapshot() as snapshot:
+        assert snapshot.open_array("cells")[:].tolist() == [[2**60 + 1, 4]]

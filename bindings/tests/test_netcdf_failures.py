@@ -109,6 +109,32 @@ def test_file_that_was_rewritten_while_xarray_has_it_open(container, output_dire
     xarray.testing.assert_identical(xarray.load_dataset(container), xarray.load_dataset(paths[1]))
 
 
+def test_file_that_this_process_is_writing_is_read_with_its_cached_values(
+    container, output_directory
+):
+    path = output_directory / "history.nc"
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("x", 1000)
+        file.createVariable("sst", "f8", ("x",), chunksizes=(100,))[:] = 1
+    with netCDF4.Dataset(path, "a") as file:
+        file["sst"][:] = 2
+        commit_file(container, path)
+    assert set(xarray.load_dataset(container)["sst"].values) == {2}
+
+
+def test_virtual_dataset_is_not_read_from_a_copy(container, output_directory):
+    path, layout = output_directory / "joined.nc", h5py.VirtualLayout((2,), "f8")
+    with h5py.File(output_directory / "tile.nc", "w") as file:
+        file["sst"] = [5.0, 6.0]
+    layout[:] = h5py.VirtualSource("tile.nc", "sst", (2,))
+    with h5py.File(path, "w") as file:
+        file.create_virtual_dataset("sst", layout)
+    with netCDF4.Dataset(path), pytest.raises(epochstore.ConflictError, match="'sst'.*close"):
+        commit_file(container, path)
+    commit_file(container, path)
+    assert xarray.load_dataset(container)["sst"].values.tolist() == [5, 6]
+
+
 def check_import_is_refused(container, path, name):
     """Uses another process, which a wrong import can crash."""
     source = f"""
@@ -132,7 +158,8 @@ def test_compound_of_arrays_is_not_a_complex_number(container, output_directory)
 
 
 @pytest.mark.parametrize(
-    ("dtype", "attribute_owner"), [("f2", None), ("f2", "/"), ("f2", "depth"), ("?", "depth")]
+    ("dtype", "attribute_owner"),
+    [("f2", None), ("f2", "/"), ("f2", "depth"), ("?", "depth"), ("c8", "depth"), ("c16", "/")],
 )
 def test_hdf5_type_that_netcdf_lacks_is_refused(
     container, output_directory, dtype, attribute_owner

@@ -175,14 +175,23 @@ void add_text_markers(const Attributes& stored, Json& attributes) {
 void add_numeric_markers(const PlannedObject& array, Json& attributes) {
   const DataType type = array.array.value().data_type;
   MissingValues markers = find_missing_values(array.array.value(), array.attributes);
+  const auto decode_marker = [&](const std::string& element) {
+    const Json value = quote_non_finite(decode_element(type, element));
+    return value.is_array() && value[1] == 0 ? value[0] : value;
+  };
+  const auto is_plain = [](const Json& value) { return value.is_number() || value.is_boolean(); };
   Json values = Json::array();
   for (const std::string& element : markers.missing_values) {
-    Json value = quote_non_finite(decode_element(type, element));
-    if (value.is_array() && value[1] == 0) value = Json(value[0]);
-    if (value.is_number() || value.is_boolean()) {
+    if (Json value = decode_marker(element); is_plain(value)) {
       values.push_back(std::move(value));
-    } else {  // Only _FillValue can hold a number that is not finite or not real.
-      markers.fill_values.push_back(element);
+      continue;
+    }
+    // Only _FillValue can hold a number that is not finite or not real. NaN needs no marker.
+    markers.fill_values.push_back(element);
+    const Json first = decode_marker(markers.fill_values.front());
+    if (decode_marker(element) != "NaN" && (is_plain(first) || first == "NaN")) {
+      if (is_plain(first)) values.push_back(first);
+      markers.fill_values.front() = element;
     }
   }
   if (!markers.missing_values.empty()) set_missing_value(values, attributes);

@@ -7,7 +7,7 @@ floating-point dtype.
 import array
 import numbers
 import reprlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 import numpy as np
@@ -65,6 +65,8 @@ def create_array(subject: str, value: Any) -> NDArray[Any]:
     """
     if hasattr(value, "__dask_graph__"):
         value = value.compute()  # Dask's __array__() drops the mask.
+    if hasattr(type(value), "columns") and hasattr(value, "to_numpy"):  # A pandas DataFrame.
+        return _restore_rounded_integers(np.asarray(value), lambda: value.to_numpy(object))
     if not _is_sequence_type(type(value)):
         return np.asanyarray(value)
     try:
@@ -81,8 +83,15 @@ def create_array(subject: str, value: Any) -> NDArray[Any]:
         raise InvalidArgumentError(f"{subject} received an invalid sequence: {error}") from None
     if values.dtype.kind in "SU":
         return np.asarray(value, object)
+    return _restore_rounded_integers(values, lambda: np.asarray(value, object))
+
+
+def _restore_rounded_integers(
+    values: NDArray[Any], get_objects: Callable[[], NDArray[Any]]
+) -> NDArray[Any]:
+    """Returns the original items instead of `values` if their common dtype rounded an integer."""
     if values.dtype.kind in "fc" and (np.abs(values) >= _FLOAT64_INTEGER_LIMIT).any():
-        objects = np.asarray(value, object)
+        objects = get_objects()
         for item, converted in zip(objects.flat, values.flat, strict=True):
             if np.asarray(item).dtype.kind in "iu" and int(item) != int(converted.real):
                 return objects

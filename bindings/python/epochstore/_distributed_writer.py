@@ -19,9 +19,7 @@ import distributed
 import numpy as np
 from dask.layers import ArraySliceDep
 
-from ._array import ArrayDescription
 from ._dask_worker import is_in_dask_task
-from ._dimensions import check_dimension_lengths
 from ._schema import Schema, Slab
 from ._schema_writer import DaskWrite, replace_array, write_schema
 from .client import Container
@@ -76,11 +74,10 @@ class _Attempt:
         number, run_id = container.get_next_epoch(), container._client._default_run_id
         writer_count = len(self._ranks) + 1
         with container.open_epoch(number, run_id=run_id, writer_count=writer_count) as epoch:
+            epoch._declares_all_arrays = True
 
             def write_blocks(writes: list[DaskWrite]) -> None:
-                # Rank 0 has declared every array, so it can check for all ranks.
-                arrays = (ArrayDescription(*entry) for entry in epoch._handle.list_arrays())
-                check_dimension_lengths(arrays, epoch._dataset_dimensions)
+                epoch._check_dimensions()
                 # Unpickling a container connects, which must not block a worker's event loop.
                 pickled, ranks = pickle.dumps(container), self._get_ranks_by_worker_id()
                 self._run_on_workers(_join_epoch, pickled, number, run_id, ranks, writer_count)

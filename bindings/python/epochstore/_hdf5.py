@@ -2,19 +2,20 @@
 
 import contextlib
 import ctypes
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 from . import _libnetcdf as nc
 from ._conversion import describe_attribute
 from ._schema import join_path
-from .errors import InvalidArgumentError
+from .errors import ConflictError, InvalidArgumentError
 
 Handle = ctypes.c_int64
 _DEFAULTS = Handle(0)
 _MAX_DIMENSION_COUNT = 32
 # The constants of hdf5.h.
 _H5T_INTEGER, _H5T_FLOAT, _H5T_STRING = 0, 1, 3
+_H5D_VIRTUAL = 3
 _H5I_DATASET = 5
 _H5_INDEX_NAME, _H5_ITER_NATIVE = 0, 2
 _NUMBER_SIZES = {_H5T_INTEGER: [1, 2, 4, 8], _H5T_FLOAT: [4, 8]}
@@ -61,14 +62,35 @@ def check_number_types(file: Handle, group: str) -> None:
 
     The library takes other numbers, such as float16, for the pointers of NC_STRING, and frees them.
     """
+
+    def check_dataset(name: str, dataset: Handle) -> None:
+        type_class, size = _query_type("H5Dget_type", dataset)
+        if size not in _NUMBER_SIZES.get(type_class, [size]):
+            raise _make_type_error(f"variable {name!r}")
+
+    _visit_datasets(file, group, check_dataset)
+
+
+def check_no_virtual_dataset(file: Handle, group: str) -> None:
+    """In a copy of its file, such a dataset reads as fill values, since its sources are absent."""
+
+    def check_dataset(name: str, dataset: Handle) -> None:
+        with _open_handle("H5Dget_create_plist", "H5Pclose", dataset) as properties:
+            if nc.call_hdf5("H5Pget_layout", properties) == _H5D_VIRTUAL:
+                raise ConflictError(
+                    f"variable {name!r} is a virtual dataset of a file that this process has open; "
+                    "close the file before the import"
+                )
+
+    _visit_datasets(file, group, check_dataset)
+
+
+def _visit_datasets(file: Handle, group: str, visit: Callable[[str, Handle], None]) -> None:
     with _open_group(file, group) as handle:
         for name in _list_member_names(handle):
             with _open_handle("H5Oopen", "H5Oclose", handle, name, _DEFAULTS) as member:
-                if nc.call_hdf5("H5Iget_type", member) != _H5I_DATASET:
-                    continue
-                type_class, size = _query_type("H5Dget_type", member)
-            if size not in _NUMBER_SIZES.get(type_class, [size]):
-                raise _make_type_error(f"variable {join_path(group, name)!r}")
+                if nc.call_hdf5("H5Iget_type", member) == _H5I_DATASET:
+                    visit(join_path(group, name), member)
 
 
 def check_variable(file: Handle, name: str, attribute_names: Collection[str]) -> None:

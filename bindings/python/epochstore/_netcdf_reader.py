@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import dataclasses
+import fcntl
 import os
 import shutil
 import tempfile
@@ -42,7 +43,7 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
         contextlib.ExitStack() as stack,
     ):
         source_path = path
-        if _is_open_hdf5_file(path):
+        if _may_have_stale_cache(path):
             source_path = stack.enter_context(
                 tempfile.NamedTemporaryFile(prefix="epochstore-")
             ).name
@@ -52,19 +53,26 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
         hdf5_file = None
         if nc.query_int("nc_inq_format", file_id) in nc.HDF5_FORMATS:
             hdf5_file = stack.enter_context(_hdf5.open_file(os.fsencode(source_path)))
+            if source_path != path:
+                for group, _ in _list_groups("", file_id):
+                    _hdf5.check_no_virtual_dataset(hdf5_file, group)
         yield _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
 
 
-def _is_open_hdf5_file(path: str) -> bool:
-    """All opens of an inode in a process share HDF5's cache, even if the file was rewritten."""
+def _may_have_stale_cache(path: str) -> bool:
+    """All opens of an inode in a process share HDF5's cache, even if the file was rewritten.
+
+    If this process is writing the file, that cache is newer than the disk.
+    """
     with open(path, "rb") as file:
         if file.read(3) == b"CDF":
             return False
-    for descriptor in os.listdir("/proc/self/fd"):
+    access_modes = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It was closed meanwhile.
-            if os.path.samestat(os.fstat(int(descriptor)), os.stat(path)):
-                return True
-    return False
+            if os.path.samestat(os.fstat(descriptor), os.stat(path)):
+                access_modes.add(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE)
+    return bool(access_modes) and os.O_RDWR not in access_modes
 
 
 @dataclasses.dataclass

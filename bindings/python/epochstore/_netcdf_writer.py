@@ -220,7 +220,12 @@ class _FileWriter:
             ids = group_id, variable_id
             if self._is_hdf5:
                 fixed_lengths = [self._fixed_lengths[dimension] for dimension in dimensions]
-                _define_storage(ids, variable.layout.get("storage", {}), fixed_lengths)
+                # In fill mode, netCDF4 masks the bytes that equal the default fill value.
+                is_unmarked_byte = dtype in ("i1", "u1") and "_FillValue" not in variable.attributes
+                storage = variable.layout.get(
+                    "storage", StorageLayout(has_no_fill=is_unmarked_byte)
+                )
+                _define_storage(ids, storage, fixed_lengths)
             layouts = variable.layout.get("attributes", {})
             if type_id == nc.NC_STRING:
                 layouts = {**layouts, "_FillValue": {"is_string": True}}

@@ -6,6 +6,7 @@ from typing import Any, TypeAlias
 
 from . import _core
 from ._conversion import check_limit, check_name, encode_attribute, encode_dtype
+from ._coordinate_order import find_misordered_arrays, read_coordinates
 from ._schema import Schema, Slab, Variable, list_slabs
 from ._time_bounds import find_inherited_attributes
 from .writer import ArrayWriter, AttributeWriter, Epoch
@@ -29,11 +30,15 @@ def write_schema(
     """
     _check_schema(schema)
     inherited_attributes = find_inherited_attributes(epoch, schema)
+    coordinates = read_coordinates(schema) if epoch._declares_all_arrays else {}
+    misordered_arrays = find_misordered_arrays(epoch, schema, coordinates)
 
     def write_objects() -> None:
         for name, attributes in inherited_attributes.items():
             epoch.open_array(name).attrs.update(attributes)
             epoch._dataset_attributes[name] = attributes
+        epoch._dataset_coordinates.update(coordinates)
+        epoch._misordered_arrays.update(misordered_arrays)
         dask_writes = []
         for name, variable in schema.variables.items():
             array, data = _declare_variable(epoch, name, variable), variable.data

@@ -41,7 +41,7 @@ def find_inherited_attributes(epoch: Epoch, schema: Schema) -> dict[str, dict[st
             epoch._handle.list_arrays()
         ):
             continue
-        if epoch._writer_count > 1:  # Another rank may be replacing the bounds.
+        if not epoch._declares_all_arrays:  # Another rank may be replacing the bounds.
             raise InvalidArgumentError(
                 f"variable {name!r} would change the stored variable {bounds_name!r}, which "
                 f"inherits {previous} from it; write both, or keep that encoding and the "

@@ -233,6 +233,11 @@ class Epoch:
         self._resize_count = 0
         self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
         self._dataset_attributes: dict[str, dict[str, Any]] = {}  # By variable name.
+        self._dataset_coordinates: dict[str, Any] = {}  # The values, by dimension name.
+        # By array name, the dimension that a dataset has reordered without it.
+        self._misordered_arrays: dict[str, str] = {}
+        # One rank of several cannot know which of the other arrays its peers replace.
+        self._declares_all_arrays = writer_count == 1
         self._is_aborted = False  # By abort(). Leaving the `with` block reports any other abort.
         self._is_finished = False
         # The running operations: a lock that each holds until it ends, and its thread.
@@ -279,11 +284,13 @@ class Epoch:
                 () if dimension_names is None else dimension_names,
                 compression,
             )
+            self._misordered_arrays.pop(name, None)
             return ArrayWriter(self, name, handle)
 
     def open_array(self, name: str) -> ArrayWriter:
         """Opens an existing array with its stored specification."""
         with self._lock:
+            self._misordered_arrays.pop(name, None)  # The caller can reorder it in place.
             return ArrayWriter(self, name, self._apply_update(self._handle.open_array, name))
 
     def require_key_value(self, name: str) -> KeyValueWriter:
@@ -295,6 +302,7 @@ class Epoch:
     def delete_object(self, name: str) -> None:
         """Removes what earlier epochs and this rank wrote to the object."""
         self._apply_update(self._handle.delete_object, name)
+        self._misordered_arrays.pop(name, None)
 
     def commit(self) -> CommitResult:
         """Finishes this rank and waits for the decision on the whole epoch.
@@ -358,11 +366,21 @@ class Epoch:
     def _finish_updates(self) -> None:
         if self._abort_reason is not None and not self._is_finished:
             self._handle.abort(self._abort_reason, None)  # A signal can prevent the first attempt.
-        # One rank of several cannot know which of the other arrays its peers replace.
-        if not self._is_finished and self._dataset_dimensions and self._writer_count == 1:
-            arrays = (ArrayDescription(*entry) for entry in self._handle.list_arrays())
-            check_dimension_lengths(arrays, self._dataset_dimensions)
+        if not self._is_finished:
+            self._check_dimensions()
         self._is_finished = True
+
+    def _check_dimensions(self) -> None:
+        if not self._dataset_dimensions or not self._declares_all_arrays:
+            return
+        arrays = (ArrayDescription(*entry) for entry in self._handle.list_arrays())
+        check_dimension_lengths(arrays, self._dataset_dimensions)
+        if self._misordered_arrays:
+            name, dimension = min(self._misordered_arrays.items())
+            raise InvalidArgumentError(
+                f"a dataset has reordered the coordinate {dimension!r}, which would relabel the "
+                f"elements of variable {name!r}; replace or delete that in the same epoch"
+            )
 
     def _run_operation(
         self, operation: str, function: Callable[[], object], has_changes: object = True
