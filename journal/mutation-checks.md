@@ -125,7 +125,7 @@ Where the product checks a rule twice, the mutation removes both checks, and the
 | `owner_fence_after_log_rebuild` | every stale launch kept its client, which the rebuild's id fences | a test with a new client |
 | `abort_of_a_lost_epoch` | no test sent such an abort | a test |
 | `later_loss_of_names` | the only test also lost the replacement's record | a test; its first two versions passed too, since every listing at the lost epoch itself fails |
-| `checksums_of_repeated_export` | each tested damage changes the file's `ctime`, which makes the export read it anyway | still untested: it needs damage that keeps the times |
+| `checksums_of_repeated_export` | each tested damage changes the file's `ctime`, which makes the export read it anyway | `test_repeated_export_repairs_damage_that_keeps_the_file_times`, which fails with the mutation |
 
 ## Cost
 
