@@ -123,6 +123,26 @@ class SegmentStore final : public Store {
     }
   }
 
+  bool rewind_replica(ReplicaId id, EpochNumber epoch) override {
+    Replica replica = table_.get_replica(id);
+    std::erase_if(replica.segments,
+                  [epoch](const auto& segment) { return segment->info.min_epoch() > epoch; });
+    if (std::ranges::any_of(replica.segments, [epoch](const auto& segment) {
+          return segment->get_max_epoch() > epoch;
+        })) {
+      return false;
+    }
+    table_.clear_replica(id);
+    table_.set_state(id, {epoch, std::min(epoch, replica.state.durable_through),
+                          replica.state.is_damaged && !replica.segments.empty()});
+    table_.add_segments(id, std::move(replica.segments));
+    table_.raise_tombstone_horizon(id, std::min(epoch, replica.tombstone_horizon));
+    table_.report_change(id.container);
+    installed_.drop_replica(id);
+    aggregator_.release_container(id.container);
+    return true;
+  }
+
   std::vector<ReplicaId> list_replicas() const override {
     std::set<ReplicaId> ids = pending_.list_replicas();
     for (const auto& [id, replica] : table_.get_replicas()) ids.insert(id);
@@ -130,6 +150,10 @@ class SegmentStore final : public Store {
   }
   ReplicaState get_replica_state(ReplicaId replica) const override {
     return table_.get_replica(replica).state;
+  }
+
+  uint64_t estimate_replica_bytes(ReplicaId replica) const override {
+    return estimate_group_bytes(table_.get_replica(replica).segments);
   }
 
   std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) override {

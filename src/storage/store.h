@@ -205,10 +205,15 @@ class Store {
   virtual bool install_epoch(ReplicaId replica, EpochNumber epoch, const Digest& expected) = 0;
   virtual void discard_epoch(ReplicaId replica, EpochNumber epoch) = 0;
   virtual void drop_replica(ReplicaId replica) = 0;
+  // Removes the versions above `epoch`, which is 0 or a preserved view, and keeps pending batches.
+  // Returns false, without effect, if a segment has versions on both sides of `epoch`.
+  virtual bool rewind_replica(ReplicaId replica, EpochNumber epoch) = 0;
 
   // Replicas with installed or pending data.
   virtual std::vector<ReplicaId> list_replicas() const = 0;
   virtual ReplicaState get_replica_state(ReplicaId replica) const = 0;
+  // Its share of the installed segments.
+  virtual uint64_t estimate_replica_bytes(ReplicaId replica) const = 0;
 
   // The caller guarantees that `epoch` is retained and that the replica is complete through it.
   virtual std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) = 0;

@@ -9,6 +9,7 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kKeysPerYield = 4096;
+constexpr auto kShortageDuration = std::chrono::minutes(1);
 
 TransferRange choose_range(const Replica& replica, EpochNumber after_epoch,
                            EpochNumber omittable_after_epoch) {
@@ -104,7 +105,7 @@ class ReplicaExport final : public Export {
 class ReplicaImport final : public Import {
  public:
   ReplicaImport(StoreContext& context, ReplicaTable& table, PendingBatches& pending, ReplicaId id,
-                TransferRange range, CommitDigests own_commits, Callback<> on_install)
+                TransferRange range, CommitDigests own_commits, Callback<> schedule_aggregation)
       : context_(context),
         table_(table),
         pending_(pending),
@@ -112,7 +113,7 @@ class ReplicaImport final : public Import {
         range_(range),
         own_commits_(std::move(own_commits)),
         generation_(table.create_replica(id).generation),
-        on_install_(std::move(on_install)),
+        schedule_aggregation_(std::move(schedule_aggregation)),
         sink_(context, id.container, IoClass::kRepair) {}
 
   Task<Status> add_part(Buffer part) override {
@@ -142,7 +143,7 @@ class ReplicaImport final : public Import {
     table_.set_installed_through(id_, range_.through_epoch);
     table_.raise_tombstone_horizon(id_, range_.tombstone_horizon);
     pending_.discard_epochs(id_, 0, range_.through_epoch);
-    on_install_();
+    schedule_aggregation_();
     table_.report_change(id_.container);
     co_return co_await table_.persist_changes();
   }
@@ -166,8 +167,13 @@ class ReplicaImport final : public Import {
   Task<Status> admit_record(const Record& record) {
     const uint64_t byte_count =
         kObjectPrefixBytes + record.key.size() + record.region.size() + record.payload.size();
-    const SpaceUse min_use = range_.after_epoch == 0 ? SpaceUse::kData : SpaceUse::kCatchUp;
+    const bool is_new_replica = table_.get_replica(id_).state.installed_through == 0;
+    const SpaceUse min_use = is_new_replica ? SpaceUse::kData : SpaceUse::kCatchUp;
     if (!context_.reserve.admit_write(byte_count, std::max(min_use, classify_record(record)))) {
+      if (!context_.has_space_shortage()) {
+        context_.shortage_end_time = context_.runtime.get_time() + kShortageDuration;
+        schedule_aggregation_();
+      }
       co_return make_error(ErrorCode::kNoSpace, "no space for a transferred record of {} bytes",
                            byte_count);
     }
@@ -200,7 +206,7 @@ class ReplicaImport final : public Import {
   const TransferRange range_;
   const CommitDigests own_commits_;
   const uint64_t generation_;
-  Callback<> on_install_;
+  Callback<> schedule_aggregation_;
   RecordSink sink_;
   Status status_;
 };
@@ -210,7 +216,7 @@ class ReplicaImport final : public Import {
 uint64_t estimate_group_bytes(const SegmentList& segments) {
   uint64_t byte_count = 0;
   for (const auto& segment : segments) {
-    byte_count += segment->get_size() / std::max(1U, segment->info.group_count());
+    byte_count += segment->get_stored_bytes() / std::max(1U, segment->info.group_count());
   }
   return byte_count;
 }
@@ -223,9 +229,9 @@ std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, Epoc
 
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
                                     PendingBatches& pending, ReplicaId id, TransferRange range,
-                                    CommitDigests own_commits, Callback<> on_install) {
+                                    CommitDigests own_commits, Callback<> schedule_aggregation) {
   return std::make_unique<ReplicaImport>(context, table, pending, id, range, std::move(own_commits),
-                                         std::move(on_install));
+                                         std::move(schedule_aggregation));
 }
 
 }  // namespace epochstore::storage

@@ -12,9 +12,9 @@ std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, Epoc
                                     AccessPattern pattern,
                                     EpochNumber omittable_after_epoch = kMaxEpoch);
 
-// `on_install` runs when the replica changes.
+// `schedule_aggregation` runs when the replica changes.
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
                                     PendingBatches& pending, ReplicaId id, TransferRange range,
-                                    CommitDigests own_commits, Callback<> on_install);
+                                    CommitDigests own_commits, Callback<> schedule_aggregation);
 
 }  // namespace epochstore::storage

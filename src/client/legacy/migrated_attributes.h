@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "epochstore/types.h"
 #include "protocol/data/catalog.h"
+#include "protocol/data/deleted_object_key.h"
 
 // How an upgraded container stores attributes after its last_legacy_epoch.
 //
@@ -19,8 +20,9 @@ namespace epochstore::client {
 
 // Followed by an attribute name: its value at last_legacy_epoch.
 inline constexpr std::string_view kMigratedKeyPrefix("\0", 1);
-// The object has been deleted since the upgrade, so its migrated values do not count.
-inline constexpr std::string_view kDeletedObjectKey = kMigratedKeyPrefix;
+// With that key, the object has been deleted since the upgrade, so its migrated values do not
+// count.
+static_assert(kDeletedObjectKey == kMigratedKeyPrefix);
 // Some of the object's attributes were lost before their migration, perhaps with their names.
 inline constexpr std::string_view kLostAttributesKey("\0\0", 2);
 // The value of a deleted attribute. It is not a valid AttributeValue.

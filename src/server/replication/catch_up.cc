@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "server/replication/obsolete_view.h"
 #include "server/replication/transfer_requests.h"
 
 namespace epochstore::server {
@@ -299,6 +300,9 @@ Task<> CatchUp::run_transfer(ReplicaId replica) {
     }
   } else {
     record_repair_error(replica, status);
+    if (status.code() == ErrorCode::kNoSpace) {
+      co_await release_obsolete_view(context_, peers_, replica);
+    }
   }
 
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;

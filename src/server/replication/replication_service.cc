@@ -38,9 +38,12 @@ Result<Reply> ReplicationService::handle_count_batches(
     const wire::CountBatchesRequest& request) const {
   Reply reply;
   wire::CountBatchesResponse& response = *reply.message.mutable_count_batches_response();
+  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  const storage::ReplicaState state = context_.store.get_replica_state(replica);
+  response.set_durable_through(state.is_damaged ? 0 : state.durable_through);
+  response.set_replica_bytes(context_.store.estimate_replica_bytes(replica));
   for (const EpochNumber epoch : request.epochs()) {
-    const storage::BatchTotals totals = context_.store.measure_exportable_batches(
-        {ContainerId(request.container()), GroupId(request.group())}, epoch);
+    const storage::BatchTotals totals = context_.store.measure_exportable_batches(replica, epoch);
     response.add_batch_counts(totals.batch_count);
     response.add_estimated_bytes(totals.estimated_bytes);
   }

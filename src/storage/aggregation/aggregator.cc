@@ -117,15 +117,24 @@ std::vector<ReplicaId> Aggregator::list_replicas(ContainerId container) const {
   return ids;
 }
 
-// Leaves out the segments of damaged replicas, which cannot be rewritten.
+// Repaired replicas leave dead versions in the segments that they shared with damaged ones. Those
+// need no copy if the disk has room until the last repair.
+bool Aggregator::can_rewrite_damaged_replicas(ContainerId container) const {
+  return context_.space.get_available_bytes() < table_.get_segment_bytes(container).stored_bytes;
+}
+
+// Leaves out the segments of damaged replicas that are not to be rewritten.
 std::vector<SegmentUsage> Aggregator::list_usages(ContainerId container,
                                                   const ContainerState& state) const {
   boost::unordered_flat_set<const Segment*> skipped_segments;
+  const bool can_rewrite = can_rewrite_damaged_replicas(container);
   const auto& replicas = table_.get_replicas();
   for (auto replica = replicas.lower_bound({container, GroupId(0)});
        replica != replicas.end() && replica->first.container == container; ++replica) {
     if (!replica->second.state.is_damaged) continue;
-    for (const auto& segment : replica->second.segments) skipped_segments.insert(segment.get());
+    for (const auto& segment : replica->second.segments) {
+      if (!can_rewrite || segment->has_read_error) skipped_segments.insert(segment.get());
+    }
   }
   std::vector<SegmentUsage> usages;
   for (const auto& [id, installed] : table_.get_segments(container)) {
@@ -252,6 +261,22 @@ bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements)
   return true;
 }
 
+Task<std::set<uint64_t>> Aggregator::count_damaged_replica(ReplicaId id,
+                                                           LiveSpaceCounter& counter) {
+  std::set<uint64_t> segment_ids;
+  if (!can_rewrite_damaged_replicas(id.container)) co_return segment_ids;
+  const SegmentList segments = table_.get_replica(id).segments;
+  for (const auto& segment : segments) {
+    if (segment->has_read_error) continue;
+    const SegmentList input{segment};
+    LivenessScan scan(reader_, slicer_, input, id.group, {});
+    if ((co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) {
+      segment_ids.insert(segment->info.id());
+    }
+  }
+  co_return segment_ids;
+}
+
 Task<> Aggregator::analyze_container(ContainerId container, ContainerState& state) {
   state.needs_analysis = state.has_dropped_replica = state.has_released_epoch = false;
   state.is_analysis_requested = false;
@@ -264,7 +289,10 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
     const Replica replica = table_.get_replica(id);
-    if (replica.state.is_damaged) continue;
+    if (replica.state.is_damaged) {
+      scanned_ids[id] = co_await count_damaged_replica(id, counter);
+      continue;
+    }
     const std::vector<EpochNumber> views = list_views(state, replica);
     LivenessScan scan(reader_, slicer_, replica.segments, id.group, views, &region_cache_);
     if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
@@ -345,7 +373,7 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
     Replica replica = table_.get_replica(id);
     if (std::ranges::all_of(replica.segments, is_other)) continue;
     std::vector<EpochNumber> views;
-    if (should_scan_all) {
+    if (should_scan_all && !replica.state.is_damaged) {
       views = list_views(state, replica);
     } else {
       // A range tombstone in another segment may reveal what looks hidden here, so every version is

@@ -46,6 +46,8 @@ class Aggregator {
   Task<bool> run_compaction(ContainerId container, ContainerState& state,
                             std::span<const SegmentUsage> usages);
   Task<> analyze_container(ContainerId container, ContainerState& state);
+  // Counts all versions of a damaged replica as live. Returns the ids of the readable segments.
+  Task<std::set<uint64_t>> count_damaged_replica(ReplicaId id, LiveSpaceCounter& counter);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);
   Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
@@ -55,6 +57,7 @@ class Aggregator {
 
   static std::vector<EpochNumber> list_views(const ContainerState& state, const Replica& replica);
   std::vector<ReplicaId> list_replicas(ContainerId container) const;
+  bool can_rewrite_damaged_replicas(ContainerId container) const;
   std::vector<SegmentUsage> list_usages(ContainerId container, const ContainerState& state) const;
 
   StoreContext& context_;

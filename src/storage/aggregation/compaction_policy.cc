@@ -60,6 +60,7 @@ double get_space_limit(const StoreContext& context, const SpaceTotals& totals) {
       (1 + kMinDeadFraction) * totals.rewritten_bytes < kIdleSpaceRatio * totals.user_bytes;
   const double idle_limit =
       kIdleSpaceRatio * (can_meet_target ? totals.user_bytes : totals.rewritten_bytes);
+  if (context.has_space_shortage()) return (1 + kMinDeadFraction) * totals.rewritten_bytes;
   if (is_nearly_full(context)) {
     return std::min(idle_limit, kFullDiskSpaceRatio * totals.rewritten_bytes);
   }
@@ -196,7 +197,7 @@ std::set<uint64_t> choose_small_segments(const StoreContext& context,
     const disk::SegmentInfo& info = usage.segment->info;
     if (usage.segment->has_pending_groups()) continue;
     // A merge of a whole tier must yield fewer segments than it consumes.
-    if (usage.segment->get_stored_bytes() * kTierWidth <= context.options.segment_bytes &&
+    if (usage.segment->get_stored_bytes() * kTierWidth <= context.get_max_segment_bytes() &&
         info.entry_memory_bytes() * kTierWidth <= context.get_max_entry_memory_bytes()) {
       const uint64_t block_count = usage.segment->get_size() / (2 * kDiskBlockBytes);
       tiers[static_cast<int>(std::bit_width(block_count)) / kTierBits].push_back(usage);

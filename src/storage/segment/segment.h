@@ -52,6 +52,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   // Set if SparePool may reuse the file: this process has finished it, so no write is in flight and
   // it holds nothing but this segment of batches.
   std::optional<SegmentPosition> reusable_position;
+  mutable bool has_read_error = false;  // Set by SegmentReader, for any extent.
 
  private:
   // Only advances. A segment whose write or sync failed stays in kWriting.

@@ -44,7 +44,8 @@ SegmentFile::~SegmentFile() {
 // that has waited for a whole epoch. A short one keeps that space small (journal/spare-space.md).
 uint64_t SegmentFile::get_target_bytes() const {
   const bool is_first = position_.epoch != 0 && position_.index == 0;
-  return context_.options.segment_bytes / (is_first ? 4 : 1);
+  return std::min(context_.options.segment_bytes / (is_first ? 4 : 1),
+                  context_.get_max_segment_bytes());
 }
 
 void SegmentFile::append_bytes(std::string_view bytes) {

@@ -66,6 +66,7 @@ SegmentReader::SegmentReader(StoreContext& context)
 Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
                                         std::string_view cause) const {
   context_.count_event("storage_checksum_errors_total");
+  segment.has_read_error = true;
   return make_error(ErrorCode::kCorruption, "{} at offset {}: {}", segment.get_name(), offset,
                     cause);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/data/deleted_object_key.h"
 #include "protocol/data/placement.h"
 
 namespace epochstore::storage {
@@ -17,6 +18,9 @@ SpaceUse classify_record(const Record& record) {
     case RecordKind::kPunch:
       return SpaceUse::kKeyDeletion;
     default:
+      if (record.key == kDeletedObjectKey && record.payload.empty()) {
+        return SpaceUse::kObjectDeletion;
+      }
       // A rank declares each object that it shrinks or deletes from.
       return record.object == kCatalogObject ? SpaceUse::kObjectDeletion : SpaceUse::kData;
   }

@@ -35,6 +35,7 @@ struct StoreContext {
   DiskQueue disk_queue{runtime, disk, std::min(options.memory_bytes, uint64_t{8} << 20)};
   Time earliest_punch_time = Time::min();  // ReplicaTable postpones it when punching holes fails.
   Time last_append_time = Time::min();     // Set by PendingBatches.
+  Time shortage_end_time = Time::min();    // Set by an import that finds no space.
   Callback<ReleasedFile> on_release;       // Empty while the store is being destroyed.
   SparePool spare_pool{runtime, disk, options, space, on_release};
   Callback<> on_drain;
@@ -44,6 +45,13 @@ struct StoreContext {
   void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
   // Whether clients are writing, in which case aggregation tolerates more dead space.
   bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
+  // Whether a transfer waits for space, in which case aggregation tolerates almost no dead space.
+  bool has_space_shortage() const { return runtime.get_time() < shortage_end_time; }
+  // A compaction frees only whole segments, so one must fit the half of the reserve that is left
+  // after key deletions.
+  uint64_t get_max_segment_bytes() const {
+    return std::min(options.segment_bytes, space.get_reserve_bytes() / 2);
+  }
   // Limits the index entries that a segment holds in memory while it is written.
   uint64_t get_max_entry_memory_bytes() const {
     return std::min(options.memory_bytes / 16, uint64_t{1} << 30);

@@ -1,0 +1,113 @@
+#include <gtest/gtest.h>
+
+#include "storage/test_workload.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kCapacityBytes = uint64_t{16} << 20;
+constexpr uint32_t kGroupCount = 16;
+constexpr ObjectId kOtherObject{6, 6};
+
+// The store's capacity is far below two of its `segment_bytes`. The peer has no limit.
+class FullDiskTest : public ::testing::Test {
+ protected:
+  static ReplicaId get_replica(uint32_t group) { return {kContainer, GroupId(group)}; }
+
+  // Writes each group's records in batches of one, interleaved with those of the other groups.
+  void commit_records(const std::vector<OwnedRecord>& records) {
+    ++epoch_;
+    std::array<std::vector<Batch>, kGroupCount> batches;
+    for (uint32_t index = 0; index < records.size(); ++index) {
+      for (uint32_t group = 0; group < kGroupCount; ++group) {
+        std::vector record{records[index]};
+        batches[group].push_back(
+            make_batch({kContainer, epoch_, GroupId(group), {0, 1, index}}, record, index));
+        for (const TestStore* store : {&store_, &peer_}) {
+          ASSERT_EQ((*store)->append_batch(batches[group].back()).to_string(), "ok");
+        }
+      }
+    }
+    for (const TestStore* store : {&store_, &peer_}) {
+      ASSERT_TRUE(simulation_.run_task((*store)->flush_epoch(kContainer, epoch_)).is_ok());
+      for (uint32_t group = 0; group < kGroupCount; ++group) {
+        ASSERT_TRUE(
+            (*store)->install_epoch(get_replica(group), epoch_, compute_digest(batches[group])));
+      }
+    }
+    store_->set_retained_epochs(kContainer, epoch_, {epoch_});
+    simulation_.run_for(10s);
+  }
+
+  // Every fourth value is in kOtherObject.
+  void commit_values(uint64_t byte_count) {
+    constexpr size_t kValueBytes = 1000;
+    std::vector<OwnedRecord> records;
+    for (size_t index = 0; index < byte_count / kGroupCount / kValueBytes; ++index) {
+      records.push_back({RecordKind::kPut,
+                         index % 4 == 0 ? kOtherObject : kPutObject,
+                         fmt::format("{:05}/{}", index, epoch_),
+                         {},
+                         generate_bytes(simulation_.get_random(), kValueBytes)});
+    }
+    commit_records(records);
+  }
+
+  Result<ViewSummary> compute_summary(const TestStore& store, uint32_t group, EpochNumber epoch) {
+    const std::shared_ptr<View> view = store->open_view(get_replica(group), epoch);
+    return simulation_.run_task(view->compute_summary());
+  }
+
+  simulation::Simulation simulation_{1};
+  TestStore store_{
+      simulation_, "server", {.segment_bytes = 256 << 20, .capacity_bytes = kCapacityBytes}};
+  TestStore peer_{simulation_, "peer"};
+  EpochNumber epoch_ = 0;
+};
+
+// All replicas use the truncated segment.
+TEST_F(FullDiskTest, RepairNeedsRoomForOnlyOneReplica) {
+  for (int count = 0; count < 3; ++count) commit_values(kCapacityBytes / 100 * 26);
+  store_.crash_node();
+  simulation::DiskImage image = store_.get_disk().capture_image();
+  image.at("1-7-1.segment").clear();
+  store_.get_disk().restore_image(image);
+  store_.restart_node();
+  store_->set_retained_epochs(kContainer, epoch_, {epoch_});
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    Status status = store_.import_replica(peer_, get_replica(group), 0);
+    simulation_.run_for(10s);
+    if (!status.is_ok()) status = store_.import_replica(peer_, get_replica(group), 0);
+    ASSERT_EQ(status.to_string(), "ok") << "group " << group;
+  }
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    EXPECT_EQ(compute_summary(store_, group, epoch_)->digest,
+              compute_summary(peer_, group, epoch_)->digest);
+  }
+}
+
+TEST_F(FullDiskTest, FreesADeletedObjectWhoseValuesAreInterleavedWithOthers) {
+  commit_values(kCapacityBytes / 5 * 4);
+  commit_records({{RecordKind::kEraseObject, kOtherObject}});
+  EXPECT_LT(store_->get_usage().used_bytes, kCapacityBytes / 10 * 7);
+}
+
+TEST_F(FullDiskTest, RewindKeepsTheViewOfTheGivenEpochAcrossARestart) {
+  for (int count = 0; count < 2; ++count) commit_values(kCapacityBytes / 5);
+  ASSERT_TRUE(store_->rewind_replica(get_replica(0), 1));
+  store_.wait_until_idle();
+  store_.crash_node();
+  store_.restart_node();
+  EXPECT_EQ(store_->get_replica_state(get_replica(0)).installed_through, 1);
+  EXPECT_EQ(compute_summary(store_, 0, 2)->digest, compute_summary(peer_, 0, 1)->digest);
+
+  // A full copy has both epochs in one segment.
+  ASSERT_TRUE(store_.import_replica(peer_, get_replica(0), 0).is_ok());
+  EXPECT_FALSE(store_->rewind_replica(get_replica(0), 1));
+  EXPECT_EQ(compute_summary(store_, 0, 2)->digest, compute_summary(peer_, 0, 2)->digest);
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing
