@@ -90,6 +90,22 @@ TEST_F(ReplicationTrackerTest, LateCopyIsDegradedAndMakesTheNextEpochImmediate) 
   EXPECT_FALSE(join_epoch(3).has_deferral());
 }
 
+TEST_F(ReplicationTrackerTest, CopyIsLateAlthoughTheClockWasSetBackAfterTheCommit) {
+  commit_without_server(2, 2);
+  nodes_[find_leader()]->shift_wall_clock(-1h);
+  simulation_.run_for(2 * cluster_.settings.lag_timeout);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
+  EXPECT_FALSE(get_epoch(2).is_replication_under_way());
+}
+
+TEST_F(ReplicationTrackerTest, CopyIsLateAlthoughTheClockWasSetForwardDuringTheEpoch) {
+  join_epoch(2);
+  nodes_[find_leader()]->shift_wall_clock(1h);
+  commit_without_server(2, 2);
+  simulation_.run_for(2 * cluster_.settings.lag_timeout);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
+}
+
 TEST_F(ReplicationTrackerTest, GroupWithOneCopyIsDegradedAtOnce) {
   commit_without_server(2, 2);
   servers_[1]->stop_process();

@@ -172,6 +172,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                                       context.membership.get_map().version())
                          .first->second;
   if (is_new_epoch && context.format_version >= 4) epoch.start_timeline();
+  if (is_new_epoch && context.format_version >= 5) epoch.set_open_uptime(context.uptime_ms);
   info_.set_next_epoch(std::max(info_.next_epoch(), request.epoch() + 1));
   const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
                                                                : get_settings().writer_timeout_ms();
@@ -337,6 +338,7 @@ void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
                             ApplyContext& context) {
   info.set_state(state);
   info.set_decision_unix_ms(context.unix_ms);
+  if (context.format_version >= 5) info.set_decision_uptime_ms(context.uptime_ms);
   record_profile(info, context);
   if (auto epoch = open_epochs_.extract(info.epoch()))
     context.changes.closed_epochs.push_back(std::move(epoch.mapped()));

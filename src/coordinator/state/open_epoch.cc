@@ -36,6 +36,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       digest_(decode_digest(saved.digest())),
       added_bytes_(saved.added_bytes()),
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()) {
+  if (saved.has_open_uptime_ms()) open_uptime_ms_ = saved.open_uptime_ms();
   if (saved.has_deferral()) deferral_ = saved.deferral();
   if (saved.has_writes()) writes_.emplace(saved.writes());
   if (saved.has_timeline()) timeline_.emplace(saved.timeline());
@@ -55,6 +56,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.set_run_id(run_id_);
   saved.set_writer_count(writer_count_);
   saved.set_open_unix_ms(open_unix_ms_);
+  if (open_uptime_ms_) saved.set_open_uptime_ms(*open_uptime_ms_);
   saved.set_open_map_version(open_map_version_);
   *saved.mutable_digest() = encode_digest(digest_);
   saved.set_added_bytes(added_bytes_);
@@ -174,6 +176,7 @@ wire::EpochInfo OpenEpoch::describe_epoch() const {
   info.set_joined_count(static_cast<uint32_t>(ranks_.size()));
   info.set_finished_count(finished_count_);
   info.set_open_unix_ms(open_unix_ms_);
+  if (open_uptime_ms_) info.set_open_uptime_ms(*open_uptime_ms_);
   info.set_is_replication_deferred(deferral_.has_value());
   return info;
 }

@@ -41,6 +41,7 @@ class OpenEpoch {
 
   // Call before the first join. An epoch without a timeline has no profile.
   void start_timeline() { timeline_.emplace(); }
+  void set_open_uptime(uint64_t uptime_ms) { open_uptime_ms_ = uptime_ms; }
   // See EpochTimeline for these two.
   void record_queue_end(uint64_t unix_ms);
   std::optional<wire::EpochProfile> describe_profile(uint64_t unix_ms, bool is_queued) const;
@@ -89,6 +90,7 @@ class OpenEpoch {
   std::string run_id_;
   uint32_t writer_count_;
   uint64_t open_unix_ms_;
+  std::optional<uint64_t> open_uptime_ms_;
   uint64_t open_map_version_;
   std::optional<wire::Deferral> deferral_;
   uint32_t finished_count_ = 0;
