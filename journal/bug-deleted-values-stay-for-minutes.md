@@ -1,22 +1,13 @@
-# Deleted values keep their space for minutes beside many keys
+# Deleted values kept their space for minutes beside many keys
 
-Status: open
-
-Found by the model tester `core`.
-
-## How it shows
-
-A container with `retain_count` 1 has 2 million small keys, and then gets 300 values of 1 MiB. 15 s later an epoch deletes those with `delete_keys`.
-A server keeps 345 MiB for 44 MiB of live data (2 of 2 runs; for 187 s in the one that waited), although the documented limit is 1.19 times after 3 s
-without writes. With 2,000 small keys the space returns in 1 s.
-
-## Cause
-
-From reading: `estimate_hidden_bytes` counts a deletion by its own size, and few deletions do not make an analysis urgent. It therefore waits for 100 us per
-index entry (`src/storage/aggregation/aggregation_schedule.cc:10`, 18 and 54).
-
-Probable siblings: punches of few chunks; a short value that replaces a long one.
-
-## Test
-
-`test_deleted_values_are_freed_beside_many_keys` in `bindings/tests/test_known_issues_core.py`.
+- **Found by:** the model tester `core`.
+- **Symptom:** a container with `retain_count` 1 had 2 million small keys, and an epoch deleted 300 values of 1 MiB. A server kept
+  345 MiB for 44 MiB of live data for 187 s, although the limit is 1.19 times after 3 s without writes.
+- **Cause:** a new record was taken to hide at most its own size, so the analysis waited for 100 us per index entry.
+- **Fix:** an analysis records a histogram of the keys' sizes. If the new entries would exceed the space limit by hiding as many of
+  the largest keys, the next analysis waits for 2 us per entry, or 20 us while clients write. This covers deletions, punches and
+  shorter values.
+- **Cost:** a container whose bytes are mostly in a few of its keys is analyzed more often, also if it only grows: by calculation
+  for up to a fifth of the time while no client writes, and 2.5% otherwise.
+- **Test:** `AggregationTest.FreesDeletedAndShortenedValuesBesideManyKeysOnceWritesEnd`. It replaces a test on real processes that
+  passed after the fix, but depended on timing.

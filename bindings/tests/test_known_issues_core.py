@@ -1,6 +1,5 @@
-"""Open bugs in retention, aggregation, catch-up and timeouts. Each has a file journal/bug-*.md."""
+"""Open bugs in timeouts. Each has a file journal/bug-*.md."""
 
-import contextlib
 import json
 import os
 import signal
@@ -33,39 +32,11 @@ def connect_to_new_cluster(directory, *options, coordinator_count=1):
     return epochstore.connect(directory / "cluster.toml")
 
 
-def poll_condition(condition, timeout_seconds):
-    deadline = time.monotonic() + timeout_seconds
-    while not (result := condition()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return result
-
-
 @pytest.fixture
 def cluster_directory(output_directory, monkeypatch):
     monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
     yield output_directory / "cluster"
     run_cluster_command(output_directory / "cluster", "down", check=False)
-
-
-@expect_bug("deleted-values-stay-for-minutes", strict=False)
-def test_deleted_values_are_freed_beside_many_keys(cluster_directory):
-    def count_used_bytes():
-        byte_count = 0
-        for path in (cluster_directory / "data/server-0").glob("*.segment"):
-            with contextlib.suppress(FileNotFoundError):
-                byte_count += path.stat().st_blocks * 512
-        return byte_count
-
-    container = connect_to_new_cluster(cluster_directory).create_container("ocean", retain_count=1)
-    with container.open_epoch(1) as epoch:
-        table = epoch.require_key_value("floats")
-        table.update((str(index), b"position") for index in range(500_000))
-        table["restart"] = os.urandom(48 << 20)
-    time.sleep(6)
-    limit_bytes = count_used_bytes() - (32 << 20)
-    with container.open_epoch(2) as epoch:
-        del epoch.require_key_value("floats")["restart"]
-    assert poll_condition(lambda: count_used_bytes() < limit_bytes, 8)
 
 
 @expect_bug("flapping-follower-suspends-writer-timeout", strict=False)

@@ -9,6 +9,8 @@ namespace {
 // changed container are this far apart for each entry that it has.
 constexpr auto kAnalysisDelayPerEntry = std::chrono::microseconds(100);
 constexpr auto kUrgentAnalysisDelayPerEntry = std::chrono::microseconds(2);
+// While clients write, it applies if the new entries may have freed more than the limit allows.
+constexpr auto kBusyAnalysisDelayPerEntry = std::chrono::microseconds(20);
 // A step without work takes about 1 us per segment, and every commit schedules one.
 constexpr auto kStepDelayPerSegment = std::chrono::microseconds(200);
 constexpr auto kMaxPendingAnalysisDelay = std::chrono::seconds(3);
@@ -33,25 +35,33 @@ uint64_t estimate_hidden_bytes(const ContainerState& state, std::span<const Segm
   return byte_count;
 }
 
-// Whether space is short, or much may have died that estimate_hidden_bytes() does not cover.
-bool is_analysis_urgent(const StoreContext& context, const ContainerState& state,
-                        std::span<const SegmentUsage> usages) {
+// Returns the time between analyses for each entry. It is short if space is short, or if much may
+// have died that estimate_hidden_bytes() does not cover.
+Duration choose_analysis_delay(const StoreContext& context, const ContainerState& state,
+                               std::span<const SegmentUsage> usages) {
   uint64_t new_entry_count = 0;
   for (const SegmentUsage& usage : usages) {
     const disk::SegmentInfo& info = usage.segment->info;
     if (usage.live != nullptr && info.min_epoch() <= state.analyzed_epoch) continue;
-    if (info.has_object_range_tombstones()) return true;
+    if (info.has_object_range_tombstones()) return kUrgentAnalysisDelayPerEntry;
     new_entry_count += info.entry_count();
   }
-  return state.has_dropped_replica || is_nearly_full(context) ||
-         (!context.is_busy() && new_entry_count > count_entries(usages) / 8);
+  if (state.has_dropped_replica || is_nearly_full(context) ||
+      (!context.is_busy() && new_entry_count > count_entries(usages) / 8)) {
+    return kUrgentAnalysisDelayPerEntry;
+  }
+  // Each new entry, however small, can hide one of the largest keys.
+  if (!would_exceed_space_limit(context, usages,
+                                state.key_sizes.estimate_largest_key_bytes(new_entry_count))) {
+    return kAnalysisDelayPerEntry;
+  }
+  return context.is_busy() ? kBusyAnalysisDelayPerEntry : kUrgentAnalysisDelayPerEntry;
 }
 
 Time get_analysis_deadline(const StoreContext& context, const ContainerState& state,
                            std::span<const SegmentUsage> usages) {
   if (state.is_analysis_requested) return state.analysis_time;
-  const Duration delay = is_analysis_urgent(context, state, usages) ? kUrgentAnalysisDelayPerEntry
-                                                                    : kAnalysisDelayPerEntry;
+  const Duration delay = choose_analysis_delay(context, state, usages);
   return state.analysis_time + static_cast<int64_t>(count_entries(usages)) * delay;
 }
 
@@ -77,7 +87,7 @@ void schedule_next_step(const StoreContext& context, ContainerState& state,
   if (now < state.earliest_compaction_time) time = std::min(time, state.earliest_compaction_time);
   state.next_step_time = time != Time::max() ? std::optional(time) : std::nullopt;
   state.is_next_step_optional =
-      time > now + kMaxPendingAnalysisDelay && !is_analysis_urgent(context, state, usages);
+      time > now + kMaxPendingAnalysisDelay && choose_analysis_delay(context, state, usages) != kUrgentAnalysisDelayPerEntry;
 }
 
 }  // namespace epochstore::storage

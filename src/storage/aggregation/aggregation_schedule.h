@@ -28,6 +28,7 @@ struct ContainerState {
   EpochNumber analyzed_epoch = 0;
   uint64_t unproductive_analysis_count = 0;  // Since the last one that freed a segment.
   LiveSpaceMap live_spaces;
+  KeySizeHistogram key_sizes;
   std::map<EpochNumber, uint64_t> retained_bytes;
   uint64_t index_bytes = 0;
 };

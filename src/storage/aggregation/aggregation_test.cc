@@ -167,6 +167,27 @@ TEST_F(AggregationTest, FreesDeletedValueAtAnalysisDeadline) {
 }
 
 // Segments of inline values end at the limit on entry memory, each with records of every group.
+TEST_F(AggregationTest, FreesDeletedAndShortenedValuesBesideManyKeysOnceWritesEnd) {
+  constexpr size_t kKeyCount = 150'000;
+  constexpr size_t kLargeValueBytes = 3'000'000;
+  retain_count_ = 1;
+  std::vector<OwnedRecord> records;
+  records.reserve(kKeyCount);
+  for (size_t index = 0; index < kKeyCount; ++index) records.push_back(make_put(index, "value"));
+  commit_epoch(records, 1000);
+  commit_epoch({make_put(0, generate_bytes(random_, kLargeValueBytes)),
+                make_put(1, generate_bytes(random_, kLargeValueBytes))});
+  simulation_.run_for(4s);
+
+  for (const OwnedRecord& record :
+       {OwnedRecord{RecordKind::kDeleteKey, kObject, make_put(0, {}).key}, make_put(1, "short")}) {
+    const uint64_t used_bytes = store_.get_disk().get_used_bytes();
+    commit_epoch({record});
+    simulation_.run_for(6s);
+    EXPECT_LE(store_.get_disk().get_used_bytes(), used_bytes - kLargeValueBytes * 9 / 10);
+  }
+}
+
 TEST_F(AggregationTest, MergesIndexSegmentsByGroup) {
   constexpr uint32_t kGroupCount = 400;  // So many that each output of the merge has several.
   constexpr size_t kKeysPerBatch = 4;

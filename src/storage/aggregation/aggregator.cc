@@ -351,6 +351,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   const bool has_freed_segment = usages.size() < segment_count;
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;
+  state.key_sizes = counter.get_key_sizes();
   state.analysis_time = context_.runtime.get_time();
   const bool had_dropped_replica =
       std::exchange(state.counts_dropped_replica, state.has_dropped_replica);

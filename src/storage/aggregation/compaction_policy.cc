@@ -152,6 +152,16 @@ bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsag
          hidden > kAnalysisFraction * totals.stored_bytes;
 }
 
+bool would_exceed_space_limit(const StoreContext& context, std::span<const SegmentUsage> usages,
+                              uint64_t hidden_bytes) {
+  SpaceTotals totals = sum_analyzed_space(usages);
+  const auto hidden = static_cast<double>(hidden_bytes);
+  totals.user_bytes -= hidden;
+  totals.rewritten_bytes -= hidden;
+  return hidden > kAnalysisFractionAtLimit * totals.stored_bytes &&
+         totals.stored_bytes > get_space_limit(context, totals);
+}
+
 std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages) {
   // Below the limit, waiting may leave a segment with no live version, which needs no copy.

@@ -28,6 +28,10 @@ bool should_yield_to_writes(const StoreContext& context);
 bool should_analyze_now(const StoreContext& context, std::span<const SegmentUsage> usages,
                         uint64_t hidden_bytes, uint64_t unproductive_analysis_count);
 
+// Whether the container exceeds its space limit if `hidden_bytes` of its live versions have died.
+bool would_exceed_space_limit(const StoreContext& context, std::span<const SegmentUsage> usages,
+                              uint64_t hidden_bytes);
+
 // Chooses the segments in which holes free much, while the container has too much dead space.
 std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages);

@@ -1,5 +1,8 @@
 #include "storage/aggregation/live_space.h"
 
+#include <bit>
+#include <ranges>
+
 #include "storage/format/hole_map.h"
 
 namespace epochstore::storage {
@@ -12,6 +15,22 @@ uint64_t scale_bytes(uint64_t byte_count, uint64_t numerator, uint64_t denominat
 
 }  // namespace
 
+void KeySizeHistogram::add_key(uint64_t byte_count) {
+  Bucket& bucket = buckets_[std::min<size_t>(std::bit_width(byte_count), buckets_.size() - 1)];
+  ++bucket.key_count;
+  bucket.byte_count += byte_count;
+}
+
+uint64_t KeySizeHistogram::estimate_largest_key_bytes(uint64_t key_count) const {
+  uint64_t byte_count = 0;
+  for (const Bucket& bucket : std::views::reverse(buckets_)) {
+    const uint64_t count = std::min(key_count, bucket.key_count);
+    byte_count += scale_bytes(bucket.byte_count, count, bucket.key_count);
+    key_count -= count;
+  }
+  return byte_count;
+}
+
 LiveSpaceCounter::Counts& LiveSpaceCounter::keep_payload(const Entry& entry) {
   const disk::SegmentInfo& info = entry.segment->info;
   const auto [position, is_new] = counts_.try_emplace(info.id());
@@ -22,6 +41,7 @@ LiveSpaceCounter::Counts& LiveSpaceCounter::keep_payload(const Entry& entry) {
 
 void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
   ++key_count_;
+  uint64_t key_bytes = 0;
   for (const LiveVersion& version : key.versions) {
     const Entry& entry = *version.entry;
     Counts& counts = keep_payload(entry);
@@ -30,12 +50,15 @@ void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
     const bool is_merged =
         is_mergeable(key, version) && std::exchange(counts.last_merge, merge) == merge;
     if (!is_merged) ++counts.entry_count;
-    counts.user_bytes += version.get_payload_bytes();
+    const uint64_t payload_bytes = version.get_payload_bytes();
+    key_bytes += payload_bytes;
+    counts.user_bytes += payload_bytes;
     if (entry.kind == RecordKind::kPut)
       counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
     if (is_merged || entry.inline_payload.empty())
-      counts.external_payload_bytes += version.get_payload_bytes();
+      counts.external_payload_bytes += payload_bytes;
   }
+  key_sizes_.add_key(key_bytes);
   // A hole must not remove a tombstone, since it does not raise the tombstone horizon.
   for (const Entry* const tombstone : key.dead_tombstones) keep_payload(*tombstone);
 }

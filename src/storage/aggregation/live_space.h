@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
@@ -17,6 +18,20 @@ struct LiveSpace {
 
 using LiveSpaceMap = std::map<uint64_t, LiveSpace>;  // By segment id.
 
+// The live payload bytes of keys, by size class.
+class KeySizeHistogram {
+ public:
+  void add_key(uint64_t byte_count);
+  uint64_t estimate_largest_key_bytes(uint64_t key_count) const;
+
+ private:
+  struct Bucket {
+    uint64_t key_count = 0;
+    uint64_t byte_count = 0;
+  };
+  std::array<Bucket, 32> buckets_;  // By the bit width of the size; the last has no limit.
+};
+
 // Sums the results of the scans of a container's replicas, one replica after another.
 class LiveSpaceCounter {
  public:
@@ -24,6 +39,7 @@ class LiveSpaceCounter {
   // `group` is the one that was scanned last.
   bool has_live_versions(const Segment& segment, GroupId group) const;
   LiveSpace get_live_space(const Segment& segment) const;
+  const KeySizeHistogram& get_key_sizes() const { return key_sizes_; }
 
  private:
   struct Counts {
@@ -38,6 +54,7 @@ class LiveSpaceCounter {
   Counts& keep_payload(const Entry& entry);
 
   uint64_t key_count_ = 0;
+  KeySizeHistogram key_sizes_;
   boost::unordered_flat_map<uint64_t, Counts> counts_;  // By segment id; never iterated.
 };
 
