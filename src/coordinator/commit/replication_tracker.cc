@@ -30,7 +30,8 @@ bool ReplicationTracker::is_member_on_time(const Container& container,
   const uint64_t duration_ms =
       info.has_open_uptime_ms() ? info.decision_uptime_ms() - info.open_uptime_ms() : 0;
   return info.is_replication_deferred() &&
-         context_.get_uptime_ms() < info.decision_uptime_ms() + kLateDurationFactor * duration_ms +
+         context_.get_uptime_ms() <
+             info.decision_uptime_ms() + kLateDurationFactor * duration_ms +
                  static_cast<uint64_t>(context_.settings.lag_timeout.count());
 }
 

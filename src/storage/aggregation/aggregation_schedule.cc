@@ -87,7 +87,8 @@ void schedule_next_step(const StoreContext& context, ContainerState& state,
   if (now < state.earliest_compaction_time) time = std::min(time, state.earliest_compaction_time);
   state.next_step_time = time != Time::max() ? std::optional(time) : std::nullopt;
   state.is_next_step_optional =
-      time > now + kMaxPendingAnalysisDelay && choose_analysis_delay(context, state, usages) != kUrgentAnalysisDelayPerEntry;
+      time > now + kMaxPendingAnalysisDelay &&
+      choose_analysis_delay(context, state, usages) != kUrgentAnalysisDelayPerEntry;
 }
 
 }  // namespace epochstore::storage

@@ -55,8 +55,7 @@ void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
     counts.user_bytes += payload_bytes;
     if (entry.kind == RecordKind::kPut)
       counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
-    if (is_merged || entry.inline_payload.empty())
-      counts.external_payload_bytes += payload_bytes;
+    if (is_merged || entry.inline_payload.empty()) counts.external_payload_bytes += payload_bytes;
   }
   key_sizes_.add_key(key_bytes);
   // A hole must not remove a tombstone, since it does not raise the tombstone horizon.
