@@ -1,6 +1,10 @@
-# Object declarations bypass the quota and the reserve
+# Object declarations bypassed the quota
 
 - **Found by:** the model tester `guards`.
 - **Symptom:** epochs that only create objects stored 186 times the quota.
-- **Cause:** the client counts them as 0 bytes, and `classify_record` treats every catalog record as a deletion.
-- **Status: open.** No fix was attempted. It has no test yet.
+- **Cause:** the client counted them as 0 bytes.
+- **Fix:** a rank that creates an object counts as adding data.
+- **Cost:** above its quota, a container cannot create an empty object.
+- **Limit:** a server cannot tell a creation from the declaration that accompanies a deletion, so both may use its reserve. That takes a
+  container without a quota on a server that is already full.
+- **Test:** `test_created_objects_count` in `bindings/tests/test_quotas.py`.

@@ -2,6 +2,7 @@
 
 import json
 import uuid
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -66,6 +67,31 @@ def test_checkpoints_need_room_for_the_retained_epochs_and_one_more(
     wait_for_usage(container, 3 * MEGABYTE)
     container.delete_named_snapshot("kept")
     commit_array(container, "state")
+
+
+def test_pins_of_a_read_only_credential_use_no_quota(
+    client: epochstore.Client, output_directory: Path
+) -> None:
+    container = client.create_container(uuid.uuid4().hex, quota_bytes=3_100_000)
+    credential_path = output_directory / "analyst.toml"
+    command = EXECUTABLE, "credential", "issue", container.name, "--access", "read-only"
+    run_command(*command, "--output", credential_path)
+    analyst = epochstore.connect(credential_path).open_container(container.name)
+    commit_array(container, "state")
+    with analyst.acquire_snapshot() as snapshot:
+        for _ in range(5):
+            commit_array(container, "state")
+        wait_for_usage(container, 2 * MEGABYTE)
+        assert np.array_equal(snapshot.open_array("state")[...], VALUES)
+
+
+def test_created_objects_count(container: epochstore.Container) -> None:
+    container.set_quota(1)
+    with (
+        pytest.raises(epochstore.EpochAbortedError, match="quota_exceeded"),
+        container.open_epoch(1) as epoch,
+    ):
+        epoch.require_array("state", 1)
 
 
 def test_small_overwrites_at_the_limit_commit(client: epochstore.Client) -> None:

@@ -148,6 +148,7 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   CatalogEntry& entry = add_catalog_entry(*object);
   entry.is_required = true;
   entry.is_created |= !exists;
+  if (!exists) session_->adds_data.store(true, std::memory_order_relaxed);
   declare_object(**object);
   co_return object;
 }

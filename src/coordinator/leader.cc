@@ -44,7 +44,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
           }),
-      commits_(context_, monitor_, sessions_, quotas_),
+      commits_(context_, verifier_, monitor_, sessions_, quotas_),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
@@ -176,6 +176,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   const auto space_limit = monitor_.get_space().find_request_limit(request);
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
+  command.mutable_request()->set_is_log_unconfirmed(!verifier_.is_log_current());
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
       std::move(command), [this, requester, id, writing_client, pin](Reply reply) {
@@ -386,20 +387,22 @@ void Leader::handle_tick() {
   monitor_.handle_tick();
   prober_.handle_tick(commits_.get_longest_wait());
   sessions_.handle_tick();
-  // Without a verdict, the writers' joins and finishes are held.
-  contacts_.handle_tick(!verifier_.has_verdict() ||
+  // Until then, the writers' joins and finishes are held or refused.
+  contacts_.handle_tick(!verifier_.is_log_current() ||
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         context_.connections.is_relay_interrupted());
-  leases_.handle_tick();
-  active_runs_.handle_tick();
-  quotas_.handle_tick();
   verifier_.handle_tick();
+  if (verifier_.is_log_current()) {
+    leases_.handle_tick();
+    active_runs_.handle_tick();
+    quotas_.handle_tick();
+    pins_.handle_tick();
+    pruner_.propose_drops();
+  }
   propose_registrations();
   release_held_requests();
   if (map_version_ != 0 && !verifier_.is_log_stale()) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());
-  pins_.handle_tick();
-  pruner_.propose_drops();
   timer_recorder_.handle_tick([this](TimerSet& timers) {
     leases_.collect_timers(timers);
     active_runs_.collect_timers(timers);

@@ -29,6 +29,16 @@ class RebuildTest : public testing::Test, public TestCluster {
     simulation.run_for(2s);
   }
 
+  // Of group 0.
+  std::vector<uint32_t> list_members() {
+    wire::Message request;
+    request.mutable_get_cluster_map();
+    const wire::GroupEntry group = call_leader(request)->message.cluster_map().groups(0);
+    std::vector<uint32_t> servers;
+    for (const wire::Member& member : group.members()) servers.push_back(member.server());
+    return servers;
+  }
+
   // Returns the undecided items.
   std::vector<std::string> lose_and_rebuild_log() {
     replace_logs({});
@@ -246,6 +256,7 @@ class MovedGroupTest : public RebuildTest {
   MovedGroupTest() : RebuildTest(/*server_count=*/7, /*group_count=*/1) {
     former_members_ = list_members();
     stop_server(former_members_[0]);
+    EXPECT_EQ(commit_epoch(2).to_string(), "ok");
     for (const uint32_t server : former_members_) {
       wire::Message request;
       request.mutable_set_server_state()->set_server(server);
@@ -259,21 +270,41 @@ class MovedGroupTest : public RebuildTest {
     start_server(former_members_[0]);
   }
 
-  std::vector<uint32_t> list_members() {
-    wire::Message request;
-    request.mutable_get_cluster_map();
-    const wire::GroupEntry group = call_leader(request)->message.cluster_map().groups(0);
-    std::vector<uint32_t> servers;
-    for (const wire::Member& member : group.members()) servers.push_back(member.server());
-    return servers;
-  }
-
   std::vector<uint32_t> former_members_;
   std::vector<uint32_t> current_members_;
 };
 
 TEST_F(MovedGroupTest, RebuildDoesNotRestoreTheFormerMembers) {
   EXPECT_THAT(rebuild_log().status().message(), HasSubstr("have moved"));
+}
+
+TEST_F(MovedGroupTest, SecondRebuildRestoresTheMembersThatRefusedTheFirst) {
+  stop_server(former_members_[1]);
+  stop_server(former_members_[2]);
+  EXPECT_THAT(lose_and_rebuild_log(), Not(IsEmpty()));
+  start_nodes();
+  simulation.run_for(10s);
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  simulation.run_for(30s);
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+}
+
+class SingleGroupTest : public RebuildTest {
+ protected:
+  SingleGroupTest() : RebuildTest(/*server_count=*/5, /*group_count=*/1) {}
+};
+
+TEST_F(SingleGroupTest, TwoStaleMembersDoNotProveThatNoCommitIsMissing) {
+  const std::vector<uint32_t> members = list_members();
+  stop_server(members[0]);
+  stop_server(members[1]);
+  ASSERT_EQ(commit_epoch(2).to_string(), "ok");
+  simulation.run_for(5s);
+  replace_logs({});
+  stop_servers();
+  start_server(members[0]);
+  start_server(members[1]);
+  EXPECT_THAT(rebuild_log()->undecided, Contains(HasSubstr("may have moved")));
 }
 
 class WideRebuildTest : public RebuildTest {

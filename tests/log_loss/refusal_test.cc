@@ -1,4 +1,5 @@
 // Coordinators that start on empty, restored or foreign data directories.
+#include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
 
 namespace epochstore::log_loss {
@@ -124,6 +125,29 @@ TEST_F(RefusalTest, CallWaitsForServersThatStartLate) {
   EXPECT_EQ(response->message.container_info().highest_committed_epoch(), 3);
 }
 
+TEST_F(RefusalTest, StaleLeaderChangesNothingOnAServerThatAcceptsIt) {
+  ASSERT_TRUE(call_leader(coordinator::make_acquire(7, "time_to_live_ms: 60000")).is_ok());
+  ASSERT_TRUE(call_leader(coordinator::make_join(4)).is_ok());
+  simulation.run_for(2s);
+  const Images backup = copy_logs();
+  stop_server(0);
+  ASSERT_TRUE(call_leader(coordinator::make_abort(4)).is_ok());
+  commit_epochs(5, 5);
+  const Images current_logs = replace_logs(backup);
+  stop_servers();
+  start_coordinators();
+  start_server(0);
+  simulation.run_for(3s);
+  ASSERT_TRUE(call_leader(coordinator::parse_text("renew_pin <container: 1 pin: 7>")).is_ok());
+  simulation.run_for(3s);
+  start_nodes();
+  simulation.run_for(3min);  // Beyond the epoch's timeouts and the pin's time to live.
+  replace_logs(current_logs);
+  start_nodes();
+  EXPECT_EQ(check_snapshot(), "epoch 5");
+  EXPECT_EQ(describe_problems(*server_nodes[0]), "");
+}
+
 TEST_F(RefusalTest, BackupThatLacksOnlyANamedSnapshot) {
   const Images backup = copy_logs();
   ASSERT_TRUE(name_snapshot("spin-up").is_ok());
@@ -177,6 +201,17 @@ TEST_F(RefusalTest, LogOfAnotherCluster) {
   ASSERT_TRUE(other.create_container("ocean").is_ok());
   for (EpochNumber epoch = 1; epoch <= 9; ++epoch) ASSERT_TRUE(other.commit_epoch(epoch).is_ok());
   expect_refusal(other.copy_logs(), "holds the data of log");
+}
+
+TEST_F(RefusalTest, BackupThatLacksOnlyAPinReleaseIsAccepted) {
+  ASSERT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());
+  simulation.run_for(2s);
+  const Images backup = copy_logs();
+  ASSERT_TRUE(call_leader(coordinator::make_release(7)).is_ok());
+  simulation.run_for(2s);
+  replace_logs(backup);
+  start_nodes();
+  EXPECT_EQ(check_snapshot(), "epoch 3");
 }
 
 TEST_F(RefusalTest, CurrentBackupIsAccepted) {

@@ -4,9 +4,14 @@
 
 namespace epochstore::coordinator {
 
-CommitDriver::CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions,
+CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
+                           ServerMonitor& monitor, ServerSessions& sessions,
                            const QuotaMonitor& quotas)
-    : context_(context), monitor_(monitor), sessions_(sessions), quotas_(quotas) {
+    : context_(context),
+      verifier_(verifier),
+      monitor_(monitor),
+      sessions_(sessions),
+      quotas_(quotas) {
   for (const auto& [id, container] : context.state.get_containers()) select_epoch(id);
 }
 
@@ -87,7 +92,7 @@ void CommitDriver::handle_session_end(ServerId server) {
 
 void CommitDriver::handle_tick(bool may_commit) {
   may_commit_ = may_commit;
-  replication_.handle_tick();
+  if (verifier_.is_log_current()) replication_.handle_tick();
   deferral_planner_.handle_tick();
   for (const auto& [container, certification] : certifications_)
     evaluate_container(container, true);
@@ -119,7 +124,7 @@ void CommitDriver::schedule_evaluation(uint64_t container) {
 
 void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
   Certification* certification = find_or_null(certifications_, container);
-  if (!certification || certification->is_decision_proposed) return;
+  if (!certification || certification->is_decision_proposed || !verifier_.is_log_current()) return;
   Certifier& certifier = *certification->certifier;
   for (const ServerId server : certifier.plan_repairs(is_tick)) {
     sessions_.publish_container(container, server);

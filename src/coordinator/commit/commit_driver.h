@@ -8,6 +8,7 @@
 #include "coordinator/commit/certifier.h"
 #include "coordinator/commit/deferral_planner.h"
 #include "coordinator/deferred_deleter.h"
+#include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/quota_monitor.h"
 #include "coordinator/leader/server_sessions.h"
 
@@ -16,8 +17,8 @@ namespace epochstore::coordinator {
 // Seals epochs, collects the seal reports, and proposes each container's next decision.
 class CommitDriver {
  public:
-  CommitDriver(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions,
-               const QuotaMonitor& quotas);
+  CommitDriver(LeaderContext& context, const LogVerifier& verifier, ServerMonitor& monitor,
+               ServerSessions& sessions, const QuotaMonitor& quotas);
 
   // Called when a finish arrives. Sealing needs no durable state, so the servers flush while the
   // last finish is being logged.
@@ -59,6 +60,7 @@ class CommitDriver {
   Task<> record_commit(stored::CommitEpoch commit);
 
   LeaderContext& context_;
+  const LogVerifier& verifier_;
   ServerMonitor& monitor_;
   ServerSessions& sessions_;
   const QuotaMonitor& quotas_;

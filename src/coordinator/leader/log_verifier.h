@@ -24,6 +24,9 @@ class LogVerifier {
   // foreign disk, but two can hold a commit. The leader then refuses clients and moves no replica.
   bool is_log_stale() const;
   bool has_verdict() const { return is_confirmed_ || is_log_stale(); }
+  // Until then the leader decides no epoch and ends no pin: a server that accepts a stale log would
+  // delete data on its word, and refuse the current one afterwards.
+  bool is_log_current() const { return is_confirmed_ && !is_log_stale(); }
   // kUnavailable for a stale log, and kTimeout for one without a verdict.
   Status make_refusal() const;
   void describe_problems(wire::NodeStatus& status) const;

@@ -71,7 +71,10 @@ void PinMonitor::handle_tick() {
 
 void PinMonitor::expire_pins(const Container& container) {
   const auto& expiries = container.get_retention().get_expiries();
-  if (!expiries.empty()) context_.proposer.replicate_uptime();
+  // Age rules run on the uptime too.
+  if (!expiries.empty() || !container.get_settings().retain_by_age().rules().empty()) {
+    context_.proposer.replicate_uptime();
+  }
   for (const auto& [expiry_uptime_ms, pin] : expiries) {
     if (expiry_uptime_ms > context_.get_uptime_ms() || proposed_expiry_count_ == kMaxExpiryCount) {
       return;

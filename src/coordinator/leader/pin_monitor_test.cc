@@ -45,6 +45,21 @@ class PinMonitorTest : public ClusterTest {
   }
 };
 
+TEST_F(PinMonitorTest, AgeRulesCountIdleTimeBeforeALeaderChange) {
+  expect_success(
+      parse_text("update_container <container: 1 settings <retain_count: 1 retain_by_age "
+                 "<rules <interval_ms: 60000 duration_ms: 3600000>>>>"));
+  for (const EpochNumber epoch : {2, 3, 4}) {
+    simulation_.run_for(3min);
+    restart_leader();
+    commit_epoch(epoch);
+  }
+  EXPECT_THAT(call_leader(parse_text("get_container <container: 1>"))
+                  ->message.container_info()
+                  .retained_epochs(),
+              ElementsAre(1, 2, 3, 4));
+}
+
 TEST_F(PinMonitorTest, TimeToLiveIgnoresWallClocks) {
   for (const auto& [pin, skew] : {std::pair(11, 2h), std::pair(12, -4h)}) {
     expect_success(make_acquire(pin, "time_to_live_ms: 60000"));

@@ -68,6 +68,20 @@ int SpaceMonitor::count_up_members(const wire::GroupEntry& group) const {
       [this](const wire::Member& member) { return is_up_(ServerId(member.server())); }));
 }
 
+// A read-only user must not abort the writer's epochs through the quota. The size of the newest
+// analyzed epoch includes what later epochs still show, so it stays charged.
+uint64_t SpaceMonitor::count_charged_bytes(const ContainerSpace& space, uint64_t container) const {
+  const Retention& retention = context_.state.get_containers().at(container).get_retention();
+  uint64_t byte_count = space.live_bytes;
+  for (const auto& [epoch, size] : space.retained_bytes) {
+    if (epoch != space.retained_bytes.back().first &&
+        retention.is_retained_only_for_readers(epoch)) {
+      byte_count -= std::min(byte_count, size);
+    }
+  }
+  return byte_count;
+}
+
 // The copies that only servers which are down have. Each counts as `replica_bytes`, unless its
 // server's last report was lower.
 double SpaceMonitor::estimate_missing_bytes(uint64_t container, double replica_bytes) const {
@@ -81,8 +95,9 @@ double SpaceMonitor::estimate_missing_bytes(uint64_t container, double replica_b
         });
     const ContainerSpace* space =
         spaces_.contains(server) ? find_or_null(spaces_[server].containers, container) : nullptr;
-    missing_bytes += std::min(static_cast<double>(replica_count) * replica_bytes,
-                              space ? static_cast<double>(space->live_bytes) : HUGE_VAL);
+    missing_bytes +=
+        std::min(static_cast<double>(replica_count) * replica_bytes,
+                 space ? static_cast<double>(count_charged_bytes(*space, container)) : HUGE_VAL);
   }
   return missing_bytes;
 }
@@ -96,7 +111,7 @@ uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
     if (!space || !is_up_(server)) continue;
-    live_bytes += static_cast<double>(space->live_bytes);
+    live_bytes += static_cast<double>(count_charged_bytes(*space, container));
     replica_count += static_cast<double>(membership.get_groups_of(server).size());
   }
   live_bytes += estimate_missing_bytes(container, live_bytes / std::max(replica_count, 1.0));

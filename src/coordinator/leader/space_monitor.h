@@ -69,6 +69,7 @@ class SpaceMonitor {
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
   int count_up_members(const wire::GroupEntry& group) const;
+  uint64_t count_charged_bytes(const ContainerSpace& space, uint64_t container) const;
   double estimate_missing_bytes(uint64_t container, double replica_bytes) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;

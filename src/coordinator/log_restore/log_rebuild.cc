@@ -1,13 +1,11 @@
 #include "coordinator/log_restore/log_rebuild.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <set>
 
 #include "common/error.h"
 #include "common/lookup.h"
 #include "coordinator/log_restore/container_rebuild.h"
+#include "coordinator/log_restore/group_rebuild.h"
 #include "coordinator/state/state_machine.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
@@ -18,12 +16,7 @@ namespace {
 // The lost log may have assigned ids, epoch numbers and map versions that no inventory has
 // recorded.
 constexpr uint64_t kSkippedIdCount = 100'000;
-// Each rebuilt log starts its revisions and indexes at the next multiple of this.
-constexpr uint64_t kIndexesPerLog = 100'000'000'000;
 constexpr uint64_t kCallsPerIndex = 10'000;  // Above the number of requests in a log entry.
-
-// Inventories that have a record, by descending revision.
-using Inventories = std::vector<const wire::Inventory*>;
 
 Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& inventories) {
   Inventories sorted;
@@ -81,115 +74,6 @@ Status rebuild_servers(const Inventories& inventories,
     EPOCHSTORE_CHECK(inventory->server() < configured_servers.size());
     *map.mutable_servers(static_cast<int>(inventory->server())) = inventory->cluster().server();
   }
-  return {};
-}
-
-// Takes each group's members from the newest record that lists the group.
-Result<GroupSources> rebuild_groups(const Inventories& inventories, wire::ClusterMap& map) {
-  GroupSources sources(inventories.front()->cluster().group_count());
-  while (std::cmp_less(map.groups_size(), sources.size())) map.add_groups();
-  for (const wire::Inventory* inventory : inventories) {
-    for (const wire::ClusterMapDelta::Group& group : inventory->cluster().groups()) {
-      const auto is_unknown = [&](const wire::Member& member) {
-        return std::cmp_greater_equal(member.server(), map.servers_size());
-      };
-      if (group.id() >= sources.size() ||
-          std::ranges::any_of(group.entry().members(), is_unknown)) {
-        return make_error(ErrorCode::kCorruption,
-                          "the record of server {} has an entry for group {} that does not fit a "
-                          "cluster of {} groups and {} servers",
-                          inventory->server(), group.id(), sources.size(), map.servers_size());
-      }
-      wire::GroupEntry& entry = *map.mutable_groups(static_cast<int>(group.id()));
-      if (entry.members().empty()) entry = group.entry();
-      const ServerId server(inventory->server());
-      if (find_member(entry, server)) sources[GroupId(group.id())].push_back(server);
-    }
-  }
-  if (const auto count = std::ranges::count(sources, std::vector<ServerId>()); count != 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "{} groups have no member among the {} servers that have a record: start the "
-                      "other servers",
-                      count, inventories.size());
-  }
-  return sources;
-}
-
-// The record from which a group's entry was taken, and the members whose records confirm it.
-struct GroupEvidence {
-  const wire::ClusterRecord* source = nullptr;
-  std::set<ServerId> listing_servers;
-};
-
-// A commit needs two copies of a group, so two missing members can hide one, or the group's move
-// to other servers. A member whose newer record omits the group has left it, and is missing too.
-Status check_missing_members(const Inventories& inventories, RebuiltLog& log) {
-  const wire::ClusterMap& map = log.snapshot.map();
-  std::map<ServerId, uint64_t> map_versions;  // Of the servers that are present.
-  std::vector<GroupEvidence> evidence(map.groups_size());
-  for (const wire::Inventory* inventory : inventories) {
-    map_versions[ServerId(inventory->server())] = inventory->cluster().map_version();
-    for (const wire::ClusterMapDelta::Group& group : inventory->cluster().groups()) {
-      if (!evidence[group.id()].source) evidence[group.id()].source = &inventory->cluster();
-      evidence[group.id()].listing_servers.emplace(inventory->server());
-    }
-  }
-  std::set<ServerId> needed_servers;
-  std::map<ServerId, uint64_t> revision_limits;
-  size_t group_count = 0;
-  for (int id = 0; id < map.groups_size(); ++id) {
-    const auto& [source, listing_servers] = evidence[id];
-    std::vector<ServerId> missing_servers;
-    size_t former_member_count = 0;
-    for (const wire::Member& member : map.groups(id).members()) {
-      const ServerId server(member.server());
-      if (!map_versions.contains(server)) {
-        missing_servers.push_back(server);
-      } else if (map_versions[server] > source->map_version() &&
-                 !listing_servers.contains(server)) {
-        ++former_member_count;
-      }
-    }
-    if (former_member_count != 0 && listing_servers.size() < kMinCopyCount) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the replicas of group {} have moved to servers that are down or empty: "
-                        "start the other servers",
-                        id);
-    }
-    const bool is_undecided = missing_servers.size() >= kMinCopyCount;
-    group_count += is_undecided;
-    if (is_undecided) needed_servers.insert(missing_servers.begin(), missing_servers.end());
-    const bool has_newer_map = source->map_version() < inventories.front()->cluster().map_version();
-    if (former_member_count == 0 && !(is_undecided && has_newer_map)) continue;
-    // The entry is or may be obsolete, so any other absent server may be a member. Two of them can
-    // hold a commit, which they must not drop when they return.
-    std::vector<ServerId> possible_members;
-    for (ServerId server(0); std::cmp_less(server.value, map.servers_size()); ++server.value) {
-      if (!map_versions.contains(server) && !find_member(map.groups(id), server) &&
-          map.servers(static_cast<int>(server.value)).state() != wire::ServerEntry::REMOVED) {
-        possible_members.push_back(server);
-      }
-    }
-    if (missing_servers.size() + possible_members.size() < kMinCopyCount) continue;
-    group_count += !is_undecided;
-    needed_servers.insert(missing_servers.begin(), missing_servers.end());
-    needed_servers.insert(possible_members.begin(), possible_members.end());
-    for (const ServerId server : possible_members) {
-      uint64_t& limit =
-          revision_limits.try_emplace(server, source->revision().number()).first->second;
-      limit = std::min(limit, source->revision().number());
-    }
-  }
-  for (const auto& [server, number] : revision_limits) {
-    stored::Lineage::RebuildLimit& limit = *log.snapshot.mutable_lineage()->add_rebuild_limits();
-    limit.set_server(server.value);
-    limit.set_max_number(number);
-  }
-  if (group_count == 0) return {};
-  log.undecided.push_back(
-      fmt::format("{} groups have two members among servers {}, which are down or empty; a commit "
-                  "that only those hold is lost",
-                  group_count, fmt::join(needed_servers, ", ")));
   return {};
 }
 
@@ -289,9 +173,8 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   map.set_version(newest.map_version() + kSkippedIdCount);
   map.set_placement(newest.placement());
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
-  const Result<GroupSources> sources = rebuild_groups(*sorted, map);
+  const Result<GroupSources> sources = rebuild_groups(*sorted, snapshot, log.undecided);
   RETURN_IF_ERROR(sources);
-  RETURN_IF_ERROR(check_missing_members(*sorted, log));
   RETURN_IF_ERROR(rebuild_containers(*sorted, *sources, commits, log));
 
   // A server that still runs can replace an incarnation that has never reported, but not the

@@ -76,6 +76,11 @@ std::optional<stored::CommitTime> make_commit_time(EpochNumber epoch, const Appl
   return time;
 }
 
+// Whether `epoch` skips more than half of the remaining numbers. Its abort must not use them up.
+bool exhausts_numbers(EpochNumber epoch, EpochNumber next_epoch) {
+  return epoch > next_epoch && epoch - next_epoch > kMaxEpoch - epoch;
+}
+
 }  // namespace
 
 EpochNumber get_last_written(const wire::GroupHistory& history) {
@@ -173,7 +178,9 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                          .first->second;
   if (is_new_epoch && context.format_version >= 4) epoch.start_timeline();
   if (is_new_epoch && context.format_version >= 5) epoch.set_open_uptime(context.uptime_ms);
-  info_.set_next_epoch(std::max(info_.next_epoch(), request.epoch() + 1));
+  if (context.format_version < 5 || !exhausts_numbers(request.epoch(), info_.next_epoch())) {
+    advance_next_epoch(request.epoch(), context);
+  }
   const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
                                                                : get_settings().writer_timeout_ms();
   if (is_new_epoch) defer_replication(epoch, context);
@@ -194,6 +201,16 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
     response.set_is_active_process(ownership_.is_active_client(request.process().client_id()));
   }
   return response;
+}
+
+void Container::advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context) {
+  EpochNumber next_epoch = std::max(info_.next_epoch(), used_epoch + 1);
+  if (context.format_version >= 5 && outcomes_.get_state(next_epoch) == wire::EpochInfo::ABORTED) {
+    const auto ranges = outcomes_.list_aborted_above(get_committed_epoch());
+    const auto range = std::ranges::lower_bound(ranges, next_epoch, {}, &wire::EpochRange::last);
+    if (range != ranges.end()) next_epoch = range->last() + 1;
+  }
+  info_.set_next_epoch(next_epoch);
 }
 
 Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context) {
@@ -383,6 +400,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   }
   retain_replicated_epoch(epoch, command);
   info_.set_highest_committed_epoch(command.epoch());
+  advance_next_epoch(command.epoch(), context);
   info_.set_commit_unix_ms(context.unix_ms);
   retention_.add_committed_epoch(command.epoch(), make_commit_time(command.epoch(), context),
                                  get_settings());
@@ -435,6 +453,9 @@ wire::ContainerInfo Container::describe_container() const {
   wire::ContainerInfo info = info_;
   for (const EpochNumber epoch : retention_.list_retained_epochs()) info.add_retained_epochs(epoch);
   for (const auto& [number, epoch] : open_epochs_) info.add_open_epochs(number);
+  if (!open_epochs_.empty()) {
+    info.set_next_epoch(std::max(info.next_epoch(), open_epochs_.rbegin()->first + 1));
+  }
   if (const auto epoch = retention_.get_replicated_epoch()) info.set_replicated_epoch(*epoch);
   ownership_.describe_ownership(info);
   return info;

@@ -40,6 +40,7 @@ struct ApplyContext {
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;  // See stored::LogEntry.
   Principal principal;
+  bool is_log_unconfirmed = false;  // See stored::Request.
   const stored::Observation* observation = nullptr;
   const stored::SpaceLimit* space_limit = nullptr;
   const wire::Deferral* deferral = nullptr;
@@ -127,6 +128,7 @@ class Container {
  private:
   bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
+  void advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context);
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);

@@ -21,6 +21,16 @@ Status check_holder(const stored::Pin& pin, const Principal& principal, uint64_t
                     pin.info().pin());
 }
 
+// One credential's pins must not lock out the other credentials, nor those a takeover.
+size_t get_pin_limit(const Retention& retention, bool is_takeover, const ApplyContext& context) {
+  constexpr size_t kReservedPinCountPerCredential = 1024;
+  constexpr size_t kReserveCount = Retention::kMaxPinCount / 4;
+  if (context.format_version < 5) return Retention::kMaxPinCount;
+  if (is_takeover) return Retention::kMaxPinCount + 2 * kReserveCount;
+  const size_t pin_count = retention.get_pin_count(context.principal.credential_id);
+  return Retention::kMaxPinCount + (pin_count < kReservedPinCountPerCredential ? kReserveCount : 0);
+}
+
 }  // namespace
 
 bool can_prune_pin(const Principal& principal, const stored::Pin& pin) {
@@ -56,9 +66,10 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   if (retention_.is_released(request.pin())) {
     return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} was released", request.pin());
   }
-  if (retention_.get_pins().size() >= Retention::kMaxPinCount) {
+  if (retention_.get_pins().size() >=
+      get_pin_limit(retention_, /*is_takeover=*/!may_refuse_for_space, context)) {
     return make_error(ErrorCode::kLimitExceeded, "container {} has {} pins, the limit",
-                      quote_text(get_name()), Retention::kMaxPinCount);
+                      quote_text(get_name()), retention_.get_pins().size());
   }
   EpochNumber epoch = request.has_epoch() ? request.epoch() : get_committed_epoch();
   if (request.has_name()) {
@@ -73,6 +84,8 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   if (may_refuse_for_space) RETURN_IF_ERROR(admit_held_epoch(epoch, /*is_pin=*/true, context));
   stored::Pin pin;
   pin.set_credential(context.principal.credential_id);
+  pin.set_is_read_only(context.format_version >= 5 &&
+                       context.principal.access == Access::kReadOnly);
   wire::PinInfo& info = *pin.mutable_info();
   info.set_pin(request.pin());
   info.set_epoch(epoch);
@@ -153,7 +166,7 @@ Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyCon
   const uint64_t time_to_live_ms =
       request.time_to_live_ms() != 0 ? request.time_to_live_ms() : held->info().time_to_live_ms();
   retention_.extend_pin(request.pin(), context.uptime_ms + time_to_live_ms);
-  context.changes.has_pin_change = true;
+  context.changes.has_pin_change |= !context.is_log_unconfirmed;
   return {};
 }
 

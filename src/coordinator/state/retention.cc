@@ -96,7 +96,19 @@ void Retention::add_pin(stored::Pin pin) {
   // A pin from before log format 3 has no expiry; its time_to_live counts from the upgrade.
   pin.set_expiry_uptime_ms(std::max(pin.expiry_uptime_ms(), pin.info().time_to_live_ms()));
   if (pin.expiry_uptime_ms() != 0) expiries_.emplace(pin.expiry_uptime_ms(), id);
+  ++pin_counts_[pin.credential()];
+  if (pin.is_read_only()) ++read_only_pin_counts_[pin.info().epoch()];
   pins_.emplace(id, std::move(pin));
+}
+
+size_t Retention::get_pin_count(uint64_t credential) const {
+  const size_t* count = find_or_null(pin_counts_, credential);
+  return count ? *count : 0;
+}
+
+bool Retention::is_retained_only_for_readers(EpochNumber epoch) const {
+  const size_t* count = find_or_null(read_only_pin_counts_, epoch);
+  return count && *count == reference_counts_.at(epoch);
 }
 
 void Retention::extend_pin(uint64_t pin, uint64_t expiry_uptime_ms) {
@@ -116,8 +128,14 @@ void Retention::add_named_snapshot(wire::PinInfo snapshot) {
 
 void Retention::release_pin(uint64_t pin) {
   if (const auto held = pins_.extract(pin)) {
-    expiries_.erase({held.mapped().expiry_uptime_ms(), pin});
-    drop_holder(held.mapped().info().epoch());
+    const stored::Pin& record = held.mapped();
+    const EpochNumber epoch = record.info().epoch();
+    expiries_.erase({record.expiry_uptime_ms(), pin});
+    if (--pin_counts_.at(record.credential()) == 0) pin_counts_.erase(record.credential());
+    if (record.is_read_only() && --read_only_pin_counts_.at(epoch) == 0) {
+      read_only_pin_counts_.erase(epoch);
+    }
+    drop_holder(epoch);
   }
   released_pins_.insert_entry(pin, true);
 }

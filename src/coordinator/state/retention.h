@@ -57,6 +57,9 @@ class Retention {
     return next == reference_counts_.begin() ? 0 : std::prev(next)->first;
   }
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
+  size_t get_pin_count(uint64_t credential) const;
+  // Whether only pins of read-only credentials retain `epoch`.
+  bool is_retained_only_for_readers(EpochNumber epoch) const;
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
   const std::set<std::pair<uint64_t, uint64_t>>& get_expiries() const { return expiries_; }
@@ -93,6 +96,8 @@ class Retention {
   std::map<EpochNumber, stored::CommitTime> commit_times_;
   std::optional<EpochNumber> replicated_epoch_;
   std::map<uint64_t, stored::Pin> pins_;
+  std::map<uint64_t, size_t> pin_counts_;  // By credential.
+  std::map<EpochNumber, size_t> read_only_pin_counts_;
   std::map<std::string, wire::PinInfo> snapshots_;
   BoundedMap<bool, kReleasedPinCount> released_pins_;
   std::map<EpochNumber, size_t> holder_counts_;

@@ -36,6 +36,7 @@ Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
 uint64_t get_token_key(stored::Request request) {
   // These differ between the retries of one call.
   request.clear_space_limit();
+  request.clear_is_log_unconfirmed();
   request.mutable_message()->clear_route();
   return compute_hash64(request.SerializeAsString());
 }
@@ -271,6 +272,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
     context.principal = {can_write ? Access::kReadWrite : Access::kReadOnly,
                          ContainerId(request.container()), request.credential()};
   }
+  context.is_log_unconfirmed = request.is_log_unconfirmed();
   if (request.has_deferral()) context.deferral = &request.deferral();
   if (request.has_space_limit()) context.space_limit = &request.space_limit();
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));

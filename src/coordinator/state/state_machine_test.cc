@@ -285,6 +285,33 @@ TEST_F(StateMachineTest, RetainedSetIsNeverEnteredAgain) {
   expect_refusal(parse_text("delete_container <container: 1>"), kConflict);
 }
 
+TEST_F(StateMachineTest, PinsOfOneCredentialBlockNeitherOthersNorATakeover) {
+  const Principal reader{Access::kReadOnly, ContainerId(1), 1};
+  wire::Message request = make_acquire(1);
+  for (uint64_t pin = 1; pin <= Retention::kMaxPinCount; ++pin) {
+    request.mutable_acquire_pin()->set_pin(pin);
+    ASSERT_TRUE(apply_request(request, reader).is_ok());
+  }
+  constexpr uint64_t kUnusedPin = Retention::kMaxPinCount + 1;
+  EXPECT_THAT(apply_request(make_acquire(kUnusedPin), reader), has_code(kLimitExceeded));
+  EXPECT_THAT(apply_request(make_acquire(kUnusedPin), {Access::kReadOnly, ContainerId(1), 2}),
+              is_ok());
+  expect_success(parse_text("take_over <container: 1 run_id: 'model' pin: {}>", kUnusedPin + 1));
+}
+
+TEST_F(StateMachineTest, AbortOfAVeryHighEpochLeavesTheLowerNumbers) {
+  const auto get_next_epoch = [&] { return get_container().describe_container().next_epoch(); };
+  commit_epoch(1);
+  for (const EpochNumber epoch : {kMaxEpoch, kMaxEpoch - 1000}) {
+    expect_success(make_join(epoch));
+    EXPECT_EQ(get_next_epoch(), epoch + 1);
+    expect_success(make_abort(epoch));
+    EXPECT_EQ(get_next_epoch(), 2);
+  }
+  commit_epoch(kMaxEpoch - 1001);
+  EXPECT_EQ(get_next_epoch(), kMaxEpoch - 999);
+}
+
 TEST_F(StateMachineTest, PinsAreIdempotent) {
   commit_epoch(1);
   expect_success(make_acquire(11));
