@@ -65,6 +65,16 @@ TEST_F(ControlMessageSizeTest, RegistrationsWithManyContainersSpreadOverLogEntri
   EXPECT_EQ(commit_array(1)->min_copy_count, 3);
 }
 
+TEST_F(ControlMessageSizeTest, SpaceForecastVisitsOnlyTheServersWithDataOfAContainer) {
+  start_cluster(12);
+  create_containers(200, /*name_bytes=*/4);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  simulation_.run_for(10s);
+  ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok());  // Its limit needs a forecast.
+  EXPECT_THAT(simulation_.sum_metrics()["space_forecast_terms"],
+              testing::AllOf(testing::Ge(3), testing::Le(12)));
+}
+
 TEST_F(ControlMessageSizeTest, LongCatalogConflictsAreTruncated) {
   start_cluster(3, 30s, /*group_count=*/64);
   observe_messages();

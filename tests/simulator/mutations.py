@@ -197,8 +197,8 @@ MUTATIONS: dict[str, list[Edit]] = {
         ),
         Edit(
             "src/coordinator/placement/membership_planner.cc",
-            "if (caught_up_count >= required_count &&",
-            "if (",
+            "if (std::ssize(kept) < required_count) return;",
+            "",
         ),
     ],
     "departure_wait": [

@@ -71,23 +71,26 @@ void ServerMonitor::handle_tick() {
 }
 
 void ServerMonitor::record_learner_waits(Duration elapsed) {
+  const Membership& membership = context_.get_membership();
+  std::optional<IdVector<GroupId, MemberMask>> lagging_members;
+  IdVector<ServerId, uint8_t> has_waiting_learner(servers_.size());
+  for (const GroupId group : membership.get_group_ids()) {
+    const auto& members = membership.get_group(group).members();
+    for (int index = 0; index < members.size(); ++index) {
+      if (!members[index].is_learner()) continue;
+      if (!lagging_members) lagging_members = find_lagging_members();
+      const MemberMask mask = (*lagging_members)[group];
+      // With a single source, the fault may be the source's, and any other learner would wait too.
+      if (mask[index] && members.size() - static_cast<int>(mask.count()) >= kMinCopyCount)
+        has_waiting_learner[ServerId(members[index].server())] = 1;
+    }
+  }
   for (const ServerId id : servers_.get_ids()) {
     std::optional<Session>& session = servers_[id].session;
     if (!session) continue;
-    session->learner_wait = has_waiting_learner(id) ? session->learner_wait + elapsed : Duration();
+    session->learner_wait =
+        has_waiting_learner[id] != 0 ? session->learner_wait + elapsed : Duration();
   }
-}
-
-// With a single source, the fault may be the source's, and any other learner would wait too.
-bool ServerMonitor::has_waiting_learner(ServerId server) const {
-  const Membership& membership = context_.get_membership();
-  return std::ranges::any_of(membership.get_groups_of(server), [&](GroupId group) {
-    const wire::GroupEntry& entry = membership.get_group(group);
-    const auto is_complete = [&](const auto& member) { return is_caught_up(group, member); };
-    const wire::Member& member = *find_member(entry, server);
-    return member.is_learner() && !is_complete(member) &&
-           std::ranges::count_if(entry.members(), is_complete) >= kMinCopyCount;
-  });
 }
 
 // A closed session and a failed disk have log lines of their own.
@@ -320,13 +323,6 @@ bool ServerMonitor::is_caught_up(const Container& container, GroupId group,
           context_.get_time() - replica->certified_time < context_.settings.lag_timeout);
 }
 
-bool ServerMonitor::is_caught_up(GroupId group, const wire::Member& member) const {
-  return is_up(ServerId(member.server())) &&
-         std::ranges::all_of(context_.state.get_containers(), [&](const auto& entry) {
-           return is_caught_up(entry.second, group, member);
-         });
-}
-
 IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members() const {
   return find_lagging_members(
       [this](const auto& container, const auto& history, const auto& member) {
@@ -374,10 +370,11 @@ stored::Witness ServerMonitor::make_witness(GroupId group, const wire::Member& m
   if (!session) return witness;
   witness.set_incarnation(session->incarnation);
   for (const auto& [container, progress] : session->containers) {
-    const EpochNumber durable_through = get_durable_through(container, group, member);
-    if (durable_through == 0) continue;
+    const Replica* replica = find_or_null(progress.replicas, group);
+    if (!replica || replica->assignment != member.assignment() || replica->durable_through == 0)
+      continue;
     witness.add_containers(container);
-    witness.add_durable_through(durable_through);
+    witness.add_durable_through(replica->durable_through);
   }
   return witness;
 }

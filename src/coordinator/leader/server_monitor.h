@@ -92,10 +92,8 @@ class ServerMonitor {
   // Whether the member has installed the group's last write, or has just certified it and is about
   // to. This guides decisions and status; only a witness permits a removal.
   bool is_caught_up(const Container& container, GroupId group, const wire::Member& member) const;
-  // In every container, and the server is up.
-  bool is_caught_up(GroupId group, const wire::Member& member) const;
-  // The same for all groups, in time proportional to the groups that containers have written. Bit i
-  // of a group's mask is set if its member i is not caught up.
+  // Bit i of a group's mask is set if its member i is not up, or not caught up in some container.
+  // Takes time in proportion to the groups that containers have written.
   IdVector<GroupId, MemberMask> find_lagging_members() const;
   // The same with another test than is_caught_up().
   IdVector<GroupId, MemberMask> find_lagging_members(
@@ -151,7 +149,6 @@ class ServerMonitor {
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
   void record_learner_waits(Duration elapsed);
-  bool has_waiting_learner(ServerId server) const;
   void record_container(Session& session, const wire::ContainerReport& report,
                         absl::FunctionRef<void(uint64_t, GroupId)> on_progress) const;
   const Replica* find_replica(uint64_t container, GroupId group, const wire::Member& member) const;

@@ -45,11 +45,26 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
+    update_holders(container.container(), server, entry);
   }
+}
+
+void SpaceMonitor::update_holders(uint64_t container, ServerId server,
+                                  const ContainerSpace& space) {
+  const bool has_bytes = space.checkpoint_bytes != 0 || space.max_checkpoint_bytes != 0 ||
+                         std::ranges::any_of(space.retained_bytes,
+                                             [](const auto& entry) { return entry.second != 0; });
+  if (!has_bytes && !holders_.contains(container)) return;
+  std::vector<ServerId>& holders = holders_[container];
+  const auto position = std::ranges::lower_bound(holders, server);
+  const bool was_holder = position != holders.end() && *position == server;
+  if (has_bytes && !was_holder) holders.insert(position, server);
+  if (!has_bytes && was_holder) holders.erase(position);
 }
 
 void SpaceMonitor::handle_container_deletion(uint64_t container) {
   for (ServerSpace& space : spaces_) space.containers.erase(container);
+  holders_.erase(container);
 }
 
 std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t container) const {
@@ -172,7 +187,8 @@ bool SpaceMonitor::is_active(const Container& container) const {
              container.get_commit_unix_ms() + kActivityPeriodMs;
 }
 
-void SpaceMonitor::add_to_forecasts(const Container& container) const {
+void SpaceMonitor::add_to_forecasts(const Container& container,
+                                    const std::vector<ServerId>& holders) const {
   const Retention& retention = container.get_retention();
   const std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
   const std::vector<EpochNumber> policy_epochs = retention.list_policy_epochs();
@@ -188,9 +204,8 @@ void SpaceMonitor::add_to_forecasts(const Container& container) const {
                                std::ranges::count(policy_epochs, replicated_epoch) == 0;
   const double reserved_count =
       container.get_settings().is_replication_deferred() && !has_extra_epoch ? 1 : 0;
-  for (const ServerId server : spaces_.get_ids()) {
-    const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
-    if (!space) continue;
+  for (const ServerId server : holders) {
+    const ContainerSpace* space = &spaces_[server].containers.at(container.get_id());
     const double checkpoint_bytes =
         has_next_checkpoint ? static_cast<double>(space->checkpoint_bytes) : 0;
     Forecast& forecast = forecasts_[server];
@@ -214,7 +229,6 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
     return forecasts_;
   }
   forecast_log_index_ = context_.applied_index;
-  forecast_time_ = context_.get_time();
   const Membership& membership = context_.get_membership();
   forecasts_.assign(membership.get_server_count(), {});
   const IdVector<ServerId, double> weights = membership.list_weights();
@@ -224,7 +238,15 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
     }
   }
-  for (const auto& [id, container] : context_.state.get_containers()) add_to_forecasts(container);
+  size_t term_count = 0;
+  for (const auto& [id, holders] : holders_) {
+    if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
+      add_to_forecasts(*container, holders);
+      term_count += holders.size();
+    }
+  }
+  context_.runtime.get_metrics().set_gauge("space_forecast_terms", static_cast<double>(term_count));
+  forecast_time_ = context_.get_time();
   return forecasts_;
 }
 

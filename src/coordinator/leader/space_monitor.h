@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
@@ -63,9 +64,10 @@ class SpaceMonitor {
   struct ServerSpace {
     uint64_t capacity_bytes = 0;
     uint64_t map_version = 0;
-    std::map<uint64_t, ContainerSpace> containers;
+    std::unordered_map<uint64_t, ContainerSpace> containers;  // Never iterated.
   };
 
+  void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
   int count_up_members(const wire::GroupEntry& group) const;
@@ -73,13 +75,16 @@ class SpaceMonitor {
   double estimate_missing_bytes(uint64_t container, double replica_bytes) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
-  void add_to_forecasts(const Container& container) const;
+  void add_to_forecasts(const Container& container, const std::vector<ServerId>& holders) const;
   std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,
                                                bool is_retention_change) const;
 
   const LeaderContext& context_;
   const std::function<bool(ServerId)> is_up_;
   IdVector<ServerId, ServerSpace> spaces_;
+  // By container, the servers that report bytes of it, in ascending order. A forecast visits only
+  // these, since one visit per container and server would stall the leader for seconds.
+  std::map<uint64_t, std::vector<ServerId>> holders_;
   // Requests that arrive together share one computation.
   mutable IdVector<ServerId, Forecast> forecasts_;
   mutable std::optional<uint64_t> forecast_log_index_;

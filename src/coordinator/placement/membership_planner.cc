@@ -10,6 +10,8 @@ namespace {
 
 constexpr auto kMapDistributionTimePerServer = std::chrono::milliseconds(1);
 constexpr size_t kUrgentLearnersPerServer = 2;
+// A removal's witnesses cover every container, so this bounds the time to plan and apply an entry.
+constexpr size_t kMaxWitnessedContainerCount = size_t{1} << 18;
 
 using Members = std::vector<const wire::Member*>;
 
@@ -44,9 +46,6 @@ class Planner {
     if (unsettled_groups.empty() && !may_rebalance) return std::move(plan_);
 
     ServerLoads loads(membership_.get_map(), membership_.list_weights());
-    const SpaceMonitor& space = monitor_.get_space();
-    forecast_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
-    retained_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::retained_bytes);
     for (const GroupId group : settled_groups) {
       for (const auto& member : membership_.get_group(group).members()) {
         loads.add_replicas(ServerId(member.server()), 1);
@@ -62,6 +61,11 @@ class Planner {
         loads.add_candidate(server);
       }
     }
+    if (unsettled_groups.empty() && loads.is_balanced()) return std::move(plan_);
+
+    const SpaceMonitor& space = monitor_.get_space();
+    forecast_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
+    retained_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::retained_bytes);
     for (const auto& [group, kept] : unsettled_groups) {
       promote_learners(group);
       const bool has_cancelled_departure = update_departures(group, kept);
@@ -105,6 +109,18 @@ class Planner {
     });
   }
 
+  // One pass over the containers serves all groups.
+  const IdVector<GroupId, MemberMask>& get_lagging_members() const {
+    if (!lagging_members_) lagging_members_ = monitor_.find_lagging_members();
+    return *lagging_members_;
+  }
+
+  bool is_caught_up(GroupId group, const wire::Member& member) const {
+    const auto& members = membership_.get_group(group).members();
+    const auto position = std::ranges::find(members, member.server(), &wire::Member::server);
+    return !get_lagging_members()[group][position - members.begin()];
+  }
+
   bool is_live(const wire::Member& member) const {
     return !servers_[ServerId(member.server())].is_down && !is_stuck(member);
   }
@@ -115,7 +131,7 @@ class Planner {
 
   // A move that only balances the load keeps a stuck learner, so that its problem stays visible.
   bool is_abandoned(GroupId group, const wire::Member& member) const {
-    if (!is_stuck(member) || monitor_.is_caught_up(group, member)) return false;
+    if (!is_stuck(member) || is_caught_up(group, member)) return false;
     const auto& members = membership_.get_group(group).members();
     return !member.has_replaced_server() || members.size() != kReplicaCount + 1 ||
            std::ranges::any_of(members, [this](const wire::Member& other) {
@@ -165,9 +181,9 @@ class Planner {
       const Server& server = servers_[ServerId(member.server())];
       if (server.is_leaving && !(may_keep_leaving && server.is_up)) continue;
       if (is_abandoned(group, member)) continue;
-      ranking.emplace_back(
-          server.is_leaving, is_departing(member) || is_being_replaced(ServerId(member.server())),
-          !monitor_.is_caught_up(group, member), !server.is_up, member.assignment(), index);
+      ranking.emplace_back(server.is_leaving,
+                           is_departing(member) || is_being_replaced(ServerId(member.server())),
+                           !is_caught_up(group, member), !server.is_up, member.assignment(), index);
     }
     std::ranges::sort(ranking);
     Members kept;
@@ -185,7 +201,7 @@ class Planner {
 
   void promote_learners(GroupId group) {
     for (const wire::Member& member : membership_.get_group(group).members()) {
-      if (!member.is_learner() || !monitor_.is_caught_up(group, member)) continue;
+      if (!member.is_learner() || !is_caught_up(group, member)) continue;
       auto& promotion = *plan_.changes.add_promotions();
       promotion.set_group(group.value);
       promotion.set_server(member.server());
@@ -290,22 +306,21 @@ class Planner {
     const int required_count = needs_fewer_witnesses ? kMinCopyCount : kReplicaCount;
     if (oldest_open_version_ < surplus->departure_version()) return;
 
+    std::erase_if(kept, [&](const wire::Member* member) { return !is_caught_up(group, *member); });
+    if (std::ssize(kept) < required_count) return;
+    if (!is_departing(*surplus)) {
+      if (!is_removed_and_down(ServerId(surplus->server()))) add_departure(group, *surplus, false);
+      return;
+    }
+    if (witnessed_container_count_ >= kMaxWitnessedContainerCount) return;
+    witnessed_container_count_ += context_.state.get_containers().size();
     stored::ChangeMembers::Removal removal;
-    int caught_up_count = 0;
     for (const wire::Member* member : kept) {
-      if (!monitor_.is_caught_up(group, *member)) continue;
-      ++caught_up_count;
       stored::Witness witness = monitor_.make_witness(group, *member);
       if (context_.state.is_complete(group, witness)) *removal.add_witnesses() = std::move(witness);
     }
-    if (!is_departing(*surplus)) {
-      if (caught_up_count >= required_count && !is_removed_and_down(ServerId(surplus->server()))) {
-        add_departure(group, *surplus, false);
-      }
-      return;
-    }
     if (removal.witnesses_size() < required_count) {
-      plan_.has_delayed_removal |= caught_up_count >= required_count;
+      plan_.has_delayed_removal = true;
       return;
     }
     removal.set_group(group.value);
@@ -317,7 +332,7 @@ class Planner {
   // its server has no room to catch up. Other members wait until the group has none.
   std::vector<ServerLoads::Replica> list_movable_replicas(
       const std::vector<GroupId>& groups) const {
-    const auto lagging_members = monitor_.find_lagging_members();
+    const auto& lagging_members = get_lagging_members();
     std::vector<ServerLoads::Replica> replicas;
     for (const size_t lagging_count : {1, 0}) {
       for (const GroupId group : groups) {
@@ -333,7 +348,6 @@ class Planner {
   }
 
   void rebalance_groups(const std::vector<GroupId>& groups, ServerLoads& loads) {
-    if (loads.is_balanced()) return;
     for (const ServerLoads::Move& move :
          loads.plan_moves(list_movable_replicas(groups), forecast_limits_)) {
       if (!can_join_group(move.target)) continue;
@@ -355,6 +369,8 @@ class Planner {
   ServerLoads::Limits retained_limits_;  // Group counts at which the retained epochs fit.
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
+  size_t witnessed_container_count_ = 0;
+  mutable std::optional<IdVector<GroupId, MemberMask>> lagging_members_;
   bool can_unblock_commits_ = false;             // By a learner in each group with one live domain.
   uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
   MembershipPlan plan_;
