@@ -235,7 +235,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   bool may_create_log() const override { return creation_.may_create_log(); }
 
   void send_message(uint32_t voter, std::string bytes) override {
-    peers_.send_consensus(voter, std::move(bytes));
+    peers_.send_consensus(voter, std::move(bytes),
+                          /*should_test_path=*/leader_ && leader_->has_lost_most_servers());
   }
 
   void stop_with_error(const Status& error) {

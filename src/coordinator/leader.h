@@ -31,6 +31,7 @@ class Leader {
   void describe_log_problems(wire::NodeStatus& status) const {
     verifier_.describe_problems(status);
   }
+  bool has_lost_most_servers() const { return monitor_.is_majority_down(); }
   void handle_close(ConnectionId connection);
   // Called after each of this leader's entries has applied.
   void handle_entry(std::vector<Reply> replies, const Changes& changes);

@@ -30,20 +30,20 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
   ping_peers();
 }
 
-void PeerLinks::send_consensus(uint32_t peer, std::string bytes) {
+void PeerLinks::send_consensus(uint32_t peer, std::string bytes, bool should_test_path) {
   if (!address_table_.may_send_consensus()) return;
   wire::Message message;
   message.set_consensus(std::move(bytes));
   *message.mutable_sender_replacements() = address_table_.get_stored_replacements();
   PeerConnection& connection = *links_[peer].connection;
   if (links_[peer].address != address_table_.get_address(peer)) connection.disconnect();
-  if (links_[peer].needs_padding || !connection.is_connected())
+  if ((should_test_path && links_[peer].needs_padding) || !connection.is_connected())
     message.mutable_padding()->resize(kPaddingBytes);
   if (connection.get_queued_bytes() > kMaxQueuedBytes || !connection.send(message)) {
     runtime_.get_metrics().increment("dropped_consensus_messages_total");
     return;
   }
-  links_[peer].needs_padding = false;
+  if (!message.padding().empty()) links_[peer].needs_padding = false;
 }
 
 // Answers arrive on the peer's own link, so only pings show whether this one works.

@@ -13,14 +13,16 @@ namespace epochstore::coordinator {
 // dropped when its link is down or congested.
 //
 // A path that drops only large packets would carry Raft's heartbeats and votes, but not the
-// servers' reports. So a connection's first message, and one per ping interval, is padded beyond a
-// jumbo frame. On such a path the connection stalls, and a coordinator with working links leads.
+// servers' reports. So a connection's first message is padded beyond a jumbo frame. On such a path
+// the connection stalls, and a coordinator with working links leads.
 class PeerLinks {
  public:
   PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
             CoordinatorAddressTable& address_table);
 
-  void send_consensus(uint32_t peer, std::string bytes);
+  // With `should_test_path`, one message per ping interval is padded too. That is not the default,
+  // because a large heartbeat waits longer on a saturated link, and can cause an election.
+  void send_consensus(uint32_t peer, std::string bytes, bool should_test_path);
 
  private:
   struct Link {
