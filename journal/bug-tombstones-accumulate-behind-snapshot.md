@@ -5,8 +5,7 @@
   took 15 to 23 s instead of 0.3 s.
 - **Cause:** a range tombstone was kept if it affected any stored version, even if another one hid the same bytes.
 - **Fix:** a tombstone is kept only if it is the newest record above such data in its first view, and no earlier view hides that
-  data already. The same holds for the erasure of a key. In an object with a lost key range, all later range tombstones stay;
-  a punched box used to be dropped there, although it hid the loss.
+  data already. The same holds for the erasure of a key.
 - **Cost:** the tombstone horizon rises more often, so a replica that missed such epochs more often gets a full copy.
 - **Test:** `ChunkHistoryTest.TombstonesOfReleasedEpochsDoNotAccumulateBehindASnapshot`. It replaces a test on real processes that
   passed after the fix, but depended on timing.

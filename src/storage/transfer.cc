@@ -9,6 +9,7 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kKeysPerYield = 4096;
+constexpr size_t kMaxVersionCount = size_t{1} << 16;  // Of one key in memory.
 constexpr auto kShortageDuration = std::chrono::minutes(1);
 
 TransferRange choose_range(const Replica& replica, EpochNumber after_epoch,
@@ -57,21 +58,24 @@ class ReplicaExport final : public Export {
   Task<Result<Buffer>> read_records(size_t max_bytes) {
     std::vector<Entry> entries;
     std::vector<std::string> sort_keys;
-    BufferList blocks = versions_.blocks;
+    BufferList blocks;
+    bool has_blocks = false;  // Those of `versions_`.
     size_t read_cost = 0;
     for (size_t key_count = 1;;) {
       if (next_entry_index_ == versions_.entries.size()) {
-        const Result<bool> has_key = co_await cursor_.read_next(versions_);
+        const Result<bool> has_key = co_await cursor_.read_next(versions_, kMaxVersionCount);
         CO_RETURN_IF_ERROR(has_key);
         next_entry_index_ = 0;
         if (!*has_key) break;
         if (key_count++ % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+        if (versions_.entries.empty()) continue;
+        has_blocks = false;
       }
       const Entry& entry = versions_.entries[next_entry_index_];
       if (entry.order.epoch > range_.after_epoch) {
         read_cost += get_read_cost(entry);
         if (!entries.empty() && read_cost > max_bytes) break;
-        if (sort_keys.empty() || sort_keys.back() != versions_.sort_key) {
+        if (!std::exchange(has_blocks, true)) {
           blocks.insert(blocks.end(), versions_.blocks.begin(), versions_.blocks.end());
         }
         entries.push_back(entry);

@@ -20,6 +20,13 @@ std::string encode_strided_region(uint32_t offset, Stride stride) {
   return encode_box_region({offset, 1}, {&stride, 1});
 }
 
+std::vector<OwnedRecord> make_single_byte_writes(uint32_t count) {
+  std::vector<OwnedRecord> records;
+  records.reserve(count);
+  for (uint32_t offset = 0; offset < count; ++offset) records.push_back(make_write(0, offset, "a"));
+  return records;
+}
+
 class ChunkHistoryTest : public AggregationTest {
  protected:
   void commit_records(std::vector<OwnedRecord> records) {
@@ -138,6 +145,40 @@ TEST_F(ChunkHistoryTest, OverlappingStridedPunches) {
   check_chunk(make_chunk_key(1), expected);
 }
 
+TEST_F(ChunkHistoryTest, MoreRecordsThanFitIntoMemory) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  constexpr uint32_t kChunkBytes = 1'200'000;
+  commit_records(make_single_byte_writes(kChunkBytes));
+  check_chunk(make_chunk_key(1), std::string(kChunkBytes, 'a'));
+}
+
+TEST_F(ChunkHistoryTest, TransferSendsAllOfManyRecords) {
+  constexpr uint32_t kChunkBytes = 70'000;
+  commit_records(make_single_byte_writes(kChunkBytes));
+  TestStore target(simulation_, "target");
+  ASSERT_TRUE(target.import_replica(store_, kReplica, 0).is_ok());
+  EXPECT_EQ(run_bounded_task(target->open_view(kReplica, 1)->compute_summary()).byte_count,
+            kChunkBytes);
+}
+
+TEST_F(ChunkHistoryTest, PunchedBoxStaysAboveALoss) {
+  commit_records({{RecordKind::kLostKeys, kObject}});
+  commit_records({{RecordKind::kPunchBox, kObject, {}, encode_punched_box({0}, {8}, {8}, 1)}});
+  pins_ = {2};
+  while (epoch_ < 40) {
+    commit_records({make_write(1, 0, "abcdefgh")});
+    send_retention();
+    store_.wait_until_idle();
+  }
+  const std::shared_ptr<View> view = store_->open_view(kReplica, 2);
+  const auto read_first_byte = [&](uint64_t chunk_index) {
+    const std::string key = encode_chunk_key(Shape{chunk_index});
+    return simulation_.run_task(view->read_chunk(kObject, key, {{0, 1}}, ".")).status().code();
+  };
+  EXPECT_EQ(read_first_byte(0), ErrorCode::kOk);
+  EXPECT_EQ(read_first_byte(1), ErrorCode::kDataLost);
+}
+
 TEST_F(ChunkHistoryTest, RetainedEpochsThatEachClearTheArray) {
   retain_count_ = 1000;
   while (epoch_ < retain_count_) {
@@ -239,6 +280,71 @@ TEST_F(ChunkHistoryTest, RegionsOfManyRunsMatchAModel) {
           store_->open_view(kReplica, epoch_)->read_chunk(kObject, make_chunk_key(2), runs, "."));
       EXPECT_TRUE(expand_chunk(data, expected.size(), ".") == expected) << "epoch " << epoch_;
     }
+  }
+}
+
+// With so little memory, a chunk is divided into windows at 1,024 versions.
+TEST(WindowedChunkTest, ReadsAndAggregationMatchAStoreWithoutWindows) {
+  constexpr uint32_t kChunkBytes = 60'000;
+  const std::string key = make_chunk_key(1);
+  for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    simulation::Simulation simulation(seed);
+    simulation::Random& random = simulation.get_random();
+    TestStore store(simulation, "server", {.memory_bytes = 512 << 10});
+    TestStore reference(simulation, "reference");
+    const double wide_probability = random.pick_value({0.0, 0.002, 0.05});
+    const auto generate_record = [&]() -> OwnedRecord {
+      const uint64_t begin = random.generate_below(kChunkBytes - 1);
+      const uint64_t max_length = random.generate_bool(wide_probability) ? 9000 : 20;
+      const uint64_t end =
+          std::min<uint64_t>(kChunkBytes, begin + random.generate_between(1, max_length));
+      if (seed % 2 == 0 && random.generate_bool(0.001)) {
+        if (random.generate_bool()) {
+          return {RecordKind::kTruncate, kObject, {}, encode_truncation({end}, {kChunkBytes}, 1)};
+        }
+        return {RecordKind::kPunchBox,
+                kObject,
+                {},
+                encode_punched_box({begin / 2}, {end}, {kChunkBytes}, 1)};
+      }
+      OwnedRecord record =
+          make_write(0, static_cast<uint32_t>(begin), generate_bytes(random, end - begin));
+      if (random.generate_bool(0.2)) return {RecordKind::kPunch, kObject, key, record.region};
+      return record;
+    };
+    const auto read_view = [&](TestStore& source, EpochNumber epoch, const RunList& runs) {
+      const std::shared_ptr<View> view = source->open_view(kReplica, epoch);
+      const Buffer data = *simulation.run_task(view->read_chunk(kObject, key, runs, "."));
+      return std::pair(expand_chunk(data, count_bytes(runs), "."),
+                       simulation.run_task(view->compute_summary())->digest);
+    };
+    std::vector<EpochNumber> retained_epochs;
+    const auto compare_views = [&](TestStore& source) {
+      for (const EpochNumber epoch : retained_epochs) {
+        for (const RunList& runs : {RunList{{0, kChunkBytes}}, {{9000, 10}, {30'000, 20'000}}}) {
+          EXPECT_TRUE(read_view(source, epoch, runs) == read_view(reference, epoch, runs)) << epoch;
+        }
+      }
+    };
+    for (EpochNumber epoch = 1; epoch <= 6; ++epoch) {
+      std::vector<Batch> batches;
+      for (uint32_t rank = 0; rank < 2; ++rank) {
+        std::vector<OwnedRecord> records(random.pick_value<size_t>({20, 1500}));
+        std::ranges::generate(records, generate_record);
+        batches.push_back(make_batch({kContainer, epoch, kReplica.group, {rank, 1, 0}}, records));
+      }
+      ASSERT_TRUE(store.commit_batches(kReplica, epoch, batches).is_ok());
+      ASSERT_TRUE(reference.commit_batches(kReplica, epoch, batches).is_ok());
+      std::erase_if(retained_epochs, [&](EpochNumber) { return random.generate_bool(0.6); });
+      retained_epochs.push_back(epoch);
+      compare_views(store);
+      store->set_retained_epochs(kContainer, epoch, retained_epochs);
+      store.wait_until_idle();
+      compare_views(store);
+    }
+    EXPECT_GT(store.get_metric("storage_windowed_reads_total"), 0);
+    EXPECT_GT(store.get_metric("storage_compactions_total"), 0);
   }
 }
 

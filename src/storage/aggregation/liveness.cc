@@ -37,7 +37,7 @@ LivenessScan::LivenessScan(SegmentReader& reader, WorkSlicer& slicer, const Segm
                            GroupId group, std::vector<EpochNumber> views,
                            DisjointRegionCache* region_cache)
     : slicer_(slicer),
-      cursor_(reader, segments, make_group_scan(group, AccessPattern::kBackgroundScan)),
+      cursor_(reader, slicer, segments, make_group_scan(group, AccessPattern::kBackgroundScan)),
       views_(std::move(views)),
       region_cache_(region_cache),
       held_bytes_(views_.size()) {}
@@ -63,7 +63,8 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   }
   if (!std::exchange(has_unevaluated_key_, false)) co_return false;
   entry_count_ += versions_.entries.size();
-  if (versions_.get_key().empty()) {
+  if (cursor_.is_first_window()) kept_wide_versions_.clear();
+  if (versions_.get_key().empty() && cursor_.is_first_window()) {
     object_versions_ = ObjectRangeTombstones(versions_);
     is_range_tombstone_needed_.assign(object_versions_.get_versions().entries.size(), false);
     has_lost_keys_ = std::ranges::any_of(
@@ -72,7 +73,8 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   }
   key.sort_key = versions_.sort_key;
   key.can_merge = object_versions_.is_empty();
-  size_t entry_count = count_entries_per_replacement();
+  if (versions_.entries.empty()) co_return true;
+  size_t entry_count = cursor_.is_divided() ? 0 : count_entries_per_replacement();
   if (entry_count > 1) {
     const bool are_disjoint = co_await region_cache_->are_disjoint(versions_, entry_count, slicer_);
     if (!are_disjoint) entry_count = 0;
@@ -209,11 +211,28 @@ const Entry* LivenessScan::evaluate_value(int view_index, std::span<const Entry>
   return update;
 }
 
+// A version that reaches beyond the window is kept whole, by the first window that needs any of it.
+// Returns false for the others.
+bool LivenessScan::claim_version(LiveVersion& version) {
+  const Entry& entry = *version.entry;
+  if (!cursor_.is_divided() || !is_chunk_update(entry)) return true;
+  const RegionBounds bounds = *get_region_bounds(entry.region);
+  const Run window = cursor_.get_window();
+  if (bounds.begin >= window.offset && bounds.end <= window.get_end()) return true;
+  version = LiveVersion::keep_whole(entry, version.view_index);
+  version.has_hidden_bytes = true;
+  return kept_wide_versions_.emplace(entry.order, entry.segment, entry.payload_offset, entry.region)
+      .second;
+}
+
 // Visits the views in which the key can look different from the view before.
 Task<> LivenessScan::evaluate_history(LiveKey& key) {
   const auto add_version = [&](LiveVersion version, bool hides_data) {
-    if (version.entry->kind == RecordKind::kPunch) {
-      keep_or_drop_tombstone(std::move(version), hides_data || has_lost_keys_, key);
+    const bool is_punch = version.entry->kind == RecordKind::kPunch;
+    const bool is_needed = !is_punch || hides_data || has_lost_keys_;
+    if (is_needed && !claim_version(version)) return;
+    if (is_punch) {
+      keep_or_drop_tombstone(std::move(version), is_needed, key);
     } else {
       key.versions.push_back(std::move(version));
     }
@@ -221,7 +240,8 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
   const auto keep_tombstone = [this](const Entry& entry) { keep_range_tombstone(entry); };
   std::span<const Entry> entries = versions_.entries;  // Those above the last evaluated view.
   std::optional<ChunkLiveness> chunk;
-  if (const RunList runs = get_enclosing_runs(entries); !runs.empty()) {
+  const RunList runs = intersect_runs(get_enclosing_runs(entries), {cursor_.get_window()});
+  if (!runs.empty()) {
     chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_,
                   ChunkLiveness::Visitors{add_version, keep_tombstone});
   }
@@ -251,7 +271,8 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
     if (is_object_range_tombstone(entry)) continue;
     has_live_tombstones_ |=
         entry.kind == RecordKind::kEraseKey || entry.kind == RecordKind::kDeleteKey;
-    key.versions.push_back(LiveVersion::keep_whole(entry, -1));
+    LiveVersion version = LiveVersion::keep_whole(entry, -1);
+    if (claim_version(version)) key.versions.push_back(std::move(version));
   }
 }
 

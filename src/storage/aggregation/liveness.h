@@ -4,6 +4,7 @@
 
 #include "storage/aggregation/chunk_liveness.h"
 #include "storage/read/visibility.h"
+#include "storage/read/windowed_cursor.h"
 
 namespace epochstore::storage {
 
@@ -54,7 +55,8 @@ class LivenessScan {
                DisjointRegionCache* region_cache = nullptr);
 
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
-  // follow its other keys. Returns false at the end.
+  // follow its other keys, and a chunk with many versions has several results. Returns false at the
+  // end.
   Task<Result<bool>> read_next(LiveKey& key);
 
   bool has_live_tombstones() const { return has_live_tombstones_; }
@@ -71,17 +73,21 @@ class LivenessScan {
   Task<> evaluate_history(LiveKey& key);
   const Entry* evaluate_value(int view_index, std::span<const Entry> new_entries,
                               const Entry* previous_value, LiveKey& key);
+  bool claim_version(LiveVersion& version);
   void keep_range_tombstone(const Entry& range_tombstone);
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
   bool is_live_loss(const Entry& range_tombstone) const;
   void finish_object(LiveKey& key);
 
   WorkSlicer& slicer_;
-  VersionCursor cursor_;
+  WindowedCursor cursor_;
   const std::vector<EpochNumber> views_;
   DisjointRegionCache* const region_cache_;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
+  // The versions that lie in several windows of the current chunk, and are already in a result.
+  std::set<std::tuple<OrderKey, const Segment*, uint64_t /*payload offset*/, std::string>>
+      kept_wide_versions_;
   ObjectRangeTombstones object_versions_;
   ObjectRangeTombstones finished_object_versions_;  // What the last result can point into.
   // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.

@@ -42,33 +42,39 @@ void add_to_summary(std::string_view identity, std::string_view data, ViewSummar
   summary.byte_count += data.size();
 }
 
-Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer,
-                                  const KeyVersions& versions,
+Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer, WindowedCursor& cursor,
+                                  KeyVersions& versions,
                                   const ObjectRangeTombstones& object_versions, EpochNumber epoch,
                                   ViewSummary& summary) {
-  const RunList enclosing_runs = get_enclosing_runs(versions.entries);
+  const RunList enclosing_runs = cursor.is_divided() ? RunList{cursor.get_enclosing_run()}
+                                                     : get_enclosing_runs(versions.entries);
   if (enclosing_runs.empty()) co_return Status();
   const Buffer data = Buffer::allocate(enclosing_runs.front().length);
   ByteSet written_bytes(enclosing_runs.front());
   ChunkAssembler assembler;
   assembler.begin_region(enclosing_runs);
-  ChunkOverlay overlay(versions.sort_key, object_versions, epoch, enclosing_runs);
-  overlay.add_versions(versions.entries);
-  const Entry* last_lost_region = nullptr;
-  while (const VisiblePart* const part = overlay.run_step()) {
-    const RecordKind kind = part->entry->kind;
-    if (!part->runs.empty() && kind == RecordKind::kLostRegion) {
-      summary.lost_extent_count += std::exchange(last_lost_region, part->entry) != part->entry;
-    } else if (!part->runs.empty() && kind == RecordKind::kWrite) {
-      written_bytes.add_runs(part->runs);
-      assembler.add_part(*part);
+  while (true) {
+    ChunkOverlay overlay(versions.sort_key, object_versions, epoch,
+                         intersect_runs(enclosing_runs, {cursor.get_window()}));
+    overlay.add_versions(versions.entries);
+    const Entry* last_lost_region = nullptr;
+    while (const VisiblePart* const part = overlay.run_step()) {
+      const RecordKind kind = part->entry->kind;
+      if (!part->runs.empty() && kind == RecordKind::kLostRegion) {
+        summary.lost_extent_count += std::exchange(last_lost_region, part->entry) != part->entry;
+      } else if (!part->runs.empty() && kind == RecordKind::kWrite) {
+        written_bytes.add_runs(part->runs);
+        assembler.add_part(*part);
+      }
+      if (assembler.is_full()) {
+        CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, data.data(), AccessPattern::kScan));
+      }
+      if (slicer.add_cost(overlay.get_step_cost())) co_await slicer.start_next_slice();
     }
-    if (assembler.is_full()) {
-      CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, data.data(), AccessPattern::kScan));
-    }
-    if (slicer.add_cost(overlay.get_step_cost())) co_await slicer.start_next_slice();
+    CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, data.data(), AccessPattern::kScan));
+    if (cursor.is_last_window()) break;
+    CO_RETURN_IF_ERROR(co_await cursor.read_next(versions));
   }
-  CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, data.data(), AccessPattern::kScan));
   co_await add_written_bytes(slicer, versions.sort_key, written_bytes, data, summary);
   co_return Status();
 }

@@ -44,7 +44,8 @@ Task<Status> load_block(SegmentReader& reader, BlockVisit& visit) {
 
 class Lookup {
  public:
-  Lookup(EpochRange epochs, std::span<KeyVersions* const> keys) : epochs_(epochs), keys_(keys) {
+  Lookup(EpochRange epochs, std::span<KeyVersions* const> keys, size_t max_count)
+      : epochs_(epochs), keys_(keys), max_count_(max_count) {
     for (const KeyVersions* key : keys) key_hashes_.push_back(compute_hash64(key->sort_key));
   }
 
@@ -127,6 +128,8 @@ class Lookup {
             (!key->entries.empty() && is_superseded_by(entry, key->entries.back()))) {
           continue;
         }
+        key->is_incomplete = key->entries.size() == max_count_;
+        if (key->is_incomplete) continue;
         key->entries.emplace_back(entry).segment = visit.segment;
         ++entry_count_;
       }
@@ -136,6 +139,7 @@ class Lookup {
 
   const EpochRange epochs_;
   const std::span<KeyVersions* const> keys_;
+  const size_t max_count_;
   absl::InlinedVector<uint64_t, 8> key_hashes_;
   absl::InlinedVector<KeyVersions*, 8> probes_;
   absl::InlinedVector<BlockVisit, 4> visits_;
@@ -145,7 +149,8 @@ class Lookup {
 }  // namespace
 
 Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
-                           std::span<KeyVersions* const> keys, BufferList& blocks) {
+                           std::span<KeyVersions* const> keys, BufferList& blocks,
+                           size_t max_count) {
   // Newest first, so that the versions are mostly sorted already.
   absl::InlinedVector<SegmentIndex, 4> indexes;
   for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
@@ -158,7 +163,7 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
   }
   if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
 
-  Lookup lookup(epochs, keys);
+  Lookup lookup(epochs, keys, max_count);
   lookup.select_blocks({indexes.data(), indexes.size()});
   for (std::span remaining_visits = lookup.get_visits(); !remaining_visits.empty();) {
     const std::span visits =
@@ -173,6 +178,7 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
     }
     if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
     CO_RETURN_IF_ERROR(lookup.decode_blocks(visits, blocks));
+    if (std::ranges::all_of(keys, &KeyVersions::is_incomplete)) break;
   }
   for (KeyVersions* const key : keys) sort_versions(key->entries);
   co_return Status();

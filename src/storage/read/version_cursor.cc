@@ -145,11 +145,17 @@ Task<Status> VersionCursor::open_sources() {
   co_return Status();
 }
 
-Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
+Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions, size_t max_count) {
   if (!std::exchange(is_open_, true)) CO_RETURN_IF_ERROR(co_await open_sources());
   versions.entries.clear();
   size_t block_count = 0;
-  while (!merger_.is_empty() && (versions.entries.empty() || merger_.has_repeated_key())) {
+  const bool is_continuation = std::exchange(is_within_key_, false);
+  while (!merger_.is_empty() &&
+         ((versions.entries.empty() && !is_continuation) || merger_.has_repeated_key())) {
+    if (versions.entries.size() == max_count) {
+      is_within_key_ = true;
+      break;
+    }
     Source& source = *merged_sources_[merger_.get_decoder_index()];
     if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
     if (const Entry& entry = source.decoder.get_entry();
@@ -176,7 +182,8 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions) {
   }
   versions.blocks.resize(block_count);
   sort_versions(versions.entries);
-  co_return !versions.entries.empty();
+  versions.is_incomplete = is_within_key_;
+  co_return is_continuation || !versions.entries.empty();
 }
 
 }  // namespace epochstore::storage

@@ -13,7 +13,8 @@ namespace epochstore::storage {
 struct KeyVersions {
   std::string sort_key;
   std::vector<Entry> entries;
-  BufferList blocks;  // What `entries` point into.
+  BufferList blocks;           // What `entries` point into.
+  bool is_incomplete = false;  // The reader's limit has left out versions, of any order key.
 
   std::string_view get_key() const { return std::string_view(sort_key).substr(kObjectPrefixBytes); }
   std::string_view get_object_prefix() const {
@@ -77,8 +78,9 @@ class VersionCursor {
   VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
                 EpochRange epochs = {});
 
-  // Replaces `versions` with the next key's. Returns false after the last key.
-  Task<Result<bool>> read_next(KeyVersions& versions);
+  // Replaces `versions` with the next key's. Returns false after the last key. If the key has
+  // more than `max_count`, the next calls return the rest, and the last of them can have none.
+  Task<Result<bool>> read_next(KeyVersions& versions, size_t max_count = SIZE_MAX);
 
  private:
   struct Source {
@@ -106,6 +108,7 @@ class VersionCursor {
   const EpochRange epochs_;
   std::vector<Source> sources_;
   bool is_open_ = false;
+  bool is_within_key_ = false;
   std::vector<Source*> merged_sources_;  // Those with entries in the range, by decoder index.
   EntryMerger merger_;
 };

@@ -6,7 +6,7 @@
 
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
-#include "storage/read/chunk_assembler.h"
+#include "storage/read/chunk_read.h"
 #include "storage/read/chunk_summary.h"
 #include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
@@ -125,16 +125,26 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Status> add_versions(SearchScope& scope, std::span<KeyVersions* const> keys,
-                            BufferList& blocks) {
+                            BufferList& blocks, size_t max_count = SIZE_MAX) {
     absl::InlinedVector<uint64_t, 8> key_hashes;
     for (const KeyVersions* key : keys) key_hashes.push_back(compute_hash64(key->sort_key));
     const SegmentList segments = scope.segments.select_by_keys({key_hashes.data(), keys.size()});
-    co_return co_await find_versions(source_.reader, segments, scope.epochs, keys, blocks);
+    co_return co_await find_versions(source_.reader, segments, scope.epochs, keys, blocks,
+                                     max_count);
   }
 
-  Task<Status> add_versions(SearchScope& scope, KeyVersions& versions) {
+  Task<Status> add_versions(SearchScope& scope, KeyVersions& versions,
+                            size_t max_count = SIZE_MAX) {
     KeyVersions* const key = &versions;
-    co_return co_await add_versions(scope, {&key, 1}, versions.blocks);
+    co_return co_await add_versions(scope, {&key, 1}, versions.blocks, max_count);
+  }
+
+  // Many chunks are read at once. One with more versions waits for its turn in read_windows().
+  Task<Status> add_chunk_versions(SearchScope& scope, KeyVersions& versions) {
+    CO_RETURN_IF_ERROR(
+        co_await add_versions(scope, versions, source_.reader.get_max_version_count() / 4));
+    if (versions.is_incomplete) versions = {.sort_key = versions.sort_key, .is_incomplete = true};
+    co_return Status();
   }
 
   WorkSlicer make_slicer() const { return WorkSlicer(runtime_, &context_.slice_queue); }
@@ -163,8 +173,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return result;
   }
 
-  // `newest_versions` are those of `newest_scope_`. Returns false, and leaves `output`
-  // unchanged, if no byte is written. The records that `compressed` takes count as unwritten.
+  // `newest_versions` are those of `newest_scope_`. Returns false if no byte is written. The
+  // records that `compressed` takes count as unwritten.
   Task<Result<bool>> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
                                    const RunList& runs, std::string_view fill_value,
                                    const Buffer& output, AccessPattern pattern,
@@ -175,55 +185,63 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const ObjectRangeTombstones& object_versions = **range_tombstones;
     const std::string& sort_key = newest_versions.sort_key;
     std::vector<Semaphore::Permit> permits;
-    WorkSlicer slicer = make_slicer();
     ChunkOverlay overlay(sort_key, object_versions, epoch_, runs, &context_.list_positions);
-    ChunkAssembler assembler;
-    assembler.begin_region(runs);
-    std::optional<ByteSet> unsupplied_bytes;
-    if (!object_versions.get_losses().empty()) unsupplied_bytes.emplace(runs);
-    bool is_filled = false;
+    ChunkRead read(source_.reader, make_slicer(), object_versions, runs, fill_value, output,
+                   pattern);
     KeyVersions older_versions;
-    for (size_t stage = 0; stage < 2 && !overlay.is_complete(); ++stage) {
-      if (stage == 0) {
-        overlay.add_versions(newest_versions.entries, newest_scope_.epochs.first);
-      } else {
+    for (size_t stage = 0; stage < 2 && !overlay.is_complete() && !read.has_lost_region();
+         ++stage) {
+      if (stage == 1) {
         older_versions.sort_key = sort_key;
-        CO_RETURN_IF_ERROR(co_await add_versions(older_scope_, older_versions));
-        overlay.add_versions(older_versions.entries);
+        CO_RETURN_IF_ERROR(co_await add_chunk_versions(older_scope_, older_versions));
         if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
       }
+      const KeyVersions& versions = stage == 0 ? newest_versions : older_versions;
+      if (versions.is_incomplete) {
+        permits.clear();
+        if (compressed != nullptr) *compressed = {};
+        co_return co_await read_windows(sort_key, object_versions, runs, fill_value, output,
+                                        pattern);
+      }
       if (const size_t byte_count =
-              estimate_excess_overlay_bytes(stage == 0 ? newest_versions : older_versions,
-                                            object_versions, epoch_, output.size())) {
+              estimate_excess_overlay_bytes(versions, object_versions, epoch_, output.size())) {
         permits.push_back(co_await source_.reader.reserve_overlay_memory(stage, byte_count));
       }
-      while (const VisiblePart* const part = overlay.run_step()) {
-        if (!part->runs.empty() && is_chunk_update(*part->entry)) {
-          if (part->entry->kind == RecordKind::kLostRegion) {
-            co_return make_loss_error("part of the selection");
-          }
-          if (unsupplied_bytes) unsupplied_bytes->remove_runs(part->runs);
-          if (compressed == nullptr || !compressed->try_add_part(*part)) assembler.add_part(*part);
-        }
-        if (assembler.is_full()) {
-          if (!std::exchange(is_filled, true)) fill_with_pattern(output, fill_value);
-          CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
-        }
-        if (slicer.add_cost(overlay.get_step_cost())) co_await slicer.start_next_slice();
-      }
+      overlay.add_versions(versions.entries,
+                           stage == 0 ? std::optional(newest_scope_.epochs.first) : std::nullopt);
+      CO_RETURN_IF_ERROR(co_await read.add_parts(overlay, compressed));
     }
-    if (unsupplied_bytes) {
-      const bool is_lost =
-          co_await has_lost_bytes(sort_key, object_versions, epoch_, *unsupplied_bytes, slicer);
-      if (is_lost) co_return make_loss_error("part of the selection");
-    }
-    if (assembler.is_empty()) co_return false;
-    const uint64_t skipped_bytes = compressed != nullptr ? compressed->get_decoded_bytes() : 0;
-    if (!is_filled && assembler.get_written_bytes() + skipped_bytes != output.size()) {
-      fill_with_pattern(output, fill_value);
-    }
-    CO_RETURN_IF_ERROR(co_await assembler.read_data(source_.reader, output.data(), pattern));
-    co_return true;
+    const bool is_lost = co_await read.has_loss(sort_key, epoch_);
+    if (is_lost) co_return make_loss_error("part of the selection");
+    co_return co_await read.finish(compressed != nullptr ? compressed->get_decoded_bytes() : 0);
+  }
+
+  // Like assemble_runs(), for a chunk with too many versions.
+  Task<Result<bool>> read_windows(const std::string& sort_key,
+                                  const ObjectRangeTombstones& object_versions, const RunList& runs,
+                                  std::string_view fill_value, const Buffer& output,
+                                  AccessPattern pattern) {
+    const auto permit = co_await context_.windowed_reads.acquire_permit();
+    runtime_.get_metrics().increment("storage_windowed_reads_total");
+    WorkSlicer slicer = make_slicer();
+    WindowedCursor cursor(source_.reader, slicer, source_.replica.segments,
+                          {sort_key, sort_key, AccessPattern::kScan}, {0, epoch_},
+                          {runs.front().offset, runs.back().get_end() - runs.front().offset});
+    ChunkRead read(source_.reader, make_slicer(), object_versions, runs, fill_value, output,
+                   pattern);
+    KeyVersions versions;
+    do {
+      CO_RETURN_IF_ERROR(co_await cursor.read_next(versions));
+      const RunList window_runs = intersect_runs(runs, {cursor.get_window()});
+      if (window_runs.empty()) continue;
+      ChunkOverlay overlay(sort_key, object_versions, epoch_, window_runs);
+      overlay.add_versions(versions.entries);
+      CO_RETURN_IF_ERROR(co_await read.add_parts(overlay, nullptr));
+      CO_RETURN_IF_ERROR(co_await read.copy_parts());
+    } while (!cursor.is_last_window() && !read.has_lost_region());
+    const bool is_lost = co_await read.has_loss(sort_key, epoch_);
+    if (is_lost) co_return make_loss_error("part of the selection");
+    co_return co_await read.finish(0);
   }
 
   // What a segment holds for a retained epoch never changes, so these inputs determine the image.
@@ -245,13 +263,16 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   // Returns 0 if the read does not justify an image.
   uint32_t choose_image_bytes(const KeyVersions& newest_versions, const RunList& runs) {
-    const size_t record_count = newest_versions.entries.size();
+    const size_t record_count = newest_versions.is_incomplete
+                                    ? source_.reader.get_max_version_count()
+                                    : newest_versions.entries.size();
     if (record_count < kMinImageRecordCount) return 0;
     uint64_t max_size = std::min(kMaxImageBytes, kMaxImageBytesPerRecord * record_count);
     if (!count_chunk_read(newest_versions.sort_key)) {
       max_size = std::min(max_size, kMaxImageAmplification * count_bytes(runs));
     }
     uint32_t size = runs.back().get_end();
+    if (newest_versions.is_incomplete) size = std::max(size, static_cast<uint32_t>(max_size));
     if (size > max_size) return 0;
     for (const Run& run : get_enclosing_runs(newest_versions.entries))
       size = std::max(size, run.get_end());
@@ -290,7 +311,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         copy_from_image(co_await reader.load_value(image_key, 0, std::nullopt))) {
       co_return RegionData{output};
     }
-    CO_RETURN_IF_ERROR(co_await add_versions(newest_scope_, versions));
+    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
     if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
       auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
       if (copy_from_image(co_await reader.load_value(
@@ -481,10 +502,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<ViewSummary>> compute_view_summary() {
-    VersionCursor cursor(source_.reader, source_.replica.segments,
-                         make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
-    ViewSummary summary;
     WorkSlicer slicer = make_slicer();
+    WindowedCursor cursor(source_.reader, slicer, source_.replica.segments,
+                          make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
+    ViewSummary summary;
     KeyVersions versions;
     ObjectRangeTombstones object_versions;
     std::vector<KeyVersions> values;
@@ -495,8 +516,6 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (!*has_key) break;
       if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
       track_object(versions, object_versions);
-      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, slicer, versions,
-                                                       object_versions, epoch_, summary));
       summary.lost_extent_count += std::ranges::count_if(versions.entries, [&](const Entry& loss) {
         return loss.kind == RecordKind::kLostKeys && loss.order.epoch == epoch_ &&
                !loss.region.empty();
@@ -507,6 +526,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
         value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
       }
+      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, slicer, cursor, versions,
+                                                       object_versions, epoch_, summary));
       if (value_bytes < kScanReadBytes) continue;
       CO_RETURN_IF_ERROR(co_await add_values(values, summary));
       value_bytes = 0;

@@ -10,7 +10,8 @@ namespace epochstore::storage {
 struct ViewContext {
   Runtime& runtime;
   SegmentLocator& locator;
-  Semaphore slice_queue{runtime, 1};  // For the WorkSlicer of each read.
+  Semaphore slice_queue{runtime, 1};     // For the WorkSlicer of each read.
+  Semaphore windowed_reads{runtime, 1};  // Each takes SegmentReader::get_max_version_count().
   ListPositionCache list_positions;
 };
 

@@ -52,6 +52,10 @@ class SegmentReader {
   Completion<Semaphore::Permit> reserve_overlay_memory(size_t stage, size_t byte_count) {
     return overlay_memory_.at(stage).acquire_permit(byte_count);
   }
+  // A key with more versions is processed in parts. Each takes about 200 bytes of memory.
+  size_t get_max_version_count() const {
+    return std::max<size_t>(context_.options.memory_bytes / 512, 1024);
+  }
   // See SegmentCache::reserve_bytes().
   void reserve_cache_bytes(uint64_t byte_count) { cache_.reserve_bytes(byte_count); }
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "epochstore/limits.h"
+#include "runtime/work_slicer.h"
+#include "storage/read/version_cursor.h"
+
+namespace epochstore::storage {
+
+// Like VersionCursor, but a chunk that has more versions than fit into memory is returned several
+// times, once for each window of its offsets. Each window costs a scan of the chunk's index.
+class WindowedCursor {
+ public:
+  // Windows cover only `chunk_range`. The other references outlive the cursor.
+  WindowedCursor(SegmentReader& reader, WorkSlicer& slicer, const SegmentList& segments,
+                 KeyRange range, EpochRange epochs = {}, Run chunk_range = {0, kMaxChunkBytes})
+      : reader_(reader),
+        slicer_(slicer),
+        segments_(segments),
+        pattern_(range.pattern),
+        epochs_(epochs),
+        chunk_range_(chunk_range),
+        cursor_(reader, segments, std::move(range), epochs) {}
+
+  // A window has the chunk updates that overlap it. A key's other versions are in its first one.
+  Task<Result<bool>> read_next(KeyVersions& versions);
+
+  // These describe the last result.
+  Run get_window() const { return windows_.empty() ? chunk_range_ : windows_[window_index_]; }
+  bool is_divided() const { return windows_.size() > 1; }
+  bool is_first_window() const { return window_index_ == 0; }
+  bool is_last_window() const { return window_index_ + 1 >= windows_.size(); }
+  // If is_divided(): the part of `chunk_range` that contains the updates of all windows.
+  Run get_enclosing_run() const { return enclosing_run_; }
+
+ private:
+  // Reads the rest of the key whose first versions are in `versions`.
+  Task<Status> plan_windows(KeyVersions& versions);
+  Task<Status> read_window(KeyVersions& versions);
+
+  SegmentReader& reader_;
+  WorkSlicer& slicer_;
+  const SegmentList& segments_;
+  const AccessPattern pattern_;
+  const EpochRange epochs_;
+  const Run chunk_range_;
+  VersionCursor cursor_;
+  std::string sort_key_;  // Of `windows_`.
+  std::vector<Run> windows_;
+  size_t window_index_ = 0;
+  Run enclosing_run_;
+};
+
+}  // namespace epochstore::storage
