@@ -160,12 +160,17 @@ class SalvageExport final : public Export {
   Task<Status> run_step() {
     if (checked_segment_count_ < segments_.size()) {
       co_await check_index(*segments_[checked_segment_count_]);
+    } else if (unsent_range_.length != 0) {
+      co_await add_chunk_window();
     } else if (!changed_epoch_indexes_.empty()) {
       const size_t index = changed_epoch_indexes_.extract(changed_epoch_indexes_.begin()).value();
       const EpochRange epochs = get_interval(index);
       add_range_tombstones(epochs);
       co_await add_value_change(epochs);
-      co_await add_chunk_change(epochs);
+      chunk_epochs_ = epochs;
+      for (const Run& run : get_enclosing_runs(select_epochs(versions_.entries, epochs))) {
+        unsent_range_ = run;
+      }
     } else {
       co_return co_await read_next_key();
     }
@@ -381,14 +386,17 @@ class SalvageExport final : public Export {
   }
 
   // The receiver's work grows with the square of a chunk's records, so those of a kind are united.
-  Task<> add_chunk_change(EpochRange epochs) {
-    const std::span<const Entry> entries = select_epochs(versions_.entries, epochs);
-    const RunList enclosing_runs = get_enclosing_runs(entries);
-    if (enclosing_runs.empty()) co_return;
+  Task<> add_chunk_window() {
+    const EpochRange epochs = chunk_epochs_;
+    const Run window{unsent_range_.offset,
+                     std::min(unsent_range_.length,
+                              kSalvageWindowBytes - unsent_range_.offset % kSalvageWindowBytes)};
+    unsent_range_ = {window.get_end(), unsent_range_.length - window.length};
     std::map<EpochNumber, std::vector<VisiblePart>> writes;  // Both by tentative epoch.
     std::map<std::pair<EpochNumber, RecordKind>, std::vector<Run>> other_runs;
-    ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, enclosing_runs);
-    overlay.add_versions(entries);
+    ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, {window},
+                         &list_positions_);
+    overlay.add_versions(select_epochs(versions_.entries, epochs));
     while (const VisiblePart* const part = overlay.run_step()) {
       if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
       const Entry& entry = *part->entry;
@@ -425,6 +433,10 @@ class SalvageExport final : public Export {
   KeyVersions versions_;
   ObjectRangeTombstones object_versions_;
   std::set<size_t> changed_epoch_indexes_;  // Those of `versions_` that are not yet in the stream.
+  // What remains of the chunk's change in `chunk_epochs_`.
+  EpochRange chunk_epochs_;
+  Run unsent_range_;
+  ListPositionCache list_positions_;
   TransferPartBuilder part_;
   bool is_finished_ = false;
 };

@@ -164,7 +164,8 @@ Ranges SalvageMerger::find_lost_ranges(EpochNumber requested_epoch) {
 
 Task<Result<bool>> SalvageMerger::read_change() {
   const auto get_position = [](const Source& source) {
-    return std::pair(source.records.back().sort_key, source.records.back().record.order.epoch);
+    const auto& [sort_key, record] = source.records.back();
+    return std::tuple(sort_key, record.order.epoch, get_window_index(record));
   };
   const Source* lowest = nullptr;
   for (const Source& source : sources_) {
@@ -175,13 +176,17 @@ Task<Result<bool>> SalvageMerger::read_change() {
     finish_known_name({}, 0);
     co_return false;
   }
-  const auto [sort_key, epoch] = get_position(*lowest);
+  const auto [sort_key, epoch, window_index] = get_position(*lowest);
   finish_known_name(sort_key, epoch);
   if (sort_key_.empty() || get_object(sort_key) != get_object(sort_key_)) {
     add_lost_keys(get_object(sort_key));
     range_tombstones_.reset();
     range_tombstone_versions_.entries.clear();
     range_tombstone_regions_.clear();
+  }
+  if (sort_key != sort_key_ || epoch != epoch_) {
+    chunk_sequence_ = kUpdateSequence;
+    has_counted_lost_key_ = false;
   }
   sort_key_ = sort_key;
   epoch_ = epoch;
@@ -190,7 +195,7 @@ Task<Result<bool>> SalvageMerger::read_change() {
     source.tentative_change.clear();
     if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
     while (!source.is_finished &&
-           get_position(source) == std::pair(std::string_view(sort_key_), epoch_)) {
+           get_position(source) == std::tuple(std::string_view(sort_key_), epoch_, window_index)) {
       Record record = source.records.back().record;
       const bool is_tentative = (record.order.rank & kTentativeFlag) != 0;
       record.order.rank &= ~kTentativeFlag;
@@ -295,7 +300,7 @@ void SalvageMerger::finish_known_name(std::string_view next_sort_key, EpochNumbe
 
 void SalvageMerger::record_lost_key(const RunList& runs) {
   SalvageLoss::Size& size = loss_.extents[{epoch_, get_object(sort_key_), get_object(sort_key_)}];
-  ++size.key_count;
+  if (!std::exchange(has_counted_lost_key_, true)) ++size.key_count;
   size.byte_count += count_bytes(runs);
   loss_.fingerprint = compute_hash64(runs.empty() ? sort_key_ : sort_key_ + encode_region(runs),
                                      loss_.fingerprint + epoch_);
@@ -480,13 +485,12 @@ void SalvageMerger::merge_value() {
 
 void SalvageMerger::merge_chunk() {
   RunList unclaimed_runs{{0, kMaxChunkBytes}};
-  uint64_t sequence = kUpdateSequence;
   const auto add_unclaimed_part = [&](const Record& record, const RunList& visible_runs) {
     const RunList record_runs = *decode_region(record.region);
     const RunList runs = intersect_runs(intersect_runs(record_runs, visible_runs), unclaimed_runs);
     if (runs.empty()) return;
     unclaimed_runs = subtract_runs(unclaimed_runs, runs);
-    add_chunk_part(record, record_runs, runs, sequence++);
+    add_chunk_part(record, record_runs, runs, chunk_sequence_++);
   };
   // Data goes before the losses that were accepted earlier, and those before new ones.
   for (const RecordKind kind : {RecordKind::kWrite, RecordKind::kPunch, RecordKind::kLostRegion}) {

@@ -63,7 +63,7 @@ class SalvageMerger {
     BufferList parts;                     // What `records` and `change` point into.
     std::vector<TransferRecord> records;  // The unread ones, the next one last.
     Gaps gaps;
-    std::vector<Record> change;            // Its records of `sort_key_` and `epoch_`.
+    std::vector<Record> change;            // Its records of the current window.
     std::vector<Record> tentative_change;  // The tentative ones, without kTentativeFlag.
     std::map<EpochNumber, std::vector<IncompleteRange>> incomplete_ranges;  // By requested epoch.
   };
@@ -71,7 +71,7 @@ class SalvageMerger {
   Task<Status> load_records(Source& source);
   Task<Status> read_gaps();
   std::vector<SortKeyRange> find_lost_ranges(EpochNumber requested_epoch);
-  // Moves to the lowest sort key and epoch of any source. Returns false at the end.
+  // Moves to the lowest sort key, epoch and window of any source. Returns false at the end.
   Task<Result<bool>> read_change();
   void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
   void add_chunk_part(const Record& record, const RunList& record_runs, const RunList& runs,
@@ -99,6 +99,9 @@ class SalvageMerger {
   Gaps common_gaps_;
   std::string sort_key_;
   EpochNumber epoch_ = 0;
+  // These two span the windows of `sort_key_` and `epoch_`.
+  uint64_t chunk_sequence_ = 0;
+  bool has_counted_lost_key_ = false;
   EpochNumber name_epoch_ = 0;            // See finish_known_name().
   KeyVersions range_tombstone_versions_;  // The merged erasing records of the current object.
   std::deque<std::string>

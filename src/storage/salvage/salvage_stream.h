@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "epochstore/limits.h"
+#include "protocol/data/region_slice.h"
 #include "storage/format/transfer_part.h"
 
 // A salvage rebuilds a replica from several copies of which none is both complete and intact.
@@ -11,8 +13,8 @@
 // each requested epoch, the visible change since the requested epoch before it.
 //
 // The stream consists of transfer parts. Its gaps come first, then its changes by ascending sort
-// key and requested epoch. A record's order key is that of make_salvage_order(). A
-// change is compressed if its stored records were.
+// key, requested epoch and window. A record's order key is that of make_salvage_order(). A change
+// is compressed if its stored records were.
 //
 // A record is tentative if its copy has a gap in a later epoch up to the requested one, where an
 // unknown record may hide it. The merger decides that with the records of the other copies.
@@ -44,6 +46,18 @@ inline OrderKey make_salvage_order(EpochNumber requested_epoch, SalvageTag tag,
 inline EpochNumber get_written_epoch(const Record& record) { return record.order.sequence; }
 inline bool has_tag(const Record& record, SalvageTag tag) {
   return record.order.rank == static_cast<uint32_t>(tag);
+}
+
+// A chunk's change is divided at multiples of this offset, which bounds its run lists.
+inline constexpr uint32_t kSalvageWindowBytes = uint32_t{1} << 20;
+
+// Returns 0 for a record that does not describe a chunk.
+inline uint32_t get_window_index(const Record& record) {
+  const auto tag = static_cast<SalvageTag>(record.order.rank & ~kTentativeFlag);
+  if (!updates_chunk(record.kind) || tag == SalvageTag::kValuePart) return 0;
+  RunList runs;
+  std::ignore = decode_region_slice(record.region, {0, kMaxChunkBytes}, 1, runs);
+  return runs.empty() ? 0 : runs.front().offset / kSalvageWindowBytes;
 }
 
 // Inclusive. Both sort keys have at least kObjectPrefixBytes.

@@ -172,6 +172,33 @@ TEST(SalvageTest, CombinesTheIntactPiecesOfOneRecord) {
   EXPECT_TRUE(group.read_array(1, {0, kChunkBytes}) == data);
 }
 
+TEST(SalvageTest, DividesALargeChunkWithStridedWrites) {
+  constexpr uint32_t kLargeChunkBytes = 3 << 20;
+  Group group(1, /*segment_bytes=*/8 << 20);
+  const std::string first_data = generate_bytes(group.random, kLargeChunkBytes);
+  const Stride stride{kLargeChunkBytes / 12, 12};
+  const OwnedRecord strided_write{RecordKind::kWrite, kArray, "k",
+                                  encode_box_region({0, 1}, {&stride, 1}),
+                                  generate_bytes(group.random, stride.count)};
+  group.commit_records({make_write(0, first_data)});
+  group.commit_records({strided_write});
+  group.retained_epochs = {2};
+  std::string expected = first_data;
+  for (size_t index = 0; index < stride.count; ++index) {
+    expected[index * stride.step] = strided_write.payload[index];
+  }
+  const auto stream = group.stores[0]->open_salvage_export(kReplica, {{2}});
+  for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1))).empty();) {
+    EXPECT_LT(part.size(), kLargeChunkBytes / 2);
+  }
+
+  for (size_t index = 0; index < 3; ++index) {
+    group.stores[index].flip_bit_in(first_data.substr((index << 20) + 100'001, 8));
+  }
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == expected);
+}
+
 TEST(SalvageTest, CombinesTheIntactPiecesOfOneValue) {
   Group group(1);
   const std::string data = generate_bytes(group.random, 2 * kPieceBytes + 100);
