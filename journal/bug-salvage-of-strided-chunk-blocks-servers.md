@@ -2,7 +2,7 @@
 
 - **Found by:** the model tester `overlays`.
 - **Symptom:** a uint8 chunk of 64 MiB was written whole, then at `[::2]` and `[::3]`, and each replica had one flipped byte. The
-  salvage exceeded the tester's limits of 240 s and 1 GiB per server.
+  salvage took 2.1 GiB on a server, and had not finished after 100 s.
 - **Cause:** the sources and the merger handled a chunk's change in one step, with run lists of tens of millions of elements.
 - **Fix:** the stream divides a chunk's change at each MiB, and the merger combines one such window at a time. The repair took 42 s and
   345 MiB on a loaded machine (one run).

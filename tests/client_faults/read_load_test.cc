@@ -117,5 +117,43 @@ TEST_F(ReadLoadTest, DeferredReadsDoNotBackOffWhileOthersAreServed) {
   EXPECT_GT(simulation_.sum_metrics()["deferred_reads_total"], 0);
 }
 
+TEST_F(ReadLoadTest, StuckReadIsAbandonedWhileItsServerAnswersOthers) {
+  start_cluster(3);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  simulation_.run_for(10s);
+  ClientCore other_core(simulation_.add_node("other"), cluster_, CoreOptions());
+  auto other_container = *run(other_core.open_container("test"));
+  const auto other_snapshot = *run(other_container.acquire_snapshot({}));
+  const ReadableObject other_array = *run(other_snapshot->open_array("array"));
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  const ReadableObject array = *run(snapshot->open_array("array"));
+  const auto set_disk_latency = [&](Duration latency) {
+    for (SimulatedNode* const node : server_nodes_) {
+      auto& options = node->get_disk().get_options();
+      options.min_latency = options.max_latency = latency;
+    }
+  };
+  // The other client's reads are stuck too, so every server declines hedges.
+  set_disk_latency(25s);
+  std::string bytes(kArrayBytes, '\0');
+  const MutableMemoryView target{bytes.data(), bytes.size()};
+  char stuck_element = 0;
+  TaskScope tasks;
+  tasks.spawn(other_snapshot->read(other_array, kEverything, target), [](const Status&) {});
+  simulation_.run_for(10ms);
+  tasks.spawn(read_element(client_node_, *snapshot, array, kArrayBytes - 1, stuck_element),
+              [](const Status&) {});
+  simulation_.run_for(10ms);
+  set_disk_latency(100us);
+  const Time start_time = client_node_.get_time();
+  for (size_t index = 0; stuck_element == 0; ++index) {
+    char element = 0;
+    const size_t offset = kArrayBytes / 2 + (index % 32 << 16);
+    ASSERT_TRUE(run(read_element(client_node_, *snapshot, array, offset, element)).is_ok());
+    simulation_.run_for(50ms);
+  }
+  EXPECT_LT(client_node_.get_time() - start_time, 2 * cluster_.settings.lag_timeout);
+}
+
 }  // namespace
 }  // namespace epochstore::client

@@ -242,10 +242,12 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
   delay = std::min(delay, timeouts_.max_hedge_delay);
   request.timer = runtime_.start_timer(delay, [this, &request, delay] {
     const Time now = runtime_.get_time();
-    // A server that answers any request does not count as stuck, however long its queue is.
-    const Time progress_time =
-        std::max(request.send_time, servers_[request.server.value].response_time);
-    if (is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout) {
+    // A server that answers requests does not count as stuck, however long its queue is, unless it
+    // answers ones that were sent much later.
+    const ServerState& state = servers_[request.server.value];
+    const Time progress_time = std::max(request.send_time, state.response_time);
+    if (is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout ||
+        state.answered_send_time >= request.send_time + settings_.lag_timeout) {
       return abandon_request(request);
     }
     if (now - request.send_time >= latency_.get_hedge_delay()) hedge_items(request);
@@ -343,6 +345,7 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
 void ReadScheduler::record_latency(const Request& request) {
   ServerState& state = servers_[request.server.value];
   const Duration latency = state.response_time - request.send_time;
+  state.answered_send_time = std::max(state.answered_send_time, request.send_time);
   if (latency < latency_.get_hedge_delay())
     selector_.record_timely_response(request.server, request.send_time);
   latency_.add_sample(latency);

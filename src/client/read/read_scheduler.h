@@ -48,6 +48,7 @@ class ReadScheduler {
     size_t queued_bytes = 0;  // Of `own_items`.
     ReadWindow window;
     Time response_time;
+    Time answered_send_time;  // The latest `send_time` of a request that it has answered.
     std::unique_ptr<Timer> steal_timer;
     bool is_changed = false;
   };
