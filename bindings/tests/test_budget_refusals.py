@@ -34,3 +34,14 @@ def test_exited_process_has_no_share(container):
             epoch.require_key_value("table")["key"] = bytes(5 << 20)
     """
     run_with_budget(container, source)
+
+
+def test_refused_update_changes_nothing(container):
+    source = """
+        import pytest
+        with container.open_epoch(1) as epoch:
+            with pytest.raises(epochstore.LimitExceededError):
+                epoch.require_key_value("table").update({"small": b"1", "large": bytes(16 << 20)})
+    """
+    run_with_budget(container, source)
+    assert list(container.acquire_snapshot().open_key_value("table")) == []

@@ -76,3 +76,25 @@ def test_forked_child_completes_its_own_futures_and_exit_runs_callbacks(containe
     """
     output = run_command(sys.executable, "-W", "ignore", "-c", source, container.name)
     assert sorted(output.splitlines()) == ["child 1", "parent 1"]
+
+
+def test_child_of_a_daemon_thread_keeps_its_unfinished_rank(container):
+    source = """if True:
+        import os, sys, threading, time, epochstore
+
+        def commit_in_child():
+            if os.fork() != 0:
+                return os.wait()
+            container = epochstore.connect().open_container(sys.argv[1])
+            ranks = [container.open_epoch(1, run_id="run", rank=i, writer_count=2) for i in (0, 1)]
+            ranks[0].commit_async()
+            time.sleep(2)
+            ranks[1].commit()
+            os._exit(0)
+
+        thread = threading.Thread(target=commit_in_child, daemon=True)
+        thread.start()
+        thread.join()
+    """
+    run_command(sys.executable, "-W", "ignore", "-c", source, container.name)
+    assert container.get_committed_epoch() == 1

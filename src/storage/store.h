@@ -78,6 +78,7 @@ struct ViewSummary {
   uint64_t byte_count = 0;
   // Lost regions and values, and the key ranges that were lost at exactly the view's epoch.
   uint64_t lost_extent_count = 0;
+  bool has_lost_keys = false;  // Any object has a kLostKeys record, also from before 0.5.0.
 };
 
 // One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops

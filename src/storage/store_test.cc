@@ -81,6 +81,17 @@ TEST_F(StoreTest, StoresSmallBatchesOfOneGroupTogether) {
   EXPECT_LT(store_.get_disk().get_read_bytes(), 100'000U);
 }
 
+// Salvages of 0.4.0 marked the objects, but not the group.
+TEST_F(StoreTest, SummaryReportsLostKeysOfAnEarlierEpoch) {
+  commit_value(1, "value");
+  std::vector<OwnedRecord> records{{RecordKind::kLostKeys, kPutObject, {}, {}, {}}};
+  const Batch batch = make_batch({kContainer, 2, kReplica.group, {0, 1, 0}}, records);
+  ASSERT_TRUE(store_.commit_batches(kReplica, 2, {batch}).is_ok());
+  commit_value(3, "value");
+  const std::shared_ptr<View> view = store_->open_view(kReplica, 3);
+  EXPECT_TRUE(simulation_.run_task(view->compute_summary())->has_lost_keys);
+}
+
 TEST_F(StoreTest, FailedSyncForgetsBatches) {
   const Batch batch = make_put_batch(kReplica, 1, 0, "key", "value");
   store_.get_disk().get_options().sync_failure_probability = 1;

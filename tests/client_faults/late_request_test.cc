@@ -1,4 +1,5 @@
 // Copies of coordinator requests that arrive after their calls have ended.
+#include "protocol/rpc/call_sequencer.h"
 #include "tests/client_faults/client_fixture.h"
 #include "tests/log_loss/test_cluster.h"
 
@@ -83,6 +84,42 @@ TEST_F(LateRequestTest, CallThatTimedOutDoesNotApplyAfterALaterRead) {
   ASSERT_FALSE(requests_.empty());
   repeat_requests();
   EXPECT_EQ(run(container_->list_named_snapshots())->size(), 1);
+}
+
+TEST_F(LateRequestTest, InterruptedCallDoesNotApplyWhileAnOlderCallIsPending) {
+  // Records the requests instead of sending them.
+  struct Transport {
+    uint64_t call(wire::Message request, std::optional<Duration> /*timeout*/,
+                  Callback<Response> on_response) {
+      if (request.has_get_log_position()) return channel.call(request, {}, std::move(on_response));
+      requests.push_back(std::move(request));
+      return 0;
+    }
+    void cancel_call(uint64_t /*id*/) {}
+
+    LeaderChannel channel;
+    std::vector<wire::Message> requests;
+  };
+  SimulatedNode& node = simulation_.add_node("caller");
+  Transport transport{{node, cluster_}, {}};
+  CallSequencer sequencer(node, transport);
+  const auto set_retain_count = [&](uint32_t count) {
+    wire::Message request;
+    request.mutable_update_container()->set_container(container_->get_id().value);
+    request.mutable_update_container()->mutable_settings()->set_retain_count(count);
+    const CallSequencer::CallId id = sequencer.call(request, {}, [](const Response&) {});
+    simulation_.run_for(100ms);
+    return id;
+  };
+  set_retain_count(5);
+  sequencer.cancel_call(set_retain_count(1));
+  set_retain_count(10);
+  ASSERT_EQ(transport.requests.size(), 4);  // With end_calls.
+  for (const size_t index : {3, 1}) {
+    transport.channel.call(transport.requests[index], {}, [](const Response&) {});
+    simulation_.run_for(1s);
+  }
+  EXPECT_EQ(run(container_->get_retention())->retain_count, 10);
 }
 
 TEST_F(LateRequestTest, CopyThatIsOlderThanThousandsOfCallsHasNoEffect) {

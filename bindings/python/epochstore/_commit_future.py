@@ -124,7 +124,8 @@ class _Waiter:
 
 def _is_last_thread() -> bool:
     """Returns whether the interpreter's exit waits for the calling thread alone."""
-    return all(
+    # After a fork in a daemon thread, the main thread is a daemon too.
+    return not threading.main_thread().is_alive() and all(
         thread.daemon or thread is threading.current_thread() or not thread.is_alive()
         for thread in threading.enumerate()
     )

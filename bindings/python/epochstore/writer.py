@@ -171,6 +171,20 @@ def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
         ) from None
 
 
+def _move_largest_first(
+    pairs: "Iterable[tuple[str, ReadableBuffer]]",
+) -> "list[tuple[str, ReadableBuffer]]":
+    """The host budget then refuses the first pair or none. Of equal keys, the last remains."""
+    items = list(dict(pairs).items())
+    sizes = [
+        value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
+        for _, value in items
+    ]
+    if items:
+        items.insert(0, items.pop(sizes.index(max(sizes))))
+    return items
+
+
 class KeyValueWriter:
     """Puts and deletes keys. Deleting an absent key is not an error."""
 
@@ -200,6 +214,7 @@ class KeyValueWriter:
             lock = self._epoch._lock
             for key, value in items:
                 check_pair(self.name, key, value)
+            items = _move_largest_first(items)
         with lock:
             self._epoch._apply_updates(
                 f"update() of object {self.name!r}",

@@ -53,6 +53,10 @@ std::optional<Reply> CallTable::admit_call(uint64_t credential, const wire::Call
   caller.call_count = ++call_count_;
   caller.uptime_ms = uptime_ms;
   end_calls(caller, call.first_pending_sequence());
+  for (const uint64_t sequence : call.abandoned_sequences()) {
+    if (sequence < caller.first_pending_sequence || caller.responses.contains(sequence)) continue;
+    record_result(sequence, make_error(ErrorCode::kFenced, "call {} was abandoned", sequence));
+  }
   if (!call.has_position()) return std::nullopt;
   if (call.sequence() < caller.first_pending_sequence) {
     return make_error(ErrorCode::kFenced, "call {} has ended: first_pending_sequence is {}",

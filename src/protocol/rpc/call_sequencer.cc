@@ -70,7 +70,13 @@ void CallSequencer::cancel_call(CallId id) {
   if (!call) return;
   cancel_transport_call_(call.mapped().transport_id);
   unsent_calls_.erase(id);
-  has_abandoned_call_ |= pending_calls_.erase(id) != 0;
+  end_call(id, /*is_abandoned=*/true);
+}
+
+void CallSequencer::end_call(CallId id, bool is_abandoned) {
+  if (pending_calls_.erase(id) == 0 || !is_abandoned) return;
+  has_abandoned_call_ = true;
+  abandoned_calls_.insert(id);
 }
 
 CallSequencer::CallId CallSequencer::add_call(Call call) {
@@ -130,6 +136,9 @@ void CallSequencer::send_call(CallId id) {
     identity.set_caller(caller_);
     identity.set_sequence(id);
     identity.set_first_pending_sequence(pending_calls_.empty() ? id : *pending_calls_.begin());
+    abandoned_calls_.erase(abandoned_calls_.begin(),
+                           abandoned_calls_.lower_bound(identity.first_pending_sequence()));
+    identity.mutable_abandoned_sequences()->Add(abandoned_calls_.begin(), abandoned_calls_.end());
   }
   call.transport_id = call_transport_(
       std::exchange(call.request, {}), call.unreachable_timeout,
@@ -143,7 +152,7 @@ void CallSequencer::handle_response(CallId id, Time send_time, Response response
                       "the outcome of the call is unknown: it began before the oldest result in "
                       "the coordinators' log");
   }
-  has_abandoned_call_ |= pending_calls_.erase(id) != 0 && may_apply_later(response);
+  end_call(id, /*is_abandoned=*/may_apply_later(response));
   calls_.extract(id).mapped().on_response(std::move(response));
 }
 

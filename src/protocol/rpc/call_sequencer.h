@@ -42,6 +42,7 @@ class CallSequencer {
   };
 
   CallId add_call(Call call);
+  void end_call(CallId id, bool is_abandoned);
   bool has_position_for(const wire::Message& request) const;
   void record_position(const Response& response, Time send_time);
   void handle_position(CallId id, Time send_time, Response response);
@@ -55,9 +56,10 @@ class CallSequencer {
   uint64_t caller_ = 0;
   CallId next_call_id_ = 1;  // Also the call's sequence.
   std::map<CallId, Call> calls_;
-  std::set<CallId> unsent_calls_;    // They wait for a position, or follow a call that does.
-  std::set<CallId> pending_calls_;   // Those that were sent with a position.
-  bool has_abandoned_call_ = false;  // One of those has ended, and the log may still apply it.
+  std::set<CallId> unsent_calls_;     // They wait for a position, or follow a call that does.
+  std::set<CallId> pending_calls_;    // Those that were sent with a position.
+  bool has_abandoned_call_ = false;   // One of those has ended, and the log may still apply it.
+  std::set<CallId> abandoned_calls_;  // All such calls that first_pending_sequence has not passed.
   wire::LogPosition position_;
   std::optional<Time> position_time_;  // When the request for `position_` was sent.
 };

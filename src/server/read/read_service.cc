@@ -434,11 +434,9 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
       {ContainerId(request.view().container()), GroupId(request.group())});
   const Result<storage::ViewSummary> summary = co_await (*view)->compute_summary();
   if (!summary.is_ok()) co_return convert_store_error(summary.status());
-  const Result<bool> has_loss = co_await (*view)->has_lost_key_range();
-  if (!has_loss.is_ok()) co_return convert_store_error(has_loss.status());
   Reply reply;
   wire::VerifyResponse& response = *reply.message.mutable_verify_response();
-  response.set_has_lost_key_range(*has_loss);
+  response.set_has_lost_key_range(summary->has_lost_keys);
   *response.mutable_view_digest() = encode_digest(summary->digest);
   response.set_byte_count(summary->byte_count);
   response.set_lost_extent_count(summary->lost_extent_count);

@@ -522,6 +522,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       });
       const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
       summary.lost_extent_count += entry != nullptr && entry->kind == RecordKind::kLostValue;
+      summary.has_lost_keys |=
+          std::ranges::count(versions.entries, RecordKind::kLostKeys, &Entry::kind) != 0;
       if (entry != nullptr && entry->kind == RecordKind::kPut) {
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
         value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
