@@ -5,7 +5,7 @@ import subprocess
 import numpy as np
 import pytest
 from harness import EXECUTABLE, make_python_command, run_command
-from test_losses import lose_epoch
+from test_losses import lose_blocks, lose_epoch
 
 import epochstore
 
@@ -163,11 +163,13 @@ def test_new_file_tree_has_no_lost_data(ocean, output_directory):
 
 def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
     run_command(EXECUTABLE, "put", "ocean", "log", "step", "1")
+    run_command(EXECUTABLE, "verify", "ocean")
     with lose_epoch(output_directory, 2):
         run_command(EXECUTABLE, "put", "ocean", "log", "step", "2", "--replace")
     run_command(EXECUTABLE, "loss", "discard", "ocean")
     snapshot = epochstore.connect().open_container("ocean").take_over().snapshot
-    assert dict(snapshot.open_key_value("log").items()) == {"step": b"1"}
+    with snapshot:
+        assert dict(snapshot.open_key_value("log").items()) == {"step": b"1"}
 
 
 @pytest.mark.parametrize("lengths", [[1], [8, 1]], ids=["small", "shrunk"])
@@ -185,3 +187,34 @@ def test_deletion_ends_the_loss_of_an_array_that_was_declared_again(
         epoch.require_array("field", (64,), np.int8, chunk_shape=(1,))
     with ocean.acquire_snapshot() as snapshot:
         assert snapshot.open_array("field")[...].tolist() == [0] * 64
+
+
+@pytest.mark.parametrize("initial_length", [0, 1])
+def test_lost_elements_stay_lost_when_the_array_grows_again(
+    ocean, output_directory, initial_length
+):
+    ocean = lose_creation(ocean, output_directory)
+    with ocean.open_epoch(3) as epoch:
+        epoch.require_array("field", (initial_length,), np.int8, chunk_shape=(1,)).resize((8,))
+    with ocean.acquire_snapshot() as snapshot:
+        for index in range(8):
+            with pytest.raises(epochstore.DataLostError):
+                snapshot.open_array("field")[index]
+
+
+def test_discard_that_deletes_nothing_does_not_hide_later_epochs(ocean, output_directory):
+    source = """
+        import numpy
+        checkpointer = container.start_checkpointer()
+        for step in (1, 2):
+            with checkpointer.open_checkpoint() as epoch:
+                block = numpy.random.default_rng(step).integers(0, 256, 40_000, "uint8")
+                epoch.require_key_value("state")["block"] = block
+        checkpointer.finish_run()
+    """
+    run_command(*make_python_command(ocean, source))
+    lose_blocks(output_directory, {2: 2})
+    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "put", "ocean", "state", "block", "repaired", "--replace")
+    with epochstore.connect().open_container("ocean").take_over().snapshot as snapshot:
+        assert snapshot.open_key_value("state")["block"] == b"repaired"

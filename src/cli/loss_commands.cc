@@ -142,6 +142,11 @@ Status run_command(Session& session, const LossArguments& arguments, bool should
         record["later_snapshots"].push_back(*name);
       }
     }
+    wire::Message request;
+    request.mutable_update_container()->set_container(container->id());
+    request.mutable_update_container()->set_has_accepted_loss(true);
+    request.mutable_update_container()->set_token(session.generate_token());
+    RETURN_IF_ERROR(session.call_leader(std::move(request)));
     RETURN_IF_ERROR(accept_losses(session, *container, *losses, *survey));
   }
   print_record(record, session.use_json());
@@ -157,20 +162,21 @@ Status run_accept(Session& session, const LossArguments& arguments) {
 }
 
 // The epoch of a discard lacks objects without any read error, so a restart must count it as a
-// loss.
-Status keep_epoch_before_discard(Session& session, const std::string& container_name,
-                                 EpochNumber base_epoch, EpochNumber discard_epoch) {
+// loss. Returns the name of the snapshot that says so, or an empty one if no restart is affected.
+Result<std::string> keep_epoch_before_discard(Session& session, const std::string& container_name,
+                                              EpochNumber base_epoch, EpochNumber discard_epoch,
+                                              bool has_deleted_known_names) {
   const auto container = session.get_container(container_name);
   RETURN_IF_ERROR(container);
   const auto pins = session.list_pins(container->id());
   RETURN_IF_ERROR(pins);
-  const auto is_current = [&](const wire::PinInfo& pin) {
-    return is_loss_current(pin, container->last_full_epoch(), base_epoch);
+  const auto is_affected = [&](const wire::PinInfo& pin) {
+    return is_loss_current(pin, container->last_full_epoch(), base_epoch) &&
+           (has_deleted_known_names || pin.has_lost_names());
   };
-  if (std::ranges::none_of(pins->pins(), is_current)) return {};
+  if (std::ranges::none_of(pins->pins(), is_affected)) return std::string();
   return keep_epoch(session, *container, base_epoch,
-                    {.last_epoch = discard_epoch, .has_lost_names = true})
-      .status();
+                    {.last_epoch = discard_epoch, .has_lost_names = true});
 }
 
 Status run_discard(Session& session, const LossArguments& arguments) {
@@ -185,15 +191,25 @@ Status run_discard(Session& session, const LossArguments& arguments) {
                 .base_epoch = *base_epoch,
                 .yields_to_active_run = true});
   RETURN_IF_ERROR(epoch);
-  if (!arguments.skip_snapshot) {
-    RETURN_IF_ERROR(keep_epoch_before_discard(session, arguments.container, *base_epoch, *number));
-  }
   const Epoch::State& rank = epoch->get_state();
-  const auto commit = client::finish_thread_ranks(
-      {&*epoch, 1}, rank.client->run(rank.object->discard_lost_names()));
+  const Result<bool> has_deleted = rank.client->run(rank.object->discard_lost_names());
+  Result<std::string> snapshot = has_deleted.is_ok() ? Result(std::string()) : has_deleted.status();
+  if (has_deleted.is_ok() && !arguments.skip_snapshot) {
+    snapshot =
+        keep_epoch_before_discard(session, arguments.container, *base_epoch, *number, *has_deleted);
+  }
+  const auto commit = client::finish_thread_ranks({&*epoch, 1}, snapshot.status());
   RETURN_IF_ERROR(commit);
-  print_result({{"epoch", commit->epoch}}, session.use_json(),
-               fmt::format("committed epoch {}", commit->epoch));
+  Json record{{"epoch", commit->epoch}};
+  std::string text = fmt::format("committed epoch {}", commit->epoch);
+  if (!snapshot->empty()) {
+    record["snapshot"] = *snapshot;
+    text += fmt::format(
+        "; while the snapshot {} exists, a restart skips this epoch, and later ones until a full "
+        "checkpoint",
+        *snapshot);
+  }
+  print_result(record, session.use_json(), text);
   return {};
 }
 

@@ -67,8 +67,13 @@ class RankWriter {
   // lost even if they were deleted before it.
   Task<Result<std::set<std::string>>> record_replacement();
   // Deletes the objects and container attributes whose names, definitions or values are lost, and
-  // keeps the others. The epoch's base_epoch must be the highest committed epoch.
-  Task<Status> discard_lost_names();
+  // keeps the others. The epoch's base_epoch must be the highest committed epoch. Returns whether
+  // it may have deleted any.
+  Task<Result<bool>> discard_lost_names();
+  // Writes the container's readable attributes again, and deletes the lost ones. Returns whether
+  // there were any of those.
+  Task<Result<bool>> rewrite_container_attributes();
+  bool is_container_upgraded() const;
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
@@ -139,11 +144,8 @@ class RankWriter {
   CatalogEntry& add_catalog_entry(const Object& object);
   void declare_object(WritableObject& object);
   std::vector<Declaration> list_declarations();
-  // If the object continues as `remaining_array`, the groups without a chunk of that are erased.
-  Task<Status> add_tombstones(const WritableObject& object, Record tombstone,
-                              std::optional<ArraySpec> remaining_array = std::nullopt);
+  Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> update_attribute(std::string_view object_name, Record record);
-  Task<Status> rewrite_container_attributes();
   Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);
   Task<Status> update_chunks(WritableObject& array, const Selection& selection,
                              const MemoryView* source);

@@ -106,9 +106,8 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(is_known);
   PartialUpdateGuard guard(*this);
-  CO_RETURN_IF_ERROR(co_await add_tombstones({object->name, object->id},
-                                             {.kind = RecordKind::kLostKeys, .object = object->id},
-                                             object->array));
+  CO_RETURN_IF_ERROR(co_await add_tombstones(
+      {object->name, object->id}, {.kind = RecordKind::kLostKeys, .object = object->id}));
   // `loss accept` has marked the lost attributes of the known names only.
   if (!*is_known) {
     buffer_->add_record(
@@ -174,21 +173,17 @@ Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
   co_return object;
 }
 
-// A deletion reaches only the groups of the current chunks, so no loss marker may stay in others.
-Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tombstone,
-                                        std::optional<ArraySpec> remaining_array) {
+Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tombstone) {
   // Apart from its own rank's records, a tombstone erases the same whichever rank sends it.
   const std::string spec = encode_object_spec(object.array).SerializeAsString();
-  const std::string remaining_spec = encode_object_spec(remaining_array).SerializeAsString();
   const bool is_first = session_->epoch->catalog.claim_record(
-      make_record_identity(tombstone.kind, {object.name, spec, remaining_spec, tombstone.region}));
+      make_record_identity(tombstone.kind, {object.name, spec, tombstone.region}));
   if (!is_first && !object.has_records) co_return Status();
-  const std::vector remaining_groups = list_data_groups(object.id, remaining_array, group_count_);
-  const Record erasure{.kind = RecordKind::kEraseObject, .object = object.id};
-  for (const GroupId group : list_data_groups(object.id, object.array, group_count_)) {
+  const bool needs_all_groups = session_->epoch->container->has_accepted_loss;
+  for (const GroupId group :
+       list_data_groups(object.id, needs_all_groups ? std::nullopt : object.array, group_count_)) {
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
-    buffer_->add_record(group,
-                        std::ranges::binary_search(remaining_groups, group) ? tombstone : erasure);
+    buffer_->add_record(group, tombstone);
   }
   co_return Status();
 }
@@ -222,7 +217,7 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
     const std::string truncation = encode_truncation(shape, spec.chunk_shape, spec.element_bytes);
     PartialUpdateGuard guard(*this);
     CO_RETURN_IF_ERROR(co_await add_tombstones(
-        array, {.kind = RecordKind::kTruncate, .object = array.id, .region = truncation}, resized));
+        array, {.kind = RecordKind::kTruncate, .object = array.id, .region = truncation}));
     guard.dismiss();
   }
   declare_object(array);

@@ -188,7 +188,7 @@ Task<Result<std::set<std::string>>> RankWriter::record_replacement() {
 
 // The replacement also ends a loss of an earlier epoch that is found later. So that such a loss
 // hides no name, this epoch has a record of each name that it keeps.
-Task<Status> RankWriter::discard_lost_names() {
+Task<Result<bool>> RankWriter::discard_lost_names() {
   const Result<ContainerContents> contents = co_await list_committed_contents();
   CO_RETURN_IF_ERROR(contents);
   auto deleted_names = co_await record_replacement();
@@ -199,10 +199,14 @@ Task<Status> RankWriter::discard_lost_names() {
     CO_RETURN_IF_ERROR(co_await require_object(object.name, object.array));
   }
   for (const std::string& name : *deleted_names) CO_RETURN_IF_ERROR(co_await delete_object(name));
-  co_return co_await rewrite_container_attributes();
+  const Result<bool> had_lost_attributes = co_await rewrite_container_attributes();
+  CO_RETURN_IF_ERROR(had_lost_attributes);
+  co_return *had_lost_attributes || !contents->lost_object_names.empty();
 }
 
-Task<Status> RankWriter::rewrite_container_attributes() {
+bool RankWriter::is_container_upgraded() const { return session_->epoch->container->is_upgraded(); }
+
+Task<Result<bool>> RankWriter::rewrite_container_attributes() {
   EpochSession& session = *session_->epoch;
   const ReadTarget target{.container = session.container->id,
                           .epoch = session.container->observed_epoch,
@@ -213,9 +217,15 @@ Task<Status> RankWriter::rewrite_container_attributes() {
       co_await list_committed_keys(context_, session, target.epoch, target.object,
                                    std::vector{group}, /*may_omit_lost_keys=*/true);
   CO_RETURN_IF_ERROR(records);
+  bool has_lost_value = false;
   for (const KeyValuePair& listed : *records) {
+    const bool was_lost_before_migration =
+        listed.key == kLostAttributesKey ||
+        (listed.key.starts_with(kMigratedKeyPrefix) && listed.value == kLostAttributeValue);
     // The listing does not distinguish a lost value from an empty one.
-    const Status status = co_await check_value(context_, target, group, listed.key);
+    Status status = co_await check_value(context_, target, group, listed.key);
+    if (status.is_ok() && was_lost_before_migration) status = {ErrorCode::kDataLost, {}};
+    has_lost_value |= !status.is_ok();
     Record record{.kind = RecordKind::kPut, .object = target.object, .key = listed.key};
     if (status.is_ok()) {
       record.payload = listed.value;
@@ -229,7 +239,7 @@ Task<Status> RankWriter::rewrite_container_attributes() {
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, record);
   }
-  co_return Status();
+  co_return has_lost_value;
 }
 
 }  // namespace epochstore::client

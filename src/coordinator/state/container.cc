@@ -187,6 +187,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   wire::JoinEpochResponse response;
   if (epoch.get_deferral()) *response.mutable_deferral() = *epoch.get_deferral();
   response.set_highest_committed_epoch(get_committed_epoch());
+  response.set_has_accepted_loss(info_.has_accepted_loss());
   response.set_map_version(epoch.get_open_map_version());
   response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
   response.set_writer_timeout_ms(

@@ -63,6 +63,7 @@ class Container {
   stored::Container save_state() const;
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
+  void record_accepted_loss() { info_.set_has_accepted_loss(true); }
   // Aborts the undecided epochs of an older release.
   void abort_epochs_for_upgrade(ApplyContext& context);
   // Sets last_legacy_epoch. Requires that no epoch is undecided.
