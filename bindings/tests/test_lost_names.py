@@ -5,7 +5,7 @@ import subprocess
 import numpy as np
 import pytest
 from harness import EXECUTABLE, make_python_command, run_command
-from test_losses import lose_blocks, lose_epoch
+from test_losses import lose_blocks, lose_epoch, make_block
 
 import epochstore
 
@@ -163,9 +163,13 @@ def test_new_file_tree_has_no_lost_data(ocean, output_directory):
 
 def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
     run_command(EXECUTABLE, "put", "ocean", "log", "step", "1")
-    run_command(EXECUTABLE, "verify", "ocean")
-    with lose_epoch(output_directory, 2):
-        run_command(EXECUTABLE, "put", "ocean", "log", "step", "2", "--replace")
+    source = f"""
+        with container.open_epoch(2) as epoch:
+            epoch.require_key_value("log")["step"] = b"2"
+            epoch.require_array("field", (1,), "S17", fill_value={make_block(2)[:17].tobytes()})
+    """
+    run_command(*make_python_command(ocean, source))
+    lose_blocks(output_directory, {2: 2})  # The definition of `field` contains the block's start.
     run_command(EXECUTABLE, "loss", "discard", "ocean")
     snapshot = epochstore.connect().open_container("ocean").take_over().snapshot
     with snapshot:

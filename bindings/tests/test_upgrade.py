@@ -3,6 +3,7 @@
 import copy
 import json
 import random
+import shutil
 import tarfile
 from importlib.metadata import version
 from pathlib import Path
@@ -110,7 +111,7 @@ def check_migrations_of_concurrent_runs_do_not_conflict(directory):
     check_epoch(container, model)
 
 
-def check_lost_attributes_do_not_prevent_the_migration(directory):
+def migrate_lost_attributes(directory):
     options = ("--config", directory / "cluster.toml")
     run_command(EXECUTABLE, "verify", "damaged", *options, should_succeed=False)
     container = epochstore.connect(directory / "cluster.toml").open_container("damaged")
@@ -125,7 +126,19 @@ def check_lost_attributes_do_not_prevent_the_migration(directory):
 
     wait_until(lambda: "data_lost" in list_problem_kinds() and count_lost_objects() == 2)
     run_command(EXECUTABLE, "loss", "accept", "damaged", *options)
-    container.open_epoch(2).commit()
+    run_command(EXECUTABLE, "put", "damaged", "log", "step", 2, "--epoch", 2, *options)
+    return container
+
+
+def check_discard_deletes_a_lost_migrated_attribute(directory):
+    container = migrate_lost_attributes(directory)
+    run_command(EXECUTABLE, "loss", "discard", "damaged", "--config", directory / "cluster.toml")
+    with container.acquire_snapshot() as snapshot:
+        assert dict(snapshot.attrs) == {"units": "m"}
+
+
+def check_lost_attributes_do_not_prevent_the_migration(directory):
+    container = migrate_lost_attributes(directory)
     with container.acquire_snapshot() as snapshot:
         for owner in [snapshot, snapshot.open_key_value("table")]:
             with pytest.raises(epochstore.DataLostError):
@@ -141,7 +154,7 @@ def check_lost_attributes_do_not_prevent_the_migration(directory):
 
 def test_interrupted_upgrade(output_directory):
     # One test for all checks, since the archive's cluster has fixed addresses.
-    directory = output_directory
+    directory = output_directory / "cluster"
     with tarfile.open(ARCHIVE) as archive:
         archive.extractall(directory, filter="data")
     crash_during_start(directory, 0.01, is_after_election=False)
@@ -157,5 +170,8 @@ def test_interrupted_upgrade(output_directory):
 
     for path in directory.glob("data/*/*.segment"):
         path.write_bytes(path.read_bytes().replace(DAMAGED_TEXT.encode(), bytes(len(DAMAGED_TEXT))))
+    copy_directory = shutil.copytree(directory, output_directory / "copy")
     with run_cluster(directory):
         check_lost_attributes_do_not_prevent_the_migration(directory)
+    with run_cluster(copy_directory):
+        check_discard_deletes_a_lost_migrated_attribute(copy_directory)

@@ -1,5 +1,6 @@
 // The epochs of WriterWorkload that are rollbacks or clones. They run the production copy code.
 #include "client/copy/copy.h"
+#include "client/session/sessions.h"
 #include "simulator/writer_workload.h"
 
 namespace epochstore::simulation {
@@ -51,7 +52,11 @@ Task<Status> WriterWorkload::copy_share(ClientProcess& process, client::RankWrit
   CO_RETURN_IF_ERROR(container);
   const auto snapshot = co_await container->borrow_snapshot(rollback.source_epoch);
   CO_RETURN_IF_ERROR(snapshot);
+  // A real rollback plans before it opens its epoch, so a slow listing is no stall.
+  client::EpochSession& session = *writer.get_session()->epoch;
+  ++session.server_wait_count;
   const auto plan = co_await client::plan_copy(**snapshot);
+  --session.server_wait_count;
   CO_RETURN_IF_ERROR(plan);
   const auto previous = co_await writer.list_committed_contents();
   CO_RETURN_IF_ERROR(previous);
