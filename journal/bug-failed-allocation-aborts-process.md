@@ -6,6 +6,8 @@
 - **Fix:** the allocations that grow with a call's data fail with `io_error`: results and decoding buffers of reads, the pieces of a
   selection, the records of a write, which then aborts its epoch, and a received payload, which closes its connection. A read now
   also counts the bytes of received values, so that the caller copies them while others arrive.
+- **Second fix:** the model tester `datasets` found that a read whose response did not fit was retried for `unreachable_timeout`. It now
+  fails once it has tried each replica.
 - **Rejected:** converting the exception in every coroutine. The event loop's tables are not exception-safe, so a call could continue
   on partly updated state.
 - **Still open:** a failed allocation for the library's own tables, for a listing page, or for a batch of small records (about 100 kB)

@@ -21,8 +21,8 @@ def make_block(step):
     return np.random.default_rng(step).integers(0, 256, 40_000, np.uint8)
 
 
-def lose_blocks(directory, epochs_by_step):
-    """Damages every replica of each step's block, and returns the report of `loss accept`."""
+def damage_blocks(directory, epochs_by_step):
+    """Stops the cluster, and damages every replica of each step's block."""
     for epoch in set(epochs_by_step.values()):
         run_command(EXECUTABLE, "verify", "ocean", "--epoch", epoch)
     run_command(EXECUTABLE, "cluster", "down")
@@ -31,6 +31,11 @@ def lose_blocks(directory, epochs_by_step):
         for step in epochs_by_step:
             contents = contents.replace(make_block(step)[:16].tobytes(), bytes(16))
         path.write_bytes(contents)
+
+
+def lose_blocks(directory, epochs_by_step):
+    """Damages those blocks, and returns the report of `loss accept`."""
+    damage_blocks(directory, epochs_by_step)
     run_command(EXECUTABLE, "cluster", "up")
     for epoch in epochs_by_step.values():
         command = [EXECUTABLE, "verify", "ocean", "--epoch", str(epoch)]
@@ -57,6 +62,11 @@ def lose_epoch(directory, epoch, servers="*"):
     for path in paths:
         shutil.rmtree(path)
         (directory / path.name).rename(path)
+    accept_loss(epoch)
+
+
+def accept_loss(epoch):
+    """Starts the cluster, which may never become healthy, and accepts the loss in `epoch`."""
     run_command(EXECUTABLE, "cluster", "up", "--no-wait")
 
     def run_step(*arguments):

@@ -5,7 +5,7 @@ import subprocess
 import numpy as np
 import pytest
 from harness import EXECUTABLE, make_python_command, run_command
-from test_losses import lose_blocks, lose_epoch, make_block
+from test_losses import accept_loss, damage_blocks, lose_blocks, lose_epoch, make_block
 
 import epochstore
 
@@ -169,7 +169,8 @@ def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
             epoch.require_array("field", (1,), "S17", fill_value={make_block(2)[:17].tobytes()})
     """
     run_command(*make_python_command(ocean, source))
-    lose_blocks(output_directory, {2: 2})  # The definition of `field` contains the block's start.
+    damage_blocks(output_directory, {2: 2})  # The definition of `field` has the block's start.
+    accept_loss(2)
     run_command(EXECUTABLE, "loss", "discard", "ocean")
     snapshot = epochstore.connect().open_container("ocean").take_over().snapshot
     with snapshot:

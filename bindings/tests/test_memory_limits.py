@@ -1,5 +1,6 @@
 """A call whose data exceeds the process's address space limit fails, and the process continues."""
 
+import numpy as np
 from harness import make_python_command, run_command
 
 PREAMBLE = """
@@ -30,6 +31,22 @@ with pytest.raises(epochstore.Error, match="Cannot allocate memory"):
     tiles.get_many(["tile"] * 250)
 remove_limit()
 assert tiles["tile"] == bytes(4 << 20)
+"""
+    run_script(container, source)
+
+
+def test_response_that_exceeds_the_limit_fails_its_read(container, monkeypatch):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("tiles")["tile"] = np.random.default_rng(1).bytes(64 << 20)
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+    source = """
+client = epochstore.connect(unreachable_timeout=60)
+tiles = client.open_container(container.name).acquire_snapshot().open_key_value("tiles")
+limit_address_space(20 << 20)
+with pytest.raises(epochstore.IoError, match="Cannot allocate memory"):
+    tiles["tile"]
+remove_limit()
+assert len(tiles["tile"]) == 64 << 20
 """
     run_script(container, source)
 

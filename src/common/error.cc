@@ -44,6 +44,10 @@ Status make_system_error(int error_number, std::string_view operation) {
 
 Status make_allocation_error() { return make_system_error(ENOMEM, "allocate a buffer"); }
 
+bool is_allocation_error(const Status& status) {
+  return status.message().ends_with(make_allocation_error().message());
+}
+
 void abort_on_missing_value(const Status& status) {
   fmt::print(stderr, "epochstore: access to the value of a failed Result: {}\n",
              status.to_string());

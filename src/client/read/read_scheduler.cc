@@ -438,6 +438,8 @@ void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
       item->requests, [this](const Request* request) { return is_bypassed(request->server); });
   if (has_failed_everywhere && is_refusal(error.code())) {
     item->call->fail_items(error);
+  } else if (has_failed_everywhere && is_allocation_error(error)) {
+    item->call->fail_items(make_allocation_error());
   } else if (is_unreachable && now - *item->first_send_time >= timeout) {
     item->call->fail_items(make_unreadable_error(item->get_request().group, timeout, error));
   } else if (!std::exchange(item->is_awaiting_retry, true)) {
