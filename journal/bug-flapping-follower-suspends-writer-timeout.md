@@ -1,7 +1,5 @@
 # A follower that stalls repeatedly suspends all writers' timeouts
 
-Status: open
-
 Found by the model tester `core`.
 
 ## How it shows
@@ -12,12 +10,16 @@ decided after 39 to 57 s (3 of 3 runs). If the follower stays paused, that takes
 
 ## Cause
 
-From reading: The one clock of all three timeouts stops while any gateway with a client has been silent for 0.2 to 4.8 s
+The one clock of all three timeouts stops while any gateway with a client has been silent for 0.2 to 4.8 s
 (`src/coordinator/connection_table.cc:110`, `src/coordinator/leader.cc:349`), whether or not a writer uses that gateway. Each message restarts the
 allowance, and the sum has no limit.
 
-Probable siblings: a lossy or flapping link to a follower; seen once: restarting a follower every 1.2 s gave 36 s.
+## Fix
+
+The leader sums these pauses over all gateways, and repays the sum with the time between them. It pauses no longer once the sum is
+that of two failovers. This also covers a follower that restarts repeatedly. The timeouts can still run at half speed.
 
 ## Test
 
-`test_timeouts_run_while_a_follower_stalls_repeatedly` in `bindings/tests/test_known_issues_core.py`.
+`GatewayTest.WriterTimeoutRunsWhileAFollowerStallsRepeatedly`, in simulated time. It replaces an expected-to-fail test on real
+processes, whose outcome depended on the machine's load.

@@ -382,15 +382,30 @@ void Leader::step_down(const Status& error) {
   sessions_.close_all_connections();
 }
 
+// Returns whether the writers' timeouts pause for a gateway. Each pause is repaid by as much time
+// without one, or a gateway that stalls repeatedly would stop them for good.
+bool Leader::update_gateway_pause(Duration elapsed) {
+  constexpr int kMaxConsecutivePauseCount = 2;
+  if (!context_.connections.is_relay_interrupted()) {
+    gateway_pause_time_ -= std::min(gateway_pause_time_, elapsed);
+    return false;
+  }
+  if (gateway_pause_time_ >= kMaxConsecutivePauseCount * context_.timeouts.max_relay_interruption) {
+    return false;
+  }
+  gateway_pause_time_ += elapsed;
+  return true;
+}
+
 void Leader::handle_tick() {
-  context_.clock.handle_tick();
+  const bool is_waiting_for_gateway = update_gateway_pause(context_.clock.handle_tick());
   monitor_.handle_tick();
   prober_.handle_tick(commits_.get_longest_wait());
   sessions_.handle_tick();
   // Until then, the writers' joins and finishes are held or refused.
   contacts_.handle_tick(!verifier_.is_log_current() ||
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
-                        context_.connections.is_relay_interrupted());
+                        is_waiting_for_gateway);
   verifier_.handle_tick();
   if (verifier_.is_log_current()) {
     leases_.handle_tick();

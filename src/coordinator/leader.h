@@ -62,6 +62,7 @@ class Leader {
   void handle_report(ConnectionId connection, wire::ServerReport& report);
   void publish_pin_revision();
   void record_decision(EpochId id);
+  bool update_gateway_pause(Duration elapsed);
   void handle_tick();
 
   LeaderContext context_;
@@ -88,6 +89,7 @@ class Leader {
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
   Duration next_pin_revision_time_{};
+  Duration gateway_pause_time_{};  // Not yet repaid.
   std::unique_ptr<Timer> tick_timer_;
 };
 
