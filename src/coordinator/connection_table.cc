@@ -109,12 +109,14 @@ void ConnectionTable::close_relay_links() {
 
 bool ConnectionTable::is_relay_interrupted() const {
   return runtime_.get_time() < relay_recovery_time_ ||
-         std::ranges::any_of(relay_links_, [this](const auto& entry) {
-           const RelayLink& link = entry.second;
-           const Duration silence = link.channel.get_caller_silence();
-           return !link.connections.empty() && silence > timeouts_.isolation &&
-                  silence < timeouts_.max_relay_interruption;
-         });
+         std::ranges::any_of(
+             relay_links_,
+             [this](const auto& entry) {
+               const RelayLink& link = entry.second;
+               const Duration silence = link.channel.get_caller_silence();
+               return !link.connections.empty() && silence > timeouts_.isolation &&
+                      silence < timeouts_.max_relay_interruption;
+             });
 }
 
 Channel* ConnectionTable::find_transport(ConnectionId id) const {

@@ -158,11 +158,13 @@ bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica
   const Duration progress_time =
       std::max(repair.issue_time, monitor_.get_progress_time(target.server));
   return now - progress_time < context_.settings.lag_timeout &&
-         std::ranges::all_of(view_as_ids<ServerId>(repair.order.sources()), [&](ServerId server) {
-           const auto source =
-               std::ranges::find(group.replicas, server, &SealTally::Replica::server);
-           return source != group.replicas.end() && is_usable_source(*source);
-         });
+         std::ranges::all_of(
+             view_as_ids<ServerId>(repair.order.sources()),
+             [&](ServerId server) {
+               const auto source =
+                   std::ranges::find(group.replicas, server, &SealTally::Replica::server);
+               return source != group.replicas.end() && is_usable_source(*source);
+             });
 }
 
 void Certifier::add_repair_orders(ServerId server, wire::SealOrder& order) const {
