@@ -133,3 +133,19 @@ def test_deep_copy_keeps_the_base(container):
         container_copy, snapshot_copy = deepcopy((container, snapshot))
         with pytest.raises(epochstore.EpochAbortedError):
             write_total(container_copy, snapshot_copy.attrs["total"] + 1)
+
+
+def test_large_epoch_of_another_client_of_the_run_hides_no_conflict(container):
+    driver, worker = (epochstore.connect().open_container(container.name) for _ in range(2))
+    container.open_epoch(1, run_id="other").commit()
+    driver.acquire_snapshot().release()
+    with container.open_epoch(2, run_id="other") as epoch:
+        epoch.require_key_value("table")["counter"] = b"100"
+    with worker.open_epoch(3, run_id="model") as epoch:
+        epoch.require_key_value("table").update((str(index), b"") for index in range(40_000))
+    with driver.open_epoch(4, run_id="model") as epoch:
+        epoch.attrs["step"] = 4
+    stale = driver.open_epoch(5, run_id="model")
+    stale.require_key_value("table")["counter"] = b"1"
+    with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
+        stale.commit()

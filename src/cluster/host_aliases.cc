@@ -56,10 +56,10 @@ bool is_own_host(const std::string& host) {
   // Debian resolves a machine's own name to a loopback address.
   std::array<char, HOST_NAME_MAX + 1> own_name{};
   ::gethostname(own_name.data(), own_name.size() - 1);
-  if (is_same_host(host, own_name.data())) return true;
+  const bool has_own_name = is_same_host(host, own_name.data());
   const std::set<std::string> own_addresses = list_interface_addresses();
   return std::ranges::any_of(resolve_host(host), [&](const std::string& address) {
-    return own_addresses.contains(address);
+    return own_addresses.contains(address) || (has_own_name && is_loopback_address(address));
   });
 }
 

@@ -1,6 +1,11 @@
 #include "cluster/host_aliases.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <cstring>
 
 namespace epochstore::cluster {
 namespace {
@@ -24,6 +29,14 @@ TEST(HostAliasesTest, NamesOfOneMachineShareAFailureDomain) {
   servers[2].failure_domain = "rack1";
   EXPECT_EQ(find_domain(1), "rack1");
   EXPECT_EQ(find_domain(2), "rack1");
+}
+
+TEST(HostAliasesTest, EqualShortNameAloneIsNoProof) {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ASSERT_EQ(::gethostname(name.data(), name.size() - 1), 0);
+  const std::string short_name(name.data(), std::strcspn(name.data(), "."));
+  // The empty label makes the lookup fail without a query.
+  EXPECT_FALSE(is_own_host(short_name + "..invalid"));
 }
 
 TEST(HostAliasesTest, LoopbackAddressesAreSeparateHosts) { EXPECT_FALSE(is_own_host("127.0.0.1")); }

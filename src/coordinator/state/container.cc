@@ -290,7 +290,7 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
       epoch->list_rank(request.rank(), info);
       detail = describe_rank(info.ranks(0)) + " aborted it";
     } else {
-      record_lost_epoch(request.epoch(), *epoch);
+      record_lost_epoch(request.epoch(), *epoch, context);
     }
     if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
     info.set_detail(std::move(detail));
@@ -312,7 +312,7 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
     if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
     detail += ": " + describe_rank(info.ranks(0));
     if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
-    record_lost_epoch(command.epoch(), *epoch);
+    record_lost_epoch(command.epoch(), *epoch, context);
   }
   info.set_detail(std::move(detail));
   abort_with_dependents(std::move(info), context);

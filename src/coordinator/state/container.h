@@ -142,7 +142,7 @@ class Container {
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   // A launch that was killed during its restart cannot release its pin, and a live one still reads.
   void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);
-  void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch);
+  void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch, const ApplyContext& context);
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);

@@ -87,7 +87,7 @@ void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info,
     const Author author = epoch.get_author();
     info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
     write_history_.add_commit(number, author, writes->writes,
-                              /*is_unchecked=*/!writes->base_epoch && context.format_version >= 5);
+                              /*distrusts_widening=*/context.format_version >= 5);
     if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
       info_.set_last_full_epoch(number);
       record_recovery_epochs(context);
@@ -97,9 +97,11 @@ void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info,
   }
 }
 
-void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch) {
+void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch,
+                                  const ApplyContext& context) {
   // Entries of an older format must leave the state that a snapshot of that format restores.
-  if (epoch.get_writes()) ownership_.record_lost_epoch(epoch.get_run_id(), number);
+  if (epoch.get_writes())
+    ownership_.record_lost_epoch(epoch.get_run_id(), number, context.format_version);
 }
 
 std::vector<EpochNumber> Container::list_restart_candidates(const ApplyContext& context) const {

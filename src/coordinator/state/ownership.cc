@@ -15,6 +15,10 @@ auto find_lost_epoch(const stored::Ownership& state, const std::string& run_id) 
                       [run = hash_run_id(run_id)](const auto& lost) { return lost.run() == run; });
 }
 
+EpochNumber get_last_epoch(const stored::Ownership::RunEpoch& lost) {
+  return std::max(lost.epoch(), lost.last_epoch());
+}
+
 // An exit ends all clients of a process.
 bool is_same_process(wire::ProcessIdentity left, wire::ProcessIdentity right) {
   left.clear_client_id();
@@ -67,7 +71,8 @@ Status Ownership::check_new_epoch(const wire::JoinEpochRequest& request) const {
   // A rank that resumes after its job was replaced continues with its own count of epochs.
   const auto lost = find_lost_epoch(state_, request.run_id());
   if (lost == state_.lost_epochs().end() || state_.active_epoch() < lost->epoch() ||
-      run.queried_epoch() > lost->epoch() || request.process().client_id() == get_active_client()) {
+      run.queried_epoch() > get_last_epoch(*lost) ||
+      request.process().client_id() == get_active_client()) {
     return {};
   }
   return refuse_if_active(run.liveness(), ErrorCode::kFenced,
@@ -126,12 +131,18 @@ void Ownership::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t
 
 void Ownership::record_commit(const std::string& run_id, EpochNumber epoch) {
   const auto lost = find_lost_epoch(state_, run_id);
-  if (lost != state_.lost_epochs().end() && lost->epoch() < epoch) erase_lost_epoch(run_id);
+  if (lost != state_.lost_epochs().end() && get_last_epoch(*lost) < epoch) erase_lost_epoch(run_id);
 }
 
-void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch) {
+void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch,
+                                  uint32_t format_version) {
   auto& lost_epochs = *state_.mutable_lost_epochs();
-  if (find_lost_epoch(state_, run_id) != lost_epochs.cend()) return;
+  if (const auto lost = find_lost_epoch(state_, run_id); lost != lost_epochs.cend()) {
+    if (format_version >= 5 && epoch > get_last_epoch(*lost)) {
+      lost_epochs[static_cast<int>(lost - lost_epochs.cbegin())].set_last_epoch(epoch);
+    }
+    return;
+  }
   if (lost_epochs.size() == kMaxRunCount) lost_epochs.erase(lost_epochs.begin());
   stored::Ownership::RunEpoch& lost = *lost_epochs.Add();
   lost.set_run(hash_run_id(run_id));

@@ -35,7 +35,7 @@ class Ownership {
   void record_commit(const std::string& run_id, EpochNumber epoch);
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
   // replaced.
-  void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
+  void record_lost_epoch(const std::string& run_id, EpochNumber epoch, uint32_t format_version);
   // Requires check_takeover(). Sets the generation of `response`.
   void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,
                        uint64_t credential, uint32_t format_version);

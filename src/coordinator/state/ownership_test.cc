@@ -130,6 +130,15 @@ TEST_F(OwnershipTest, ReplacedRunStaysFencedAfterOneRankOpenedAnotherEpoch) {
   EXPECT_THAT(join_epoch(1, 4, make_verdict(2, true)), has_code(kFenced));
 }
 
+TEST_F(OwnershipTest, RunThatLosesASecondEpochIsFencedAgain) {
+  for (const EpochNumber epoch : {1, 3}) {
+    ASSERT_THAT(join_epoch(1, epoch), is_ok());
+    ASSERT_THAT(apply_request(make_abort(epoch)), is_ok());
+  }
+  ASSERT_THAT(join_epoch(2, 4), is_ok());
+  EXPECT_THAT(join_epoch(1, 5, make_verdict(2, true) + "queried_epoch: 2"), has_code(kFenced));
+}
+
 TEST_F(OwnershipTest, TakeoverInAnEntryOfFormatVersion3KeepsThePin) {
   Changes changes;
   state_.begin_entry(3, 1000, changes);

@@ -200,10 +200,10 @@ std::optional<WriteConflict> WriteHistory::find_conflict(const EpochWrites& epoc
 }
 
 void WriteHistory::add_commit(EpochNumber epoch, Author author, const WriteSet& writes,
-                              bool is_unchecked) {
+                              bool distrusts_widening) {
   const LastWrites commit{.epoch = epoch, .run = author.run, .client = author.client};
   LastWrites widened = commit;
-  if (is_unchecked) widened.client = 0;
+  if (distrusts_widening) widened.client = 0;
   if (!writes.is_empty()) any_object_.merge_writes(commit);
   if (writes.has_all_objects()) all_objects_.merge_writes(widened);
   for (const auto& [hash, parts] : writes.get_objects()) {

@@ -71,10 +71,10 @@ class WriteHistory {
   EpochNumber get_epoch_of_others(uint64_t run) const {
     return any_object_.get_epoch_of_others(run);
   }
-  // An epoch that `is_unchecked` by the base rule proves nothing about the items that a widened
-  // `writes` covers, so it does not become their base.
+  // A widened `writes` covers items that the epoch has not updated, and that the run's other
+  // clients may not have read. With `distrusts_widening`, the epoch does not become their base.
   void add_commit(EpochNumber epoch, Author author, const WriteSet& writes,
-                  bool is_unchecked = false);
+                  bool distrusts_widening = false);
   // For an epoch from before write sets were recorded.
   void add_unknown_commit(EpochNumber epoch);
 

@@ -124,7 +124,7 @@ TEST(WriteHistoryTest, UncheckedEpochBeyondTheObjectLimitHidesNoUnreadUpdate) {
   history.add_commit(1, {1, 1}, make_writes(0, {{0, 0}}).writes);
   std::vector<Update> updates;
   while (updates.size() <= WriteSet::kMaxObjectCount) updates.push_back({updates.size() + 1, 0});
-  history.add_commit(2, {2, 2}, make_writes(0, updates).writes, /*is_unchecked=*/true);
+  history.add_commit(2, {2, 2}, make_writes(0, updates).writes, /*distrusts_widening=*/true);
   EpochWrites writes = make_writes(2, {{0, 0}});
   writes.read_epoch = 0;
   EXPECT_TRUE(restore_history(history).find_conflict(writes, {2, 2}, {}));
