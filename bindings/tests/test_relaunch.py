@@ -8,7 +8,7 @@ import uuid
 
 import pytest
 from copy_support import collect_results, run_cli, run_ranks, start_rank, write_epoch
-from harness import wait_until
+from harness import pause_nodes, wait_until
 
 RANK_COUNT = 3
 
@@ -253,3 +253,20 @@ def test_missing_rank_is_reported_after_the_stall_timeout(container, output_dire
     with start_rank(command, 0, 2) as process:
         error = collect_results([process], should_succeed=False)[0]
     assert "stall_timeout" in error and "1 of 2 processes" in error, error
+
+
+def test_rollback_process_joins_while_it_still_lists_its_source(client, target, output_directory):
+    run_cli("container", "set", target.name, "--stall-timeout-ms=20000")
+    commands = make_commands("rollback", client, target, output_directory, "a")
+    with contextlib.ExitStack() as stack:
+
+        def start_next_rank(rank):
+            return stack.enter_context(start_rank(commands[rank], rank, RANK_COUNT))
+
+        processes = [start_next_rank(0), start_next_rank(1)]
+        wait_for_joins(target, 1, 2)
+        with pause_nodes("server"):
+            processes.append(start_next_rank(2))
+            wait_for_joins(target, 1, RANK_COUNT)
+        collect_results(processes)
+    assert read_launches(target) == [b"a"] * RANK_COUNT

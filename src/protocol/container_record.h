@@ -7,6 +7,8 @@
 
 namespace epochstore {
 
+inline constexpr uint64_t kDefaultStallTimeoutMs = 120'000;
+
 bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& ranges,
                     EpochNumber epoch);
 // Returns when the retained epoch at `index` committed, or 0 if `info` does not say.

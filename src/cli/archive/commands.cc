@@ -1,5 +1,7 @@
 #include "cli/archive/commands.h"
 
+#include <future>
+
 #include "archive/archive_reader.h"
 #include "archive/archive_writer.h"
 #include "archive/directory_scan.h"
@@ -60,9 +62,22 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
   const auto start = record_process_start(session, target);
   RETURN_IF_ERROR(start);
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
-    const auto plan = client::plan_copy(snapshot);
-    RETURN_IF_ERROR(plan);
+    const auto plan =
+        std::async(std::launch::async, [&] { return client::plan_copy(snapshot); }).share();
+    // A refusal should precede the takeover. Faster processes wait only for the stall_timeout,
+    // though, so a long listing continues after the join, where it counts as progress.
+    if (arguments.write.share.rank_count == 1 ||
+        plan.wait_for(start->stall_timeout / 4) == std::future_status::ready) {
+      RETURN_IF_ERROR(plan.get());
+    }
     const client::SnapshotSource source(snapshot);
+    const auto write_share = [&](std::span<Epoch> ranks, const client::WorkShare& share) -> Status {
+      while (plan.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
+        client::report_write_progress(ranks.front());
+      }
+      RETURN_IF_ERROR(plan.get());
+      return replace_contents(ranks, *plan.get(), source, share);
+    };
     const auto commit =
         commit_shared_epoch(session, arguments.write,
                             {.command = "rollback",
@@ -72,9 +87,7 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
                              .takes_over = true,
                              .prunes_pins = false,
                              .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
-                             .write_share = [&](auto ranks, const auto& share) {
-                               return replace_contents(ranks, *plan, source, share);
-                             }});
+                             .write_share = write_share});
     return print_commit(session, commit);
   });
 }

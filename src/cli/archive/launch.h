@@ -6,6 +6,7 @@
 
 #include "cli/session.h"
 #include "client/copy/work_share.h"
+#include "protocol/container_record.h"
 
 // How the processes of one launch of a writing command join one epoch. They need no launcher and no
 // channel of their own: rank 0 opens the epoch, and the others find it at the coordinator.
@@ -20,7 +21,7 @@ namespace epochstore::cli {
 struct ProcessStart {
   EpochNumber next_epoch = 0;  // Of the container, or 0 if that did not exist.
   uint64_t unix_us = 0;
-  std::chrono::milliseconds stall_timeout{0};
+  std::chrono::milliseconds stall_timeout{kDefaultStallTimeoutMs};
 };
 
 // Call it before the input is read.

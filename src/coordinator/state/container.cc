@@ -15,7 +15,6 @@ namespace {
 
 constexpr uint32_t kDefaultRetainCount = 2;
 constexpr uint64_t kDefaultWriterTimeoutMs = 30'000;
-constexpr uint64_t kDefaultStallTimeoutMs = 120'000;
 constexpr uint64_t kDefaultEpochTimeoutMs = 600'000;
 constexpr size_t kMaxReasonBytes = 4096;
 constexpr size_t kMaxDependencyCount = 2 * kMaxOpenEpochCount;
