@@ -43,12 +43,13 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
           [this](ServerId server, const Container& container, wire::ContainerDirective& directive) {
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
+            directive.set_requests_record(publisher_.is_awaiting_record(container));
           }),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
-      queries_(context_, monitor_, sessions_, commits_, contacts_, pins_, profiler_) {
+      queries_(context_, monitor_, sessions_, commits_, publisher_, contacts_, pins_, profiler_) {
   context_.proposer.set_annotator(std::bind_front(&ServerProfiler::annotate_command, &profiler_));
   if (map_version_ == 0) propose_format(cluster);
   handle_tick();
@@ -195,7 +196,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
           context_.increment_metric("no_space_refusals_total");
         }
-        context_.connections.send_response(requester, reply);
+        publisher_.send_responses(id.container, {requester}, std::move(reply));
       });
 }
 
@@ -293,6 +294,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     context_.connections.close_connection(connection);
     return;
   }
+  publisher_.record_report(*server, report);
   profiler_.record_report(*server, report);
   monitor_.record_report(*server, report, [this](uint64_t container, GroupId group) {
     pruner_.note_progress(container, group);
@@ -325,7 +327,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   for (const uint64_t credential : changes.revoked_credentials) {
     context_.connections.close_connections_of(credential);
   }
-  // First, so that a decision reaches the writers before the servers' directives are built.
+  publisher_.handle_changes(changes);
   queries_.handle_changes(changes);
   sessions_.publish_changes(changes, has_map_changed);
   if (changes.has_pin_change) publish_pin_revision();
@@ -373,6 +375,7 @@ void Leader::step_down(const Status& error) {
   context_.connections.close_relay_links();
   context_.proposer.fail_all(error);
   queries_.fail_held_requests(error);
+  publisher_.fail_held_responses(error);
   for (const HeldRequest& held : held_requests_) {
     context_.connections.send_response(held.requester, error);
   }
@@ -407,6 +410,7 @@ void Leader::handle_tick() {
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         is_waiting_for_gateway);
   verifier_.handle_tick();
+  publisher_.handle_tick();
   if (verifier_.is_log_current()) {
     leases_.handle_tick();
     active_runs_.handle_tick();

@@ -74,6 +74,7 @@ class Leader {
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_.get_space(), sessions_};
   CommitDriver commits_;
+  CommitPublisher publisher_{context_, sessions_};
   DigestPruner pruner_;
   ContactTable contacts_{context_};
   LeaseMonitor leases_{context_, contacts_};

@@ -79,16 +79,18 @@ void QueryService::handle_request(const Requester& requester, Message request) {
 
 void QueryService::answer_request(const Requester& requester, const Message& request) {
   std::optional<Reply> reply;
+  uint64_t container_id = 0;
   if (const auto id = get_request_traits(request)->container; id || request.has_get_container()) {
     const Result<const Container*> container =
         id ? context_.state.get_container(*id)
            : context_.state.get_container_by_name(request.get_container().name());
+    if (container.is_ok()) container_id = (*container)->get_id();
     reply = container.is_ok() ? query_container(requester, **container, request)
                               : Reply(container.status());
   } else {
     reply = query_cluster(requester.principal, request);
   }
-  if (reply) context_.connections.send_response(requester, *reply);
+  if (reply) publisher_.send_responses(container_id, {requester}, *std::move(reply));
 }
 
 std::optional<Reply> QueryService::query_container(const Requester& requester,
@@ -194,7 +196,7 @@ void QueryService::handle_changes(const Changes& changes) {
     if (requesters.empty()) continue;
     Message response;
     *response.mutable_container_info() = (*container)->describe_container();
-    connections.send_responses(requesters, response);
+    publisher_.send_responses(id, requesters, std::move(response));
   }
   for (const EpochId& id : changes.decided_epochs) {
     const auto requesters = decision_requests_.take_requests(id, id);
@@ -202,7 +204,7 @@ void QueryService::handle_changes(const Changes& changes) {
     Message response;
     *response.mutable_epoch_info() =
         context_.state.get_containers().at(id.container).describe_epoch(id.epoch);
-    connections.send_responses(requesters, response);
+    publisher_.send_responses(id.container, requesters, std::move(response));
   }
 }
 

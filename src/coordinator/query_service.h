@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator/commit/commit_driver.h"
+#include "coordinator/commit/commit_publisher.h"
 #include "coordinator/leader/contact_table.h"
 #include "coordinator/leader/pin_monitor.h"
 #include "coordinator/leader/server_profiler.h"
@@ -14,12 +15,13 @@ namespace epochstore::coordinator {
 class QueryService {
  public:
   QueryService(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
-               const CommitDriver& commits, const ContactTable& contacts, PinMonitor& pins,
-               const ServerProfiler& profiler)
+               const CommitDriver& commits, CommitPublisher& publisher,
+               const ContactTable& contacts, PinMonitor& pins, const ServerProfiler& profiler)
       : context_(context),
         monitor_(monitor),
         sessions_(sessions),
         commits_(commits),
+        publisher_(publisher),
         contacts_(contacts),
         pins_(pins),
         profiler_(profiler) {}
@@ -60,6 +62,7 @@ class QueryService {
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
   const CommitDriver& commits_;
+  CommitPublisher& publisher_;
   const ContactTable& contacts_;
   PinMonitor& pins_;
   const ServerProfiler& profiler_;

@@ -66,8 +66,11 @@ class ServerCore {
     if (has_map_change(directive) || directive.is_complete() ||
         !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
-      std::erase_if(sent_reports_,
-                    [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
+      const auto is_deleted = [&](const auto& entry) {
+        return context_.cluster.is_deleted(entry.first);
+      };
+      std::erase_if(sent_reports_, is_deleted);
+      std::erase_if(recorded_epochs_, is_deleted);
     }
     if (has_map_change(directive)) {
       for (const auto& [id, container] : context_.cluster.get_containers()) {
@@ -89,7 +92,21 @@ class ServerCore {
         context_.store.request_analysis(ContainerId(container.container()));
     }
     context_.recorder.record_directive(directive);
+    for (const wire::ContainerDirective& container : directive.containers()) {
+      if (!container.requests_record()) continue;
+      tasks_.spawn(
+          flush_record(ContainerId(container.container()), container.highest_committed_epoch()));
+    }
     context_.state_changed.notify_all();
+  }
+
+  // After a failure, the leader repeats its request.
+  Task<> flush_record(ContainerId id, EpochNumber committed_epoch) {
+    const Status status = co_await context_.store.flush_metadata();
+    if (!status.is_ok() || context_.cluster.is_deleted(id)) co_return;
+    recorded_epochs_[id] = committed_epoch;
+    unreported_containers_.insert(id);
+    schedule_report();
   }
 
   void update_containers() {
@@ -119,6 +136,7 @@ class ServerCore {
       const ContainerId id = unreported_containers_.extract(unreported_containers_.begin()).value();
       if (context_.cluster.find_container(id) == nullptr) continue;
       wire::ContainerReport container = reconciler_.build_report(id);
+      if (recorded_epochs_.contains(id)) container.set_recorded_epoch(recorded_epochs_[id]);
       std::string encoded = container.SerializeAsString();
       if (sent_reports_[id] == encoded) continue;
       byte_count += encoded.size();
@@ -196,7 +214,8 @@ class ServerCore {
   ServerContext context_;
   std::set<ContainerId> outdated_containers_;
   std::set<ContainerId> unreported_containers_;
-  std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
+  std::map<ContainerId, EpochNumber> recorded_epochs_;  // See wire::ContainerReport.
+  std::map<ContainerId, std::string> sent_reports_;     // Encoded, of the current session.
   std::unique_ptr<Timer> update_timer_;
   std::unique_ptr<Timer> tick_timer_;
   PeerClient peers_;
@@ -205,6 +224,7 @@ class ServerCore {
   Sealer sealer_;
   RequestRouter router_;
   std::optional<LeaderSession> session_;  // Present while serving.
+  TaskScope tasks_;
 };
 
 class StorageServer final : public Server {

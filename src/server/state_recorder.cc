@@ -162,6 +162,7 @@ void StateRecorder::record_map() {
 void StateRecorder::record_container(wire::ContainerDirective container) {
   const ContainerId id(container.container());
   container.clear_requests_analysis();
+  container.clear_requests_record();
   container.clear_named_snapshots();
   container.clear_has_earlier_snapshots();
   container.clear_has_later_snapshots();

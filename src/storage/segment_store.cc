@@ -225,6 +225,7 @@ class SegmentStore final : public Store {
     table_.set_metadata(key, std::move(value));
   }
   const Metadata& get_metadata() const override { return table_.get_metadata(); }
+  Task<Status> flush_metadata() override { return table_.persist_changes(); }
 
   Task<Status> flush_all() override {
     const Status batch_status = co_await pending_.flush_all();

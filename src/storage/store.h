@@ -257,6 +257,8 @@ class Store {
   // about a second. An empty `value` erases the key.
   virtual void set_metadata(const std::string& key, std::string value) = 0;
   virtual const Metadata& get_metadata() const = 0;
+  // Makes the metadata durable without that delay.
+  virtual Task<Status> flush_metadata() = 0;
 
   // For a graceful shutdown: makes all pending batches and replica states durable.
   virtual Task<Status> flush_all() = 0;

@@ -216,6 +216,49 @@ TEST_F(RebuildTest, ReportsAndSkipsAnUndecidedEpoch) {
   EXPECT_EQ(check_snapshot(), "epoch 3");
 }
 
+TEST_F(RebuildTest, NoClientLearnsOfACommitThatNoServerHasRecorded) {
+  const auto count_commits = [&] {
+    double count = 0;
+    for (auto* node : coordinator_nodes)
+      count += node->get_metrics().get_series("committed_epochs_total");
+    return count;
+  };
+  {
+    const auto client = make_client();
+    std::optional<Status> outcome;
+    TaskScope tasks;
+    tasks.spawn(write_epoch(*client, 2, 0, kChunkCount),
+                [&](const Status& status) { outcome = status; });
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+    stop_servers();
+    EXPECT_THAT(check_snapshot(), StartsWith("timeout"));
+    simulation.run_for(10s);
+    ASSERT_TRUE(outcome);
+    EXPECT_EQ(outcome->code(), ErrorCode::kTimeout);
+    replace_logs({});
+  }
+  start_nodes();
+  EXPECT_THAT(rebuild_log()->undecided, ElementsAre(HasSubstr("it is complete")));
+  const coordinator::RebuiltLog log = *rebuild_log({{"ocean", {2}}});
+  EXPECT_THAT(log.undecided, IsEmpty());
+  ASSERT_TRUE(install_log(log).is_ok());
+  expected_contents[2] = std::string(kChunkCount * kChunkBytes, 2);
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+}
+
+TEST_F(RebuildTest, EmptyCommitIsRecordedWhenItReturns) {
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  const auto writer = *simulation.run_task(container.open_epoch(2, {"run"}));
+  const Time start_time = server_nodes[0]->get_time();
+  ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
+  EXPECT_LT(server_nodes[0]->get_time() - start_time, 100ms);
+  replace_logs({});
+  stop_servers();
+  start_nodes();
+  EXPECT_EQ(rebuild_log()->snapshot.containers(0).info().highest_committed_epoch(), 2);
+}
+
 TEST_F(RebuildTest, ServersWithALaterCommitRefuseALogRebuiltWithoutThem) {
   stop_server(0);
   ASSERT_TRUE(commit_epoch(2).is_ok());
@@ -367,8 +410,6 @@ TEST_F(WideRebuildTest, RefusesToCommitAnIncompleteEpoch) {
 // Every node loses power at a random instant just after a commit, the logs are lost, and one
 // server is missing.
 TEST(RebuildPropertyTest, RestoresEveryCommitThatReturned) {
-  int reported_count = 0;
-  int restored_count = 0;
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     simulation::Random random(seed);
@@ -398,28 +439,12 @@ TEST(RebuildPropertyTest, RestoresEveryCommitThatReturned) {
     cluster.stop_server(absent_server);
     cluster.start_coordinators();
 
-    coordinator::RebuiltLog log = *cluster.rebuild_log();
-    const bool is_reported = !log.undecided.empty();
-    if (!is_reported) {
-      ++restored_count;
-    } else {
-      ASSERT_THAT(log.undecided,
-                  ElementsAre(HasSubstr(fmt::format("epoch {} has batches", epoch))));
-      log = *cluster.rebuild_log({{"ocean", {epoch}}});
-      EXPECT_THAT(log.undecided, IsEmpty());
-      ++reported_count;
-    }
+    const coordinator::RebuiltLog log = *cluster.rebuild_log();
+    ASSERT_THAT(log.undecided, IsEmpty());
     ASSERT_EQ(cluster.install_log(log).to_string(), "ok");
     EXPECT_EQ(cluster.check_snapshot(), fmt::format("epoch {}", epoch));
     cluster.start_nodes();
-    if (!cluster.describe_problems(*cluster.server_nodes[absent_server]).empty()) {
-      // It alone recorded the commit of the reported epoch.
-      EXPECT_TRUE(is_reported);
-      cluster.stop_server(absent_server);
-      cluster.server_nodes[absent_server]->get_disk().restore_image({});
-      cluster.start_server(absent_server);
-      cluster.simulation.run_for(1s);  // The leader refuses clients until the server has reported.
-    }
+    EXPECT_EQ(cluster.describe_problems(*cluster.server_nodes[absent_server]), "");
     ASSERT_EQ(cluster.commit_epoch(epoch + 1, 5, 2).to_string(), "ok");
     cluster.simulation.run_for(10s);
     EXPECT_EQ(cluster.check_snapshot(), fmt::format("epoch {}", epoch + 1));
@@ -428,8 +453,6 @@ TEST(RebuildPropertyTest, RestoresEveryCommitThatReturned) {
     }
     EXPECT_EQ(get_cluster_status(cluster).degraded_group_count(), 0);
   }
-  EXPECT_GT(reported_count, 0);
-  EXPECT_GT(restored_count, 20);
 }
 
 // The servers' records then have different versions of the cluster map.
