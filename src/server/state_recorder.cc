@@ -141,6 +141,24 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
   }
 }
 
+std::map<GroupId, EpochNumber> StateRecorder::find_complete_epochs(ContainerId container) const {
+  const std::optional<wire::ContainerDirective> stored = load_container(container.value);
+  if (!stored) return {};
+  std::map<GroupId, EpochNumber> epochs;
+  for (const auto& group : record_.groups()) {
+    epochs[GroupId(group.id())] = stored->highest_committed_epoch();
+  }
+  for (const wire::GroupHistory& history : stored->groups()) {
+    const GroupId group(history.group());
+    const EpochNumber installed_through =
+        store_.get_replica_state({container, group}).installed_through;
+    if (!is_complete_through(history, installed_through, stored->highest_committed_epoch())) {
+      epochs.erase(group);
+    }
+  }
+  return epochs;
+}
+
 // The whole map would add 100 kB to each manifest of a large cluster.
 void StateRecorder::record_map() {
   const wire::ClusterMap& map = cluster_.get_map();

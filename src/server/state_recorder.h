@@ -26,6 +26,10 @@ class StateRecorder {
   // Runs in the loop step that applied `directive`.
   void record_directive(const wire::Directive& directive);
 
+  // By group, an epoch through which the record shows that no commit above `installed_through`
+  // wrote to the replica. Between a directive and record_directive(), that is the earlier record.
+  std::map<GroupId, EpochNumber> find_complete_epochs(ContainerId container) const;
+
   // Returns one page.
   wire::Inventory build_inventory(const wire::GetInventoryRequest& request) const;
 

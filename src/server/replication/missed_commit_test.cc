@@ -50,6 +50,23 @@ TEST_F(MissedCommitTest, LossStartsAtTheFirstMissedCommit) {
   EXPECT_EQ(extents[0].epoch(), 3);
 }
 
+TEST_F(MissedCommitTest, RestoredDiskServesTheSnapshotThatItsRecordCovers) {
+  commit_put(1, "key", "value");
+  commit_epoch(2);
+  simulation.run_for(2s);
+  crash_server(2);
+  write_to_servers({0, 1}, make_put(3, "other", "value"));
+  write_to_servers({0, 1}, make_put(3, "other", "value", /*group=*/1));
+  commit_epoch(3, {2});
+  for (const uint32_t peer : {0, 1}) crash_server(peer);
+  drop_digests();
+  start_server(2);
+  simulation.run_for(1s);
+  EXPECT_EQ(read_value(2, 2, "key"), "value");
+  EXPECT_EQ(read_value(2, 2, "other", /*group=*/1), "<not_found>");
+  EXPECT_EQ(read_value(2, 3, "key"), "<unavailable>");
+}
+
 TEST_F(MissedCommitTest, InstallsTheCommitThatItCertifiedBeforeACrash) {
   commit_put(1, "key", "old");
   write_to_servers(kMembers, make_put(2, "key", "new"));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/lookup.h"
+
 namespace epochstore::server {
 
 Reconciler::Reconciler(ServerContext& context, FetchScheduler& fetches,
@@ -15,6 +17,7 @@ void Reconciler::reconcile_container(ContainerId id) {
   if (container == nullptr) return;
   initial_epochs_.try_emplace(id, container->highest_committed_epoch);
   install_missed_commits(id, *container);
+  skip_unwritten_epochs(id, *container);
   const PendingEpochs pending = context_.store.list_pending_epochs(id);
   discard_dead_batches(id, *container, pending);
   std::erase_if(flushes_[id], [&](const auto& flush) { return !pending.contains(flush.first); });
@@ -80,6 +83,26 @@ void Reconciler::install_missed_commits(ContainerId id, const ContainerState& co
     while (const auto* commit =
                find_missed_commit(history, store.get_replica_state(replica).installed_through)) {
       if (!store.install_epoch(replica, commit->epoch(), decode_digest(commit->digest()))) break;
+    }
+  }
+}
+
+// A restored disk is below the digest floor without the leader having kept what it missed. Its own
+// record may still prove that the replica is complete through a later epoch.
+void Reconciler::skip_unwritten_epochs(ContainerId id, const ContainerState& container) {
+  std::optional<std::map<GroupId, EpochNumber>> complete_epochs;
+  for (const auto& [group, history] : container.histories) {
+    const ReplicaId replica{id, group};
+    const EpochNumber installed_through =
+        context_.store.get_replica_state(replica).installed_through;
+    if (installed_through >= history.digest_floor() || catch_up_.is_attempt_running(replica) ||
+        find_missed_commit(history, installed_through) != nullptr) {
+      continue;
+    }
+    if (!complete_epochs) complete_epochs = context_.recorder.find_complete_epochs(id);
+    const EpochNumber* const epoch = find_or_null(*complete_epochs, group);
+    if (epoch != nullptr && *epoch < history.digest_floor()) {
+      context_.store.install_epoch(replica, *epoch, Digest());
     }
   }
 }

@@ -26,6 +26,7 @@ class Reconciler {
   enum class FlushState : uint8_t { kRunning, kFinished };
 
   void install_missed_commits(ContainerId id, const ContainerState& container);
+  void skip_unwritten_epochs(ContainerId id, const ContainerState& container);
   void discard_dead_batches(ContainerId id, const ContainerState& container,
                             const PendingEpochs& pending);
   bool has_excess_batches(ContainerId id, const ContainerState& container,

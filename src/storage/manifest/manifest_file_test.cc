@@ -33,9 +33,16 @@ TEST(ManifestFileTest, PreallocationKeepsManifestThatExtendedItsFileOnFullDisk) 
   EXPECT_EQ(context.space.get_used_bytes(), disk.get_used_bytes());
   // The next one is smaller, but exceeds the last successful preallocation.
   disk.get_options() = {.write_failure_probability = 1};
+  const simulation::DiskImage image = disk.capture_image();
   ASSERT_FALSE(write_snapshot(2'000).is_ok());
 
-  disk.flip_bit("MANIFEST-0", 0);  // The failed write may have reached the disk.
+  // Only the two blocks of the failed write may have changed. They can hold the new snapshot.
+  simulation::DiskImage new_image = disk.capture_image();
+  new_image.at("MANIFEST-0")
+      .replace(0, 2 * kDiskBlockBytes, image.at("MANIFEST-0"), 0, 2 * kDiskBlockBytes);
+  EXPECT_TRUE(new_image == image);
+  disk.restore_image(new_image);
+  disk.flip_bit("MANIFEST-1", 0);  // The load must use the file that the update touched.
   const auto files = simulation.run_task(disk.list_files());
   ManifestFile reopened_file(context);
   const auto loaded = simulation.run_task(reopened_file.load_manifest(*files));
