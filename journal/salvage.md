@@ -72,6 +72,4 @@ gap are now sent with the previous epoch, so only their bytes from earlier epoch
 
 ## Known imprecision
 
-The first two rules are conservative. A member records neither which keys lost a tombstone nor which epochs a merged record
-contains, so damage among aggregated epochs on all members can be reported as a loss although the union is complete.
-Recording both would change the storage format.
+[bug-aggregated-epochs-declared-lost.md](bug-aggregated-epochs-declared-lost.md) narrows the first two rules, and lists what remains.

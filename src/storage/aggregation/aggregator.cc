@@ -386,8 +386,7 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
     CO_RETURN_IF_ERROR(co_await scan_replica(id, scan, nullptr, &compactor));
     removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});
   }
-  CO_RETURN_IF_ERROR(co_await compactor.copy_queued_versions());
-  CO_RETURN_IF_ERROR(co_await compactor.get_sink().finish());
+  CO_RETURN_IF_ERROR(co_await compactor.finish_outputs());
   transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
                       should_scan_all);
   for (const Removal& removal : removals) {

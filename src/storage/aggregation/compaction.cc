@@ -55,6 +55,10 @@ Task<Status> Compactor::add_key(GroupId group, const LiveKey& key) {
   std::map<int, size_t> merge_indexes;  // By view.
   for (const LiveVersion& version : key.versions) {
     if (!input_ids_.contains(version.entry->segment->info.id())) continue;
+    min_source_epoch_ =
+        std::min(min_source_epoch_, version.entry->kind == RecordKind::kWrite
+                                        ? version.entry->segment->get_min_source_epoch()
+                                        : version.entry->order.epoch);
     size_t index = queued_count_;
     if (is_mergeable(key, version)) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
@@ -75,6 +79,15 @@ Task<Status> Compactor::add_key(GroupId group, const LiveKey& key) {
     }
   }
   if (queued_bytes_ >= kScanReadBytes) co_return co_await copy_queued_versions();
+  co_return Status();
+}
+
+Task<Status> Compactor::finish_outputs() {
+  CO_RETURN_IF_ERROR(co_await copy_queued_versions());
+  CO_RETURN_IF_ERROR(co_await sink_.finish());
+  for (const auto& [group, segments] : sink_.get_segments()) {
+    for (const auto& segment : segments) segment->info.set_min_source_epoch(min_source_epoch_);
+  }
   co_return Status();
 }
 

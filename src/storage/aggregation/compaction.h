@@ -30,8 +30,8 @@ class Compactor {
   // Takes the versions of `key` that are in the input segments, and copies the queue when it is
   // full.
   Task<Status> add_key(GroupId group, const LiveKey& key);
-  // Copies what add_key() took. A failed read flags the replicas that it belongs to.
-  Task<Status> copy_queued_versions();
+  // Copies the rest of the queue, and makes the outputs durable.
+  Task<Status> finish_outputs();
   RecordSink& get_sink() { return sink_; }
 
  private:
@@ -55,6 +55,8 @@ class Compactor {
   static size_t estimate_memory_bytes(const LiveVersion& version, bool is_merged);
   std::string_view copy_to_arena(std::string_view bytes);
   void queue_output(GroupId group, const std::string& sort_key);
+  // Copies what add_key() took. A failed read flags the replicas that it belongs to.
+  Task<Status> copy_queued_versions();
   Task<Status> copy_outputs(std::span<Output> outputs);
   // Returns the buffers that the payloads point into.
   Task<Result<BufferList>> read_records(std::span<Output> outputs);
@@ -75,6 +77,7 @@ class Compactor {
   RecordSink sink_;
   WorkSlicer slicer_{context_.runtime};
   std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
+  EpochNumber min_source_epoch_ = kMaxEpoch;  // Of the versions taken.
   size_t queued_count_ = 0;
   size_t queued_bytes_ = 0;
   // What the queued entries point to. Their index blocks would take far more memory.

@@ -95,7 +95,7 @@ class SalvageExport final : public Export {
   struct Gap {
     SortKeyRange keys;
     EpochRange epochs;
-    bool may_have_merged_records = false;
+    EpochNumber min_source_epoch = 0;
   };
 
   // The epochs after the previous requested epoch, through `epochs_[index]`.
@@ -103,35 +103,29 @@ class SalvageExport final : public Export {
     return {index == 0 ? 1 : epochs_[index - 1] + 1, epochs_[index]};
   }
 
-  // Returns the epochs of `interval` that other copies must supply because of a gap in `epochs`.
-  EpochRange find_incomplete_epochs(EpochRange epochs, EpochRange interval,
-                                    bool may_have_merged_records) const {
-    // A dropped tombstone may hide a record that another copy supplies for the gap.
-    epochs = {std::max(epochs.first, interval.first),
-              std::min(std::max(epochs.last, source_.replica.tombstone_horizon), interval.last)};
-    // A merged record also contains the bytes of earlier epochs.
-    if (may_have_merged_records) epochs.first = interval.first;
-    return epochs;
-  }
-
-  void add_gap(const SortKeyRange& keys, EpochRange epochs, bool may_have_merged_records = false) {
+  // `min_source_epoch` is below `epochs` if the unknown records can have merged earlier bytes.
+  void add_gap(const SortKeyRange& keys, EpochRange epochs,
+               EpochNumber min_source_epoch = kMaxEpoch) {
+    min_source_epoch = std::min(min_source_epoch, epochs.first);
     const auto is_same = [&](const Gap& gap) {
       return gap.epochs.first == epochs.first && gap.epochs.last == epochs.last &&
-             gap.keys == keys && gap.may_have_merged_records == may_have_merged_records;
+             gap.keys == keys && gap.min_source_epoch == min_source_epoch;
     };
     if (std::ranges::any_of(gaps_, is_same)) return;
-    gaps_.push_back({keys, epochs, may_have_merged_records});
+    gaps_.push_back({keys, epochs, min_source_epoch});
     for (auto epoch = std::ranges::lower_bound(epochs_, epochs.first); epoch != epochs_.end();
          ++epoch) {
-      const EpochRange incomplete_epochs = find_incomplete_epochs(
-          epochs, get_interval(epoch - epochs_.begin()), may_have_merged_records);
+      const EpochRange interval = get_interval(epoch - epochs_.begin());
+      const EpochRange incomplete_epochs{std::max(min_source_epoch, interval.first),
+                                         std::min(epochs.last, interval.last)};
       incomplete_ranges_.push_back({keys, incomplete_epochs});
       std::string region;
       append_fixed(region, incomplete_epochs.first);
       append_fixed(region, incomplete_epochs.last);
+      append_fixed(region, std::min(source_.replica.tombstone_horizon, interval.last));
       part_.add_record(keys.first, {.kind = RecordKind::kLostKeys,
                                     .order = make_salvage_order(*epoch, SalvageTag::kGap,
-                                                                std::min(*epoch, epochs.last)),
+                                                                incomplete_epochs.last),
                                     .region = region,
                                     .payload = keys.last});
       if (*epoch >= epochs.last) break;
@@ -180,10 +174,9 @@ class SalvageExport final : public Export {
   // Checks the next index block of `segment`, and turns an unreadable one into a gap.
   Task<> check_index(const Segment& segment) {
     const EpochRange epochs{segment.info.min_epoch(), segment.get_max_epoch()};
-    const bool may_have_merged_records = segment.info.batch_epoch() == 0;
     const auto loaded = co_await source_.watch_for_damage(source_.reader.load_directory(segment));
     if (!loaded.is_ok()) {
-      add_gap(all_keys_, epochs, may_have_merged_records);
+      add_gap(all_keys_, epochs, segment.get_min_source_epoch());
       segments_.erase(segments_.begin() + static_cast<ptrdiff_t>(checked_segment_count_));
       co_return;
     }
@@ -207,7 +200,7 @@ class SalvageExport final : public Export {
     if (segment.info.has_object_range_tombstones()) {
       keys.last = make_upper_bound(keys.last.substr(0, kObjectPrefixBytes));
     }
-    add_gap(keys, epochs, may_have_merged_records);
+    add_gap(keys, epochs, segment.get_min_source_epoch());
   }
 
   Task<Status> read_next_key() {
@@ -428,7 +421,7 @@ class SalvageExport final : public Export {
   int checked_block_count_ = 0;  // Of the next segment.
   BlockSet skipped_blocks_;
   std::vector<Gap> gaps_;
-  std::vector<Gap> incomplete_ranges_;  // `gaps_`, extended by find_incomplete_epochs().
+  std::vector<Gap> incomplete_ranges_;  // `gaps_` with their source epochs, by interval.
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
   ObjectRangeTombstones object_versions_;

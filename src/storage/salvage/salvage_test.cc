@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -423,6 +424,80 @@ TEST(SalvageTest, DroppedTombstoneDoesNotRestoreTheDeletedKey) {
   }
 }
 
+TEST(SalvageTest, CombinesDifferentMissingOutputsOfCompactions) {
+  Group group(1, /*segment_bytes=*/8 << 20);
+  constexpr uint32_t kEpochCount = 24;
+  for (uint32_t offset = 0; offset < kEpochCount; ++offset) {
+    group.commit_records({make_write(offset, std::string(1, static_cast<char>('a' + offset))),
+                          {RecordKind::kPut,
+                           kPutObject,
+                           std::to_string(offset),
+                           {},
+                           generate_bytes(group.random, 64 << 10)}});
+    for (const TestStore& store : group.stores) {
+      store->set_retained_epochs(kContainer, group.epoch, {group.epoch});
+    }
+    group.simulation.run_for(10s);
+  }
+  group.retained_epochs = {kEpochCount};
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_GT(group.stores[index].get_metric("storage_merged_chunks_total"), 0);
+    size_t segment_count = 0;
+    group.edit_segments(index, [&](const disk::SegmentInfo& info, std::string& contents) {
+      if (info.batch_epoch() == 0 && segment_count++ == index) contents.clear();
+    });
+    ASSERT_EQ(segment_count, 3);
+  }
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(kEpochCount, {0, kEpochCount}), "abcdefghijklmnopqrstuvwx");
+}
+
+// Only the third store still has the deleted data, and it cannot read the tombstones.
+TEST(SalvageTest, MajorityOverridesARecordWhoseTombstoneIsDroppedOrUnreadable) {
+  Group group(1, /*segment_bytes=*/8 << 20);
+  const auto make_put = [](const char* key) {
+    return OwnedRecord{RecordKind::kPut, kPutObject, key, {}, "value"};
+  };
+  for (const char* text : {"a", "b"}) {
+    // The large value keeps the segment from being compacted.
+    group.commit_records(
+        {make_write(group.epoch, text),
+         make_put(text),
+         {RecordKind::kPut, {6, 6}, text, {}, generate_bytes(group.random, 1 << 20)}});
+  }
+  group.commit_records({make_write(2, "x"), make_put("x")});
+  group.commit_records({{RecordKind::kPunch, kArray, "k", encode_region({{2, 1}})},
+                        {RecordKind::kDeleteKey, kPutObject, "x"}});
+  group.retained_epochs = {4};
+  for (const size_t index : {0, 1}) {
+    group.stores[index]->set_retained_epochs(kContainer, 4, {4});
+    group.simulation.run_for(30s);
+    ASSERT_GT(group.stores[index].get_metric("storage_tombstone_drops_total"), 0);
+    ASSERT_EQ(group.stores[index].get_metric("storage_compactions_total"), 0);
+    group.truncate_segments(index, index + 1);
+  }
+  group.truncate_segments(2, 4);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(4, {0, 3}), "abf");
+  EXPECT_EQ(group.list_keys(kPutObject), "ab");
+}
+
+TEST(SalvageTest, KnownIssueDifferentMissingSegmentsOfOneEpochCountAsLost) {
+  Group group(1, /*segment_bytes=*/16 << 10);
+  const std::string data = generate_bytes(group.random, kChunkBytes);
+  group.commit_records(
+      {make_write(0, data), make_write(kChunkBytes, data), make_write(2 * kChunkBytes, data)});
+  for (size_t index = 0; index < 3; ++index) {
+    size_t segment_count = 0;
+    group.edit_segments(index, [&](const disk::SegmentInfo& /*info*/, std::string& contents) {
+      if (segment_count++ == index) contents.clear();
+    });
+    ASSERT_EQ(segment_count, 3);
+  }
+  const bool is_complete = group.salvage_stores().extents.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+}
+
 uint64_t get_seed_count() {
   const char* const count_text = std::getenv("STORAGE_TEST_SEED_COUNT");
   return count_text != nullptr ? std::stoull(count_text) : 60;
@@ -493,6 +568,35 @@ TEST(SalvageTest, DisjointDamageOfAggregatedEpochsGivesNoWrongAnswer) {
     if (group.random.generate_bool()) group.retained_epochs = {group.epoch};
     damage_disjoint_epochs(group, 0);
     check_retained_views(group, !group.salvage_stores().extents.empty());
+  }
+}
+
+// Each store aggregates on its own schedule, and loses the segments of other epochs.
+TEST(SalvageTest, LosesNothingIfAggregatedStoresAreDamagedInDisjointEpochs) {
+  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Group group(seed);
+    for (int round = 0; round < 2; ++round) group.commit_random_epochs();
+    if (group.random.generate_bool(0.8)) group.retained_epochs = {group.epoch};
+    for (TestStore& store : group.stores) {
+      if (group.random.generate_bool(0.3)) continue;
+      store->set_retained_epochs(kContainer, group.epoch, group.retained_epochs);
+      group.simulation.run_for(10s);
+    }
+    std::array<std::set<EpochNumber>, 3> intact_epochs;
+    for (EpochNumber epoch = 0; epoch <= group.epoch; ++epoch) {
+      const size_t damaged_index = epoch == 0 ? 3 : group.random.generate_below(3);
+      for (size_t index = 0; index < 3; ++index) {
+        if (index != damaged_index) intact_epochs[index].insert(epoch);
+      }
+    }
+    for (size_t index = 0; index < 3; ++index) {
+      group.edit_segments(index, [&](const disk::SegmentInfo& info, std::string& contents) {
+        if (!intact_epochs[index].contains(info.batch_epoch())) contents.clear();
+      });
+    }
+    ASSERT_TRUE(group.salvage_stores().extents.empty());
+    check_retained_views(group, false);
   }
 }
 

@@ -38,6 +38,11 @@ class Segment : public std::enable_shared_from_this<Segment> {
     return info.max_epoch() != 0 ? info.max_epoch() : ~EpochNumber{0};
   }
 
+  // A lower bound on the epochs that wrote its data, which a merge can have moved to later ones.
+  EpochNumber get_min_source_epoch() const {
+    return info.batch_epoch() != 0 ? info.batch_epoch() : info.min_source_epoch();
+  }
+
   bool is_durable() const { return state_ != State::kWriting; }
   bool was_installed() const { return state_ == State::kInstalled; }
   void mark_durable() { state_ = std::max(state_, State::kDurable); }
