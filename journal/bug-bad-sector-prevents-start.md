@@ -7,7 +7,9 @@
   overwritten in place if a new file finds no space.
 - **What failed:** removing the unreadable file first. Where the file system then allocated no block, no manifest could be written again.
 - **Cost:** none.
-- **Remaining:** an unreadable `IDENTITY` still prevents the start.
-- **Tests:** the bad sector tests of `DiskDamageTest`.
+- **Siblings:** an unreadable or corrupt `IDENTITY` is restored from `IDENTITY.copy`; a checksum tells damage from another node's
+  directory. On a read-only mount, files are opened for reading, and an unfinished segment is kept without an index.
+- **Remaining:** a server does not start while syncs fail, since it could then report a copy that is only in the page cache.
+- **Tests:** the bad sector and read-only tests of `DiskDamageTest`, and the identity tests of `SystemDiskTest`.
 - **The tester's script** moves a block with `debugfs` and leaves the free block counts wrong, so ext4 then has 0 bytes available and
   the cluster rightly is not healthy. It passes with `e2fsck` after that step.

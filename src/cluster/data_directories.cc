@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -43,7 +44,12 @@ bool is_unused_directory_of_root(const std::filesystem::path& directory) {
   struct stat attributes{};
   std::error_code error;
   return ::stat(directory.c_str(), &attributes) == 0 && attributes.st_uid == 0 &&
-         std::distance(std::filesystem::directory_iterator(directory, error), {}) == 1;
+         std::ranges::all_of(
+             std::filesystem::directory_iterator(directory, error),
+             [](const auto& entry) {
+               return entry.path().filename().native().starts_with(kIdentityFileName);
+             }) &&
+         !error;
 }
 
 bool has_default_data_directory(const Config& config, NodeId node) {
@@ -115,6 +121,9 @@ Status format_data_directory(const Config& config, NodeId node) {
     owned_paths.push_back(path);
   }
   if (!was_formatted) RETURN_IF_ERROR(open_node_directory(config, node));
+  if (const auto path = directory / kIdentityCopyFileName; does_path_exist(path)) {
+    owned_paths.push_back(path);
+  }
   record_separate_drive(config, node);
   return ::geteuid() == 0 ? copy_owner(config.key_file, owned_paths) : Status();
 }

@@ -107,6 +107,24 @@ TEST_F(DiskDamageTest, FullDiskKeepsTheBlocksOfAManifestWithABadSector) {
   EXPECT_TRUE(simulation_.run_task(store_->flush_all()).is_ok());
 }
 
+TEST_F(DiskDamageTest, StartsOnAReadOnlyMountWithAnUnfinishedSegment) {
+  install_epoch();
+  const Batch batch = make_put_batch(kReplica, 2, 0, "d", std::string(100'000, 'd'));
+  ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 2)).is_ok());
+  store_.crash_node();
+  simulation::DiskImage image = disk_.capture_image();
+  image.at("2-7-2.segment").resize(batch.bytes.size() + 1);  // The trailer is torn.
+  disk_.restore_image(image);
+  disk_.get_options().failure = simulation::DiskFailure::kMountedReadOnly;
+  ASSERT_EQ(store_.try_restart_node().to_string(), "ok");
+  EXPECT_EQ(list_salvaged_keys(), "abc");
+
+  disk_.get_options().failure = simulation::DiskFailure::kNone;
+  simulation_.run_for(10s);
+  EXPECT_TRUE(disk_.capture_image().contains("2-7-2.segment"));
+}
+
 TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {
   install_epoch();
   store_.crash_node();

@@ -163,6 +163,11 @@ void register_damaged_segment(Recovery& recovery, const std::shared_ptr<Segment>
   }
 }
 
+Task<bool> is_read_only(Disk& disk) {
+  const Result<DiskSpace> space = co_await disk.get_space();
+  co_return space.is_ok() && space->is_read_only;
+}
+
 // Recovers a segment of batches that the manifest does not list.
 Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segment) {
   StoreContext& context = recovery.context;
@@ -184,6 +189,13 @@ Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segmen
     const Status status = co_await restore_index(context, *segment, *scan);
     // The server must start on a full disk. Without an index, the segment was never durable.
     if (status.code() == ErrorCode::kNoSpace) co_return Status();
+    if (!status.is_ok() && co_await is_read_only(context.disk)) {
+      // The file stays for a restart on a writable disk, until its epoch is decided.
+      for (const auto& [group, section] : scan->table) {
+        recovery.pending.add_damaged_batches(segment, group, Digest());
+      }
+      co_return Status();
+    }
     CO_RETURN_IF_ERROR(status);
   }
   segment->mark_durable();

@@ -115,7 +115,7 @@ class HostsTest(CliTestCase):
         os.chown(self.directory / "cluster/cluster.key", 123, 456)
         self.run_command("node", "format", "--all")
         owners = [(path.stat().st_uid, path.stat().st_gid) for path in drive.rglob("*")]
-        self.assertEqual(owners, [(123, 456)] * 13)
+        self.assertEqual(owners, [(123, 456)] * 19)
         self.assertEqual(drive.stat().st_uid, 0)
 
 

@@ -17,16 +17,18 @@ Status make_injected_error(std::string_view operation, std::string_view name) {
 }  // namespace
 
 template <typename T, typename Operation>
-Completion<T> SimulatedDisk::start_operation(Operation operation, Duration queue_delay) {
+Completion<T> SimulatedDisk::start_operation(Operation operation, Duration queue_delay,
+                                             bool is_sync) {
   Completion<T> completion;
   if (!process_->is_alive) return completion;
   const uint64_t sequence = next_sequence_++;
-  operations_in_flight_[sequence] = [this, operation = std::move(operation),
+  operations_in_flight_[sequence] = [this, is_sync, operation = std::move(operation),
                                      complete = completion.make_callback()](bool should_complete) {
     // Only the operations that change nothing return a value.
+    const bool is_refused = options_.failure == DiskFailure::kReadOnly ||
+                            (options_.failure == DiskFailure::kMountedReadOnly && !is_sync);
     const bool has_failed =
-        options_.failure == DiskFailure::kDead ||
-        (options_.failure == DiskFailure::kReadOnly && std::is_same_v<T, Status>);
+        options_.failure == DiskFailure::kDead || (is_refused && std::is_same_v<T, Status>);
     T result = has_failed ? T(make_injected_error("access", ".")) : T(operation());
     if (should_complete) complete(std::move(result));
   };
@@ -106,7 +108,7 @@ Completion<Result<Buffer>> SimulatedDisk::read_file(const std::string& name, uin
 }
 
 Completion<Status> SimulatedDisk::sync_file(const std::string& name) {
-  return start_operation<Status>([this, name, sequence_limit = next_sequence_] {
+  auto sync = [this, name, sequence_limit = next_sequence_] {
     const auto found = find_file(name);
     RETURN_IF_ERROR(found);
     File& file = **found;
@@ -120,7 +122,8 @@ Completion<Status> SimulatedDisk::sync_file(const std::string& name) {
       apply_change(file.durable_contents, changes.front());
     }
     return Status();
-  });
+  };
+  return start_operation<Status>(std::move(sync), {}, /*is_sync=*/true);
 }
 
 Completion<Status> SimulatedDisk::allocate_file(const std::string& name, uint64_t size) {
@@ -171,7 +174,7 @@ Completion<Status> SimulatedDisk::remove_file(const std::string& name) {
 }
 
 Completion<Status> SimulatedDisk::sync_directory() {
-  return start_operation<Status>([this, sequence_limit = next_sequence_] {
+  auto sync = [this, sequence_limit = next_sequence_] {
     ++sync_count_;
     if (queue_.get_random().generate_bool(options_.sync_failure_probability)) {
       return make_injected_error("sync", ".");
@@ -181,7 +184,8 @@ Completion<Status> SimulatedDisk::sync_directory() {
       apply_change(durable_directory_, changes.front());
     }
     return Status();
-  });
+  };
+  return start_operation<Status>(std::move(sync), {}, /*is_sync=*/true);
 }
 
 Completion<Result<std::vector<FileInfo>>> SimulatedDisk::list_files() {
@@ -196,7 +200,8 @@ Completion<Result<std::vector<FileInfo>>> SimulatedDisk::list_files() {
 Completion<Result<DiskSpace>> SimulatedDisk::get_space() {
   return start_operation<Result<DiskSpace>>([this] {
     const uint64_t capacity_bytes = options_.capacity_bytes;
-    return DiskSpace{capacity_bytes, capacity_bytes - std::min(capacity_bytes, get_used_bytes())};
+    return DiskSpace{capacity_bytes, capacity_bytes - std::min(capacity_bytes, get_used_bytes()),
+                     options_.failure == DiskFailure::kMountedReadOnly};
   });
 }
 

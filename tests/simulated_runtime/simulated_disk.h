@@ -15,9 +15,10 @@ namespace epochstore::simulation {
 
 enum class DiskFailure : uint8_t {
   kNone,
-  kReadOnly,  // Every change and sync fails.
-  kDead,      // Every operation fails.
-  kHung,      // Operations complete only after the failure has ended.
+  kReadOnly,         // Every change and sync fails.
+  kMountedReadOnly,  // Every change fails.
+  kDead,             // Every operation fails.
+  kHung,             // Operations complete only after the failure has ended.
 };
 
 struct DiskOptions {
@@ -107,7 +108,8 @@ class SimulatedDisk final : public Disk {
   };
 
   template <typename T, typename Operation>
-  Completion<T> start_operation(Operation operation, Duration queue_delay = {});
+  Completion<T> start_operation(Operation operation, Duration queue_delay = {},
+                                bool is_sync = false);
   // Returns the time until the device has transferred the bytes.
   Duration reserve_bandwidth(size_t byte_count);
   void complete_operation(uint64_t sequence, Duration delay);

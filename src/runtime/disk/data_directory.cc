@@ -6,14 +6,12 @@
 #include <sys/stat.h>
 
 #include <cerrno>
-#include <fstream>
 
 #include "common/error.h"
+#include "runtime/disk/identity_file.h"
 
 namespace epochstore {
 namespace {
-
-constexpr uint32_t kDirectoryVersion = 1;
 
 Status create_directories_durably(const std::filesystem::path& directory, bool is_ancestor) {
   std::error_code error;
@@ -25,38 +23,6 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
   // Nodes on one disk would otherwise contend for one inode bitmap (journal/aggregation.md).
   if (is_ancestor) spread_subdirectories(directory);
   return sync_directory(directory.parent_path());
-}
-
-Status write_identity(const std::filesystem::path& path, const std::string& cluster_id,
-                      const std::string& node_name) {
-  const std::string contents =
-      fmt::format("version {}\ncluster {}\nnode {}\n", kDirectoryVersion, cluster_id, node_name);
-  RETURN_IF_ERROR(replace_file(path, contents, S_IRUSR | S_IWUSR));
-  return sync_directory(path.parent_path() / "..");
-}
-
-Status check_identity(const std::filesystem::path& path, const std::string& cluster_id,
-                      const std::string& node_name) {
-  std::ifstream file(path);
-  std::string label;
-  uint32_t version = 0;
-  std::string stored_cluster_id;
-  std::string stored_node_name;
-  if (!(file >> label >> version)) {
-    return make_error(ErrorCode::kCorruption, "{} is unreadable", path.string());
-  }
-  if (version != kDirectoryVersion) {
-    return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
-                      path.string(), version, kDirectoryVersion);
-  }
-  file >> label >> stored_cluster_id >> label >> stored_node_name;
-  if (stored_cluster_id != cluster_id || stored_node_name != node_name) {
-    return make_error(ErrorCode::kConflict,
-                      "data directory {} belongs to {:?} of cluster id {:?}, not to {:?} of {:?}",
-                      path.parent_path().string(), stored_node_name, stored_cluster_id, node_name,
-                      cluster_id);
-  }
-  return {};
 }
 
 // A directory that was just copied or restored may exist only in the page cache, and the node is
@@ -93,14 +59,9 @@ Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& direct
                       path.string());
   }
 
-  const std::filesystem::path identity_path = path / kIdentityFileName;
-  const std::string cluster_text = fmt::format("{:02x}", fmt::join(cluster_id, ""));
-  if (std::filesystem::exists(identity_path, error)) {
-    RETURN_IF_ERROR(check_identity(identity_path, cluster_text, node_name));
-    RETURN_IF_ERROR(sync_existing_files(path));
-  } else {
-    RETURN_IF_ERROR(write_identity(identity_path, cluster_text, node_name));
-  }
+  RETURN_IF_ERROR(
+      check_or_write_identity(path, fmt::format("{:02x}", fmt::join(cluster_id, "")), node_name));
+  RETURN_IF_ERROR(sync_existing_files(path));
   return descriptor;
 }
 

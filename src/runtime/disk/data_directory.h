@@ -2,15 +2,13 @@
 
 #include <filesystem>
 #include <string>
-#include <string_view>
 
 #include "common/file.h"
 #include "epochstore/status.h"
+#include "runtime/disk/identity_file.h"
 #include "runtime/network/credentials.h"
 
 namespace epochstore {
-
-inline constexpr std::string_view kIdentityFileName = "IDENTITY";
 
 // Creates `directory` if needed, locks it for as long as the returned descriptor is open, and
 // checks or durably writes its identity. The files that it already holds are durable afterwards.

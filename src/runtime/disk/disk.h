@@ -23,6 +23,7 @@ struct FileRange {
 struct DiskSpace {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  bool is_read_only = false;
 };
 
 // A node's flat data directory. Files are addressed by name, and the implementation bounds the

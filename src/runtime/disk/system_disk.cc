@@ -141,7 +141,8 @@ class SystemDisk final : public Disk {
     return run_on_thread([this]() -> Result<DiskSpace> {
       struct statvfs space{};
       RETURN_IF_ERROR(check_result(fstatvfs(directory_.get(), &space), "stat", path_));
-      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
+                       (space.f_flag & ST_RDONLY) != 0};
     });
   }
 
@@ -196,7 +197,7 @@ class SystemDisk final : public Disk {
 
   // Closing a descriptor loses no write error, because O_DIRECT or O_DSYNC reports it to the write.
   // The kernel forgets a deferred writeback error when it evicts the inode of a closed file.
-  SharedFile open_file(const std::string& name) {
+  SharedFile open_file(const std::string& name, IoRequest::Kind kind) {
     if (const auto cached = file_positions_.find(name); cached != file_positions_.end()) {
       open_files_.splice(open_files_.end(), open_files_, cached->second);
       return cached->second->file;
@@ -205,6 +206,11 @@ class SystemDisk final : public Disk {
     int descriptor = openat(directory_.get(), name.c_str(), kFlags | O_DIRECT);
     if (descriptor < 0 && errno == EINVAL) {
       descriptor = openat(directory_.get(), name.c_str(), kFlags | O_DSYNC);
+    }
+    if (descriptor < 0 && errno == EROFS && kind != IoRequest::Kind::kWrite) {
+      // Not cached, since the file system can become writable again.
+      descriptor = openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC);
+      if (descriptor >= 0) return std::make_shared<ScopedDescriptor>(descriptor);
     }
     if (descriptor < 0) return nullptr;
     if (open_files_.size() >= kMaxOpenFileCount) close_file(open_files_.front().name);
@@ -217,7 +223,7 @@ class SystemDisk final : public Disk {
                                      BufferList buffers) {
     ++request_count_;
     Completion<int64_t> completion;
-    io_queue_.submit_request({kind, [this, name] { return open_file(name); }, offset,
+    io_queue_.submit_request({kind, [this, name, kind] { return open_file(name, kind); }, offset,
                               std::move(buffers), completion.make_callback()});
     return completion;
   }

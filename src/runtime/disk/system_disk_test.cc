@@ -178,6 +178,34 @@ TEST_P(SystemDiskTest, RefusesALockedOrForeignDirectory) {
   EXPECT_EQ(runtime_->open_disk(path_, "server-0").status().code(), ErrorCode::kVersionMismatch);
 }
 
+TEST_P(SystemDiskTest, RestoresADamagedIdentityFromItsCopy) {
+  disk_.reset();
+  const std::filesystem::path path = path_ / kIdentityFileName;
+  const std::string identity = *read_whole_file(path, 4096);
+  for (size_t offset = 0; offset <= identity.size(); ++offset) {
+    std::string damaged = offset < identity.size() ? identity : "";
+    if (!damaged.empty()) damaged[offset] ^= 1;
+    std::ofstream(path) << damaged;
+    EXPECT_EQ(runtime_->open_disk(path_, "server-1").status().code(), ErrorCode::kConflict);
+    ASSERT_EQ(runtime_->open_disk(path_, "server-0").status().to_string(), "ok") << offset;
+    EXPECT_EQ(*read_whole_file(path, 4096), identity);
+  }
+}
+
+TEST_P(SystemDiskTest, CopiesAnIdentityWithoutAChecksumAndRefusesTwoDamagedOnes) {
+  disk_.reset();
+  const std::string identity = *read_whole_file(path_ / kIdentityFileName, 4096);
+  std::ofstream(path_ / kIdentityFileName) << identity.substr(0, identity.find("checksum"));
+  std::filesystem::remove(path_ / kIdentityCopyFileName);
+  ASSERT_TRUE(runtime_->open_disk(path_, "server-0").is_ok());
+  for (const std::string_view name : {kIdentityFileName, kIdentityCopyFileName}) {
+    EXPECT_EQ(*read_whole_file(path_ / name, 4096), identity);
+    std::ofstream(path_ / name) << "damaged";
+  }
+  EXPECT_THAT(runtime_->open_disk(path_, "server-0").status().message(),
+              HasSubstr("delete both files"));
+}
+
 TEST_P(SystemDiskTest, OpeningSyncsFilesThatWereCopiedIntoTheDirectory) {
   disk_.reset();
   std::ofstream(path_ / "restored") << generate_bytes(100'000, 1);
