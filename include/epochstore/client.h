@@ -20,7 +20,8 @@
 namespace epochstore {
 
 struct ClientOptions {
-  // Upper bound on written data that is not yet acknowledged, over all ranks of this client.
+  // A write blocks while this much is not yet acknowledged, over all ranks of this client. Each
+  // writing thread can exceed it by the record that it is adding.
   size_t write_buffer_bytes = size_t{128} << 20;
   // A call fails with kTimeout once the nodes that it needs have been unreachable for this long.
   std::chrono::milliseconds unreachable_timeout = std::chrono::minutes(5);
@@ -94,7 +95,8 @@ class Container {
   Status delete_named_snapshot(std::string_view name) const;
   // In ascending byte order of their names.
   Result<std::vector<NamedSnapshot>> list_named_snapshots() const;
-  // Returns the committed epochs that acquire_snapshot() accepts now, ascending.
+  // Returns the committed epochs that are readable now, ascending. acquire_snapshot() accepts
+  // exactly these, subject to its limit on held epochs.
   Result<std::vector<RetainedEpoch>> list_retained_epochs() const;
   Result<RetentionPolicy> get_retention() const;
   // Releases at once the epochs that `policy` does not retain. Needs the cluster key, and fails

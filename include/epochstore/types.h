@@ -134,7 +134,7 @@ struct NamedSnapshot {
 };
 
 enum class Replication : uint8_t {
-  kImmediate,  // A commit has three copies.
+  kImmediate,  // A commit has three copies, unless a server is down, slow or catching up.
   // A commit has two copies, and the servers make the third afterwards. With idle time between
   // epochs, a checkpoint then takes two thirds of the time. It is not the default, because the
   // newest epoch meanwhile survives one loss per group instead of two. Choose it if the job waits
