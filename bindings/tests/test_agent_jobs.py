@@ -217,14 +217,36 @@ def test_ranks_that_start_late_find_space_for_a_record(job: Job) -> None:
 
 
 def test_small_records_leave_space_for_the_large_ones_of_other_ranks(job: Job) -> None:
-    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES}
-    small = job.start_rank(value_bytes=MEBIBYTE // 8, value_count=600, **budget)[0]
-    large = [job.start_rank(value_bytes=8 * MEBIBYTE, value_count=8, **budget)[0] for _ in range(4)]
+    small, *large = start_small_and_large_ranks(job)
     with job.pause_servers():
         for ranks in (large[:1], [small], [small, *large]):
             states = wait_until_blocked(ranks)
         assert sum(state["shared_bytes"] for state in states) <= BUDGET_BYTES
     finish_ranks([small, *large])
+
+
+def start_small_and_large_ranks(job: Job) -> list[Rank]:
+    """Returns one rank with records of 128 KiB, and four with records of 8 MiB."""
+    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES}
+    small = job.start_rank(value_bytes=MEBIBYTE // 8, value_count=600, **budget)[0]
+    large = [job.start_rank(value_bytes=8 * MEBIBYTE, value_count=8, **budget)[0] for _ in range(4)]
+    return [small, *large]
+
+
+def test_first_large_records_wait_for_space_in_a_full_budget(job: Job) -> None:
+    ranks = start_small_and_large_ranks(job)
+    with job.pause_servers():
+        wait_until_blocked(ranks[:1])
+        assert sum(state["shared_bytes"] for state in wait_until_blocked(ranks)) <= BUDGET_BYTES
+    finish_ranks(ranks)
+
+
+def test_paused_rank_with_the_whole_budget_blocks_no_other(job: Job) -> None:
+    small, *large = start_small_and_large_ranks(job)
+    with job.pause_servers():
+        wait_until_blocked([small])
+        small.send_signal(signal.SIGSTOP)
+    finish_ranks(large)
 
 
 def test_budget_below_one_record_per_process_is_refused(job: Job) -> None:

@@ -80,7 +80,8 @@ void BatchMemory::handle_wait() {
   budget_->handle_wait();
   const std::scoped_lock lock(mutex_);
   is_writing_ = true;
-  if (report_usage() > record_bytes_ && is_full_) pool_->release_free_memory();
+  const size_t reusable_bytes = budget_->is_overcommitted() ? 0 : record_bytes_;
+  if (report_usage() > reusable_bytes && is_full_) pool_->release_free_memory();
 }
 
 // A new page costs 15 times as much CPU as the copy into it, so a process that is writing keeps its

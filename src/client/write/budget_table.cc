@@ -20,7 +20,17 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kSlotCount = 16'384;
 constexpr std::chrono::nanoseconds kReclaimInterval = 100ms;
+constexpr std::chrono::nanoseconds kHeartbeatTimeout = 5s;
 constexpr std::chrono::milliseconds kMaxJoinDelay = 1024ms;
+
+int64_t get_clock_nanoseconds() {
+  return std::chrono::steady_clock::now().time_since_epoch() / 1ns;
+}
+
+// The clocks of different time namespaces can be behind each other.
+bool is_recent(int64_t clock_nanoseconds, std::chrono::nanoseconds max_age) {
+  return std::abs(get_clock_nanoseconds() - clock_nanoseconds) < max_age.count();
+}
 
 // A `byte_count` of 0 covers the whole file. The lock belongs to the open file description.
 bool set_lock(int descriptor, int16_t type, uint32_t offset, uint32_t byte_count) {
@@ -67,6 +77,7 @@ struct BudgetTable::Counters {
   std::array<std::atomic<bool>, kSlotCount> has_rank;
   // 0 if free, or else the process's bytes plus 1. Only the holder of a slot's lock changes it.
   std::array<std::atomic<uint64_t>, kSlotCount> slots;
+  std::array<std::atomic<int64_t>, kSlotCount> heartbeat_nanoseconds;
 };
 
 Result<std::unique_ptr<BudgetTable>> BudgetTable::join_file(const std::filesystem::path& path) {
@@ -157,6 +168,23 @@ BudgetTable::Usage BudgetTable::get_usage() const {
   return usage;
 }
 
+void BudgetTable::record_heartbeat() {
+  get_counters().heartbeat_nanoseconds[slot_] = get_clock_nanoseconds();
+}
+
+size_t BudgetTable::sum_draining_bytes(size_t reserve_bytes) const {
+  const std::span slots = get_counters().get_slots();
+  size_t byte_count = 0;
+  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
+    const uint64_t value = slots[slot].load(std::memory_order_relaxed);
+    if (value > reserve_bytes &&
+        is_recent(get_counters().heartbeat_nanoseconds[slot], kHeartbeatTimeout)) {
+      byte_count += value - 1 - reserve_bytes;
+    }
+  }
+  return byte_count;
+}
+
 size_t BudgetTable::update_max_record_bytes(size_t record_bytes) {
   std::atomic<uint64_t>& max_bytes = get_counters().max_record_bytes;
   uint64_t previous = max_bytes;
@@ -172,12 +200,10 @@ void BudgetTable::add_rank(uint32_t local_rank) {
 uint32_t BudgetTable::get_rank_count() const { return get_counters().rank_count; }
 
 void BudgetTable::reclaim_slots_periodically() {
-  const int64_t now = std::chrono::steady_clock::now().time_since_epoch() / 1ns;
   std::atomic<int64_t>& reclaim_time = get_counters().reclaim_nanoseconds;
   int64_t previous = reclaim_time;
-  // The clocks of different time namespaces can be behind each other.
-  if (std::abs(now - previous) >= kReclaimInterval.count() &&
-      reclaim_time.compare_exchange_strong(previous, now)) {
+  if (!is_recent(previous, kReclaimInterval) &&
+      reclaim_time.compare_exchange_strong(previous, get_clock_nanoseconds())) {
     reclaim_slots();
   }
 }

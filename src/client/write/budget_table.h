@@ -32,6 +32,10 @@ class BudgetTable {
   void set_used_bytes(size_t byte_count);
   // Sums the slots. A separate total would stay wrong if a process exited between two updates.
   Usage get_usage() const;
+  // Records that this process is running, and has batches whose acknowledgements will free space.
+  void record_heartbeat();
+  // Sums the bytes above `reserve_bytes` of the processes that have a recent heartbeat.
+  size_t sum_draining_bytes(size_t reserve_bytes) const;
   // Records a record's size, and returns the largest that any process has recorded.
   size_t update_max_record_bytes(size_t record_bytes);
   // Counts the host's rank `local_rank` as one that has reached this table.

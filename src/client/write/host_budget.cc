@@ -70,13 +70,33 @@ bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_
   const size_t table_bytes = compute_table_bytes();
   const size_t part_bytes = table_bytes / kPartCount;
   // Every process has room for the largest record, which it may be adding right now.
-  const size_t max_record_bytes = table_->update_max_record_bytes(record_bytes);
+  const size_t max_record_bytes = update_reserved_bytes(record_bytes, process_count);
   const size_t margin_bytes =
       (free_bytes > record_bytes ? 1 : 2) * part_bytes + process_count * max_record_bytes;
   const bool is_within_reserve = reported_bytes_ < part_bytes / process_count ||
                                  reported_bytes_ + record_bytes <= max_record_bytes;
-  return host_bytes + margin_bytes >= table_bytes && !is_within_reserve;
+  return host_bytes + margin_bytes >= table_bytes &&
+         (!is_within_reserve || are_reserves_occupied(max_record_bytes, process_count));
 }
+
+bool HostBudget::is_overcommitted() {
+  const std::scoped_lock lock(mutex_);
+  const uint32_t process_count = table_->get_usage().process_count;
+  return are_reserves_occupied(update_reserved_bytes(0, process_count), process_count);
+}
+
+// A record above the share was written while there were fewer processes, and is refused now.
+size_t HostBudget::update_reserved_bytes(size_t record_bytes, uint32_t process_count) {
+  return std::min(table_->update_max_record_bytes(record_bytes),
+                  compute_table_bytes() / process_count);
+}
+
+bool HostBudget::are_reserves_occupied(size_t reserved_bytes, uint32_t process_count) const {
+  return table_->sum_draining_bytes(reserved_bytes) + process_count * reserved_bytes >
+         compute_table_bytes();
+}
+
+void HostBudget::record_heartbeat() { table_->record_heartbeat(); }
 
 Status HostBudget::validate_record_size(size_t record_bytes) const {
   if (record_bytes <= get_share_bytes()) return {};

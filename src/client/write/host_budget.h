@@ -24,13 +24,18 @@ class HostBudget {
   // Records that this process buffers `used_bytes` and keeps `free_bytes` of pages for reuse.
   // Returns whether it must wait. If not, it may add up to `record_bytes` before it asks again.
   bool check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes);
+  // Whether even a process with an empty buffer must wait, because others filled the budget before
+  // a process joined or records grew. Paused processes do not count, since they may never drain.
+  bool is_overcommitted();
   // Returns kLimitExceeded unless the budget has room for `record_bytes` in every process. A
   // process must be able to buffer one record whatever the others hold, since they may be paused.
   Status validate_record_size(size_t record_bytes) const;
   // Returns the budget divided by the number of processes.
   size_t get_share_bytes() const;
 
-  // These four run on the loop.
+  // These five run on the loop.
+  // Called periodically while this process has unacknowledged batches.
+  void record_heartbeat();
   // Called when a writer starts to wait for space, and periodically while it does.
   void handle_wait();
   // Whether any process has waited for space since the last call.
@@ -40,8 +45,12 @@ class HostBudget {
   Status move_to_table(ScopedDescriptor descriptor);
 
  private:
-  // The part of the budget that the table's processes share. Needs `mutex_`.
+  // These three need `mutex_`.
+  // The part of the budget that the table's processes share.
   size_t compute_table_bytes() const;
+  // Records a record's size, and returns the bytes that the budget reserves for each process.
+  size_t update_reserved_bytes(size_t record_bytes, uint32_t process_count);
+  bool are_reserves_occupied(size_t reserved_bytes, uint32_t process_count) const;
 
   Runtime& runtime_;
   const size_t budget_bytes_;

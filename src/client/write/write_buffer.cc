@@ -14,6 +14,7 @@ constexpr size_t kBatchOverheadBytes = 256;
 // Batches wait for this many bytes or this long, so that small writes share frames and wake-ups.
 constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
+constexpr Duration kBudgetHeartbeatInterval = std::chrono::milliseconds(100);
 
 size_t compute_charged_bytes(size_t allocation_bytes, size_t batch_count) {
   return BufferPool::get_padded_bytes(allocation_bytes) + batch_count * kBatchOverheadBytes;
@@ -94,7 +95,21 @@ void WriteBuffer::forward_batches() {
   std::vector<OutgoingBatch> batches = std::exchange(submitted_batches_, {});
   submitted_bytes_ = 0;
   lock.unlock();
-  if (!batches.empty()) on_batches_(std::move(batches));
+  if (batches.empty()) return;
+  if (host_budget_ != nullptr) report_to_budget();
+  on_batches_(std::move(batches));
+}
+
+// Other processes may be waiting for this one's batches to drain.
+void WriteBuffer::report_to_budget() {
+  host_budget_->record_heartbeat();
+  static_cast<void>(is_full());  // A writer's own check precedes its last record.
+  if (heartbeat_timer_) return;
+  heartbeat_timer_ = runtime_.start_timer(kBudgetHeartbeatInterval, [this] {
+    heartbeat_timer_.reset();
+    limit_staged_bytes();  // The share shrinks when a process joins.
+    if (batch_bytes_ != 0) report_to_budget();
+  });
 }
 
 void WriteBuffer::release_batch(const OutgoingBatch& batch) {
@@ -127,7 +142,9 @@ Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
   forward_batches();
   while (true) {
     if (memory_ != nullptr) memory_->handle_wait();
-    if (!is_full() || batch_bytes_ == 0 || epoch.is_closed) co_return;
+    if (!is_full() || epoch.is_closed) co_return;
+    if (batch_bytes_ == 0 && (host_budget_ == nullptr || !host_budget_->is_overcommitted()))
+      co_return;
     if (!std::exchange(has_waiters_, true) && host_budget_ != nullptr) {
       budget_timer_ =
           runtime_.start_timer(BatchMemory::kBudgetPollInterval, [this] { wake_waiters(); });

@@ -47,6 +47,7 @@ class WriteBuffer {
   friend class RankBuffer;
 
   size_t get_capacity_bytes() const;
+  void report_to_budget();
   void handle_released_space();
   Buffer allocate_batches(size_t size);
   // `batches` are slices of `memory`, which allocate_batches() has returned.
@@ -80,6 +81,7 @@ class WriteBuffer {
   std::unique_ptr<Timer> forward_timer_;
   std::unique_ptr<Timer> wake_timer_;
   std::unique_ptr<Timer> budget_timer_;
+  std::unique_ptr<Timer> heartbeat_timer_;
   std::unique_ptr<Timer> release_timer_;
 };
 
