@@ -9,8 +9,7 @@ namespace {
 constexpr size_t kMaxUnsentBytes = size_t{2} << 20;
 // Items that are smaller on average are cheaper to copy than to pass one by one.
 constexpr size_t kMinSeparateItemBytes = size_t{8} << 10;
-// A process's only read up to this cost passes the queued reads of the other processes, which can
-// take as long as their whole restart.
+// A process's only read up to this cost does not wait for the turns of the other processes.
 constexpr size_t kMaxUrgentReadBytes = size_t{16} << 10;
 
 Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
@@ -58,6 +57,7 @@ Status ProcessReads::start_read(wire::AgentMessage::Read& read) {
   cancel_read(id);  // No handler may outlive this object, even if an id repeats.
   size_t total_cost = 0;
   for (const client::ReadItem& item : request->items) total_cost += item.get_cost();
+  request->process_id = process_id_;
   request->is_urgent = reads_.empty() && total_cost <= kMaxUrgentReadBytes;
   const auto call = std::make_shared<client::ReadCall>(
       *std::move(request),

@@ -12,8 +12,8 @@ namespace epochstore::agent {
 // client::AgentReads is the other end.
 class ProcessReads {
  public:
-  ProcessReads(client::ClusterContext& context, client::LocalChannel& channel)
-      : context_(context), channel_(channel) {}
+  ProcessReads(client::ClusterContext& context, uint64_t process_id, client::LocalChannel& channel)
+      : context_(context), process_id_(process_id), channel_(channel) {}
   ProcessReads(const ProcessReads&) = delete;
   ProcessReads& operator=(const ProcessReads&) = delete;
   ~ProcessReads();
@@ -35,6 +35,7 @@ class ProcessReads {
   void send_results(uint64_t id, const Status& status);
 
   client::ClusterContext& context_;
+  const uint64_t process_id_;
   client::LocalChannel& channel_;
   std::map<uint64_t, Read> reads_;  // By the process's id for them.
 };

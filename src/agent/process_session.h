@@ -63,7 +63,7 @@ class ProcessSession {
   std::vector<uint32_t> bypassed_servers_;                 // As last sent.
   std::map<uint64_t, RelayClient::CallId> relayed_calls_;  // By the process's id.
   std::vector<std::string> coordinator_addresses_;         // As the process knows them.
-  ProcessReads reads_{context_, *channel_};
+  ProcessReads reads_{context_, id_, *channel_};
   TaskScope tasks_;
 };
 

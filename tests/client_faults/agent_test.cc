@@ -134,6 +134,36 @@ TEST_F(AgentSessionTest, BatchesOfAnAbortedCheckpointDoNotWaitForAPausedAgent) {
   EXPECT_EQ(writer.get_session()->pending_batch_count, 0);
 }
 
+TEST_F(AgentSessionTest, AReadDoesNotWaitForTheQueuedReadsOfAnotherProcess) {
+  start_cluster(3);
+  for (SimulatedNode* const node : server_nodes_) {
+    node->attach_link(
+        std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{1'250'000, 2'000'000}));
+  }
+  // The first process and the last share a worker.
+  for (uint32_t index = 0; index < 3; ++index) start_process(index);
+  ASSERT_EQ(commit_array(1).status().to_string(), "ok");
+  const auto large_snapshot = *run(processes_[0]->container->acquire_snapshot({}));
+  const auto small_snapshot = *run(processes_[2]->container->acquire_snapshot({}));
+  const ReadableObject array = *run(large_snapshot->open_array("array"));
+  std::string large_bytes(kArrayBytes, '\0');
+  const MutableMemoryView large_target{large_bytes.data(), large_bytes.size()};
+  TaskScope large_reads;
+  for (int index = 0; index < 8; ++index) {  // Together they take 18 s.
+    large_reads.spawn(large_snapshot->read(array, kEverything, large_target),
+                      [](const Status& /*status*/) {});
+  }
+  simulation_.run_for(1s);
+  std::string small_bytes(128 << 10, '\0');
+  const Selection selection = Hyperslab{{0}, {small_bytes.size()}};
+  const Duration duration = measure_duration([&] {
+    const MutableMemoryView target{small_bytes.data(), small_bytes.size()};
+    EXPECT_EQ(run(small_snapshot->read(array, selection, target)).to_string(), "ok");
+  });
+  EXPECT_LT(duration, 2s);
+  EXPECT_TRUE(small_bytes == std::string(small_bytes.size(), 1));
+}
+
 // See journal/bug-new-process-waits-for-paused-agent.md.
 TEST_F(AgentSessionTest, KnownIssueSuccessorOfARankOutwaitsItsLeaseAtAPausedAgent) {
   start_processes(2);

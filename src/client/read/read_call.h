@@ -28,7 +28,8 @@ class ReadCall {
     ReadTarget target;
     std::vector<ReadItem> items;  // At least one.
     Duration unreachable_timeout{};
-    bool is_urgent = false;  // Its items do not wait for room in a ReadWindow.
+    bool is_urgent = false;   // Its items do not wait for room in a ReadWindow.
+    uint64_t process_id = 0;  // Distinguishes the processes of an agent.
   };
   struct Handlers {
     absl::AnyInvocable<bool()> is_cancelled;

@@ -41,6 +41,7 @@ struct ReadScheduler::Item {
 
   const ReadTarget& get_target() const { return call->request.target; }
   const ReadItem& get_request() const { return call->request.items[index]; }
+  uint64_t get_process_id() const { return call->request.process_id; }
   size_t get_cost() const { return get_request().get_cost(); }
   bool is_pending() const { return call->is_pending(index); }
   bool is_lookup() const { return get_target().object == kCatalogObject; }
@@ -116,14 +117,18 @@ void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
       *item, item->policy, [this](ServerId server) { return is_bypassed(server); }, now);
   if (!item->queue_server) return handle_exhausted_item(item);
   ServerState& state = servers_[item->queue_server->value];
-  state.own_items.insert(item->is_urgent() ? state.own_items.begin() : state.own_items.end(), item);
+  if (item->is_urgent()) {
+    state.own_items.push_front(item->get_process_id(), item);
+  } else {
+    state.own_items.push_back(item->get_process_id(), item);
+  }
   item->queue_time = now;
   state.queued_bytes += item->get_cost();
   selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
   mark_changed(*item->queue_server);
   for (const auto& [server, is_learner] : selector_.get_members(item->get_request().group)) {
     if (server == item->queue_server || is_learner) continue;
-    servers_[server.value].stealable_items.push_back(item);
+    servers_[server.value].stealable_items.push_back(/*process_id=*/0, item);
     mark_changed(server);
   }
 }
@@ -136,7 +141,8 @@ void ReadScheduler::dequeue_item(Item& item) {
 }
 
 void ReadScheduler::reassign_queue(ServerId server) {
-  for (ItemPointer& item : std::exchange(servers_[server.value].own_items, {})) {
+  for (auto& queue = servers_[server.value].own_items; !queue.empty(); queue.pop_front()) {
+    ItemPointer& item = queue.front();
     if (item->queue_server != server) continue;
     dequeue_item(*item);
     unassigned_items_.push_back(std::move(item));
@@ -157,7 +163,7 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, ReplicaP
 
 ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_steal) {
   ServerState& state = servers_[server.value];
-  std::deque<ItemPointer>& queue = should_steal ? state.stealable_items : state.own_items;
+  auto& queue = should_steal ? state.stealable_items : state.own_items;
   if (queue.empty()) return {};
   const Time now = runtime_.get_time();
   // Other clients may have begun to use the server.
@@ -188,6 +194,7 @@ ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_stea
     dequeue_item(item);
     items.push_back(std::move(queue.front()));
   }
+  if (!items.empty()) queue.end_turn(items.back()->get_process_id());
   if (should_steal && !items.empty()) {
     runtime_.get_metrics().increment("client_read_stolen_items_total",
                                      static_cast<double>(items.size()));

@@ -9,6 +9,7 @@
 #include "client/read/read_latency.h"
 #include "client/read/read_window.h"
 #include "client/read/replica_selector.h"
+#include "client/read/round_robin_queue.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/server_link.h"
 #include "protocol/timeouts.h"
@@ -19,10 +20,10 @@ namespace epochstore::client {
 // loop only. See journal/restart-reads.md.
 //
 // An item waits in the queue of its preferred replica until that server's ReadWindow has room, and
-// one request then takes the waiting items of all objects and processes. A server whose own queue
-// is empty steals the items that have waited long elsewhere, so each gets work at its own pace.
-// The items of a late request are hedged: sent again to a replica that is idle. The request
-// that loses is cancelled.
+// one request then takes the waiting items of all objects and processes, which take turns at the
+// front. A server whose own queue is empty steals the items that have waited long elsewhere, so
+// each gets work at its own pace. The items of a late request are hedged: sent again to a replica
+// that is idle. The request that loses is cancelled.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -43,9 +44,9 @@ class ReadScheduler {
   using Items = std::vector<ItemPointer>;
   struct ServerState {
     // Both keep the entries of items that have left them, until those reach the front.
-    std::deque<ItemPointer> own_items;
-    std::deque<ItemPointer> stealable_items;
-    size_t queued_bytes = 0;  // Of `own_items`.
+    RoundRobinQueue<ItemPointer> own_items;
+    RoundRobinQueue<ItemPointer> stealable_items;  // In one queue, so the oldest is first.
+    size_t queued_bytes = 0;                       // Of `own_items`.
     ReadWindow window;
     Time response_time;
     Time answered_send_time;  // The latest `send_time` of a request that it has answered.
