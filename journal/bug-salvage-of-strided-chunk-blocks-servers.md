@@ -6,5 +6,7 @@
 - **Cause:** the sources and the merger handled a chunk's change in one step, with run lists of tens of millions of elements.
 - **Fix:** the stream divides a chunk's change at each MiB, and the merger combines one such window at a time. The repair took 42 s and
   345 MiB on a loaded machine (one run).
+- **Check on real processes,** with a budget of 512 MiB and `retain_count` 3 and 1: the repairs took 74 s and 57 s on a loaded machine.
+  No server exceeded 238 MiB, no commit of another container took over 0.93 s, and the array read back exactly.
 - **Cost:** a salvaged chunk has one record per MiB.
 - **Test:** `SalvageTest.DividesALargeChunkWithStridedWrites`.
