@@ -50,7 +50,7 @@ because no schema has a `string` field. The 64 MiB limit of a Raft snapshot and 
 resolves to loopback are real, and the manual already states both.
 
 Not changed: a failure to create a thread, or of `epoll_ctl`, ends the process. To the rest of the
-cluster that is a crash.
+cluster that is a crash. That was [fixed later](bug-failed-thread-creation-aborts-process.md).
 
 ## The runtime against the kernel
 

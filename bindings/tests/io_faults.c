@@ -9,10 +9,14 @@
 //   HIDDEN_PATH         lstat() fails for such a path
 //   FILE_SYSTEM_TYPE    fstatfs() reports this number, and every lease is granted
 //   SIGNAL_TRIGGER      raises SIGTERM when the main thread's readv() first returns this text
+//   ONLY_THREAD_INDEX   pthread_create() fails with EAGAIN, except in the call with this index
+//   FAILING_EPOLL_PATH  every other EPOLL_CTL_ADD of such a descriptor fails with ENOSPC
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdatomic.h>
@@ -20,6 +24,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -127,4 +132,26 @@ ssize_t readv(int descriptor, const struct iovec* buffers, int count) {
     }
   }
   return size;
+}
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*),
+                   void* argument) {
+  static atomic_long call_count = 0;
+  const char* index = getenv("ONLY_THREAD_INDEX");
+  if (index != NULL && call_count++ != strtol(index, NULL, 0)) return EAGAIN;
+  __typeof__(pthread_create)* create_thread = NULL;
+  *(void**)&create_thread = dlsym(RTLD_NEXT, "pthread_create");
+  return create_thread(thread, attributes, body, argument);
+}
+
+int epoll_ctl(int epoll, int operation, int descriptor, struct epoll_event* event) {
+  static atomic_int call_count = 0;
+  char path[PATH_MAX];
+  read_descriptor_path(descriptor, path);
+  if (operation == EPOLL_CTL_ADD && is_selected(path, "FAILING_EPOLL_PATH") &&
+      call_count++ % 2 == 0) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return (int)syscall(SYS_epoll_ctl, epoll, operation, descriptor, event);
 }

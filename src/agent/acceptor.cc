@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <span>
 
 #include "client/agent/local_socket.h"
 #include "client/agent/socket_channel.h"
@@ -83,14 +84,20 @@ Result<WorkerThread*> Acceptor::choose_worker() {
                       "the agent's `ulimit -n` of {} allows only {} processes",
                       limits.descriptor_count, limits.get_max_process_count());
   }
-  if (workers_.size() < thread_count_) {
+  // Only the last worker can lack its thread.
+  if (workers_.empty() ||
+      (workers_.size() < thread_count_ && workers_.back()->ensure_thread().is_ok())) {
     auto runtime = create_agent_runtime(options_, limits.get_max_socket_count(thread_count_));
     RETURN_IF_ERROR(runtime);
     workers_.push_back(std::make_unique<WorkerThread>(*std::move(runtime), options_.worker, relay_,
                                                       runtime_, limits.get_response_pool_bytes(),
                                                       budget_table_));
   }
-  return std::ranges::min_element(workers_, {}, &WorkerThread::get_process_count)->get();
+  const Status status = workers_.back()->ensure_thread();
+  const auto running_workers =
+      std::span(workers_).first(workers_.size() - (status.is_ok() ? 0 : 1));
+  if (running_workers.empty()) return status;
+  return std::ranges::min_element(running_workers, {}, &WorkerThread::get_process_count)->get();
 }
 
 uint32_t Acceptor::count_processes() const {

@@ -14,8 +14,12 @@ WorkerThread::WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerO
               std::make_unique<RelayClient>(relay,
                                             std::bind_front(&SystemRuntime::post, &relay_runtime),
                                             std::bind_front(&SystemRuntime::post, runtime_.get())),
-              [this] { --process_count_; }),
-      thread_([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); }) {}
+              [this] { --process_count_; }) {}
+
+Status WorkerThread::ensure_thread() {
+  if (thread_.is_started()) return {};
+  return thread_.start([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); });
+}
 
 void WorkerThread::add_process(ScopedDescriptor socket, pid_t pid) {
   ++process_count_;

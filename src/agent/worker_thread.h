@@ -33,6 +33,9 @@ class WorkerThread {
                BudgetTableHolder& budget_table);
   ~WorkerThread() { runtime_->stop(); }
 
+  // Starts the thread unless it runs. It must succeed before add_process().
+  Status ensure_thread();
+
   // These two are thread-safe.
   void add_process(ScopedDescriptor socket, pid_t pid);
   uint32_t get_process_count() const { return process_count_; }

@@ -174,8 +174,8 @@ Status run_node_process(Session& session, const NodeOptions& options) {
   RETURN_IF_ERROR(lock);
   record_separate_drive(*config, options.node);
   if (options.node.role == Role::kServer) adopt_machine_domain(**runtime, options.node, *config);
-  const cluster::KeyWatcher watcher(**runtime, config->credentials,
-                                    make_credential_loader(*config));
+  cluster::KeyWatcher watcher(**runtime, config->credentials, make_credential_loader(*config));
+  RETURN_IF_ERROR(watcher.start_thread());
   return NodeProcess(**runtime, **disk).run_node(*config, options.node);
 }
 

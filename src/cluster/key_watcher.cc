@@ -4,12 +4,13 @@ namespace epochstore::cluster {
 
 KeyWatcher::KeyWatcher(SystemRuntime& runtime, const Credentials& credentials,
                        CredentialLoader loader)
-    : runtime_(runtime),
-      loader_(std::move(loader)),
-      keys_(credentials.list_secrets()),
-      thread_([this, stop = stop_signal_.get_future()] {
-        while (stop.wait_for(kInterval) == std::future_status::timeout) check_key_file();
-      }) {}
+    : runtime_(runtime), loader_(std::move(loader)), keys_(credentials.list_secrets()) {}
+
+Status KeyWatcher::start_thread() {
+  return thread_.start([this, stop = stop_signal_.get_future()] {
+    while (stop.wait_for(kInterval) == std::future_status::timeout) check_key_file();
+  });
+}
 
 void KeyWatcher::check_key_file() {
   const Result<Credentials> loaded = loader_();

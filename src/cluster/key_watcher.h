@@ -17,6 +17,8 @@ class KeyWatcher {
   KeyWatcher(SystemRuntime& runtime, const Credentials& credentials, CredentialLoader loader);
   ~KeyWatcher() { stop_signal_.set_value(); }
 
+  Status start_thread();
+
  private:
   void check_key_file();
 

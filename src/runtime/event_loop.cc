@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxEventCount = 1024;
 constexpr Duration kMinBulkSlice = std::chrono::milliseconds(2);
 constexpr Duration kMaxBulkSlice = std::chrono::milliseconds(50);
+constexpr Duration kSubscriptionRetryDelay = std::chrono::milliseconds(10);
 constexpr uint64_t kWakeTag = ~uint64_t{0};
 
 }  // namespace
@@ -87,11 +88,18 @@ void EventLoop::set_handler(int descriptor, uint32_t epoll_events, EventHandler&
   const auto index = static_cast<size_t>(descriptor);
   if (index >= subscriptions_.size()) subscriptions_.resize(index + 1);
   Subscription& subscription = subscriptions_[index];
-  const int operation = subscription.handler == nullptr ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  const bool is_new = subscription.handler == nullptr || subscription.retry_timer != nullptr;
   subscription.handler = &handler;
+  subscription.retry_timer.reset();
   epoll_event event{.events = epoll_events,
                     .data = {.u64 = uint64_t{subscription.generation} << 32 | index}};
-  EPOCHSTORE_CHECK(epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0);
+  if (epoll_ctl(epoll_.get(), is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, descriptor, &event) == 0)
+    return;
+  EPOCHSTORE_CHECK(is_new && (errno == ENOSPC || errno == ENOMEM));
+  subscription.retry_timer =
+      start_timer(kSubscriptionRetryDelay, [this, descriptor, epoll_events, &handler] {
+        set_handler(descriptor, epoll_events, handler);
+      });
 }
 
 void EventLoop::remove_handler(int descriptor) {

@@ -41,7 +41,8 @@ class EventLoop {
   [[nodiscard]] std::unique_ptr<Timer> start_timer(Duration delay, Callback<> callback);
 
   // Adds or changes the subscription of `descriptor`. The handler must be removed before the
-  // descriptor is closed.
+  // descriptor is closed. While the kernel lacks memory, or the user has `max_user_watches`
+  // subscriptions, the addition is retried, and the descriptor has no events.
   void set_handler(int descriptor, uint32_t epoll_events, EventHandler& handler);
   void remove_handler(int descriptor);
 
@@ -64,11 +65,12 @@ class EventLoop {
     EventHandler* handler = nullptr;
     uint32_t generation = 0;  // Discards events of an earlier descriptor with the same number.
     uint64_t bulk_turn = 0;   // The value of `bulk_turn_count_` when it last ran.
+    std::unique_ptr<Timer> retry_timer;  // Set while epoll lacks the descriptor.
   };
+  TimerQueue timers_;                        // Outlives the timers of `subscriptions_`.
   std::vector<Subscription> subscriptions_;  // By descriptor.
   uint64_t bulk_turn_count_ = 0;
   std::optional<Time> bulk_end_time_;  // Of the last slice, if it left events waiting.
-  TimerQueue timers_;
   // Timers that are due before this time fire in the current iteration. It is read just after the
   // poll, so a timeout that passes during a slow handler or a pause waits for another poll.
   Time poll_time_;

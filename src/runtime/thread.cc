@@ -37,7 +37,9 @@ void* run_body(void* body) {
 
 }  // namespace
 
-Thread::Thread(Callback<> body) {
+Status Thread::start(Callback<> body) {
+  EPOCHSTORE_CHECK(!is_started());
+  auto* const argument = new Callback<>(std::move(body));
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
   ::pthread_attr_setstacksize(&attributes, kUsableStackBytes + get_thread_local_bytes());
@@ -46,11 +48,13 @@ Thread::Thread(Callback<> body) {
   sigset_t previous_signals;
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  const int pthread_create_error =
-      ::pthread_create(&handle_.emplace(), &attributes, run_body, new Callback<>(std::move(body)));
+  const int error_number = ::pthread_create(&handle_.emplace(), &attributes, run_body, argument);
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   ::pthread_attr_destroy(&attributes);
-  EPOCHSTORE_CHECK(pthread_create_error == 0);
+  if (error_number == 0) return {};
+  handle_.reset();
+  delete argument;
+  return make_system_error(error_number, "start a thread (check `ulimit -u` and `ulimit -v`)");
 }
 
 Thread::~Thread() {

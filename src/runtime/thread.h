@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/task.h"
+#include "epochstore/status.h"
 
 namespace epochstore {
 
@@ -13,11 +14,14 @@ namespace epochstore {
 // nor on the application's thread-local data. Destruction joins it.
 class Thread {
  public:
-  explicit Thread(Callback<> body);
+  Thread() = default;
   Thread(const Thread&) = delete;
   Thread& operator=(const Thread&) = delete;
   ~Thread();
 
+  // Fails with kIoError at a limit on processes or address space, and can then be called again.
+  Status start(Callback<> body);
+  bool is_started() const { return handle_.has_value(); }
   // Lets the thread outlive this object.
   void detach();
 

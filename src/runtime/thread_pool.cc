@@ -12,11 +12,15 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::submit_job(Callback<> job) {
-  const std::scoped_lock lock(mutex_);
-  jobs_.push_back(std::move(job));
-  if (!is_stopping_ && jobs_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { run_jobs(); });
+  std::unique_lock lock(mutex_);
+  if (!is_stopping_ && jobs_.size() >= idle_thread_count_ && threads_.size() < max_thread_count_) {
+    if (!threads_.emplace_back().start([this] { run_jobs(); }).is_ok()) threads_.pop_back();
+    if (threads_.empty()) {
+      lock.unlock();
+      return job();
+    }
   }
+  jobs_.push_back(std::move(job));
   has_work_.notify_one();
 }
 

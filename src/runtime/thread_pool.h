@@ -15,6 +15,7 @@ class ThreadPool {
   explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
   ~ThreadPool();
 
+  // Runs `job` on the calling thread if the pool has no thread and cannot start one.
   void submit_job(Callback<> job);
 
  private:

@@ -73,9 +73,10 @@ bool SocketConnector::needs_agent(size_t server_count) {
 
 // The executable and the config may be on a stalled file system, which must not stop the loop and
 // its heartbeats. After a failure, the waiting processes get the reason in place of a hello.
-void SocketConnector::start_launch(ScopedDescriptor listener) const {
-  Thread([listener = std::move(listener), config_path = config_path_,
-          timeout = unreachable_timeout_, job_key = options_.job.job_key, identity = identity_] {
+Status SocketConnector::start_launch(ScopedDescriptor listener) const {
+  auto run_launch = [listener = std::move(listener), config_path = config_path_,
+                     timeout = unreachable_timeout_, job_key = options_.job.job_key,
+                     identity = identity_] {
     const Status status = launch_agent(config_path, timeout, job_key, identity, listener.get());
     while (!status.is_ok()) {
       const ScopedDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
@@ -83,7 +84,11 @@ void SocketConnector::start_launch(ScopedDescriptor listener) const {
       if (authenticate_peer(socket.get()).is_ok())
         SocketChannel::send_refusal(socket.get(), status);
     }
-  }).detach();
+  };
+  Thread thread;
+  RETURN_IF_ERROR(thread.start(std::move(run_launch)));
+  thread.detach();
+  return {};
 }
 
 // Binding the name elects the one client that starts the agent. The others' connections wait in the
@@ -93,7 +98,7 @@ Result<ScopedDescriptor> SocketConnector::connect_or_launch(const std::string& s
     Result<ScopedDescriptor> listener = listen_on_local_socket(socket_name);
     if (listener.status().code() != ErrorCode::kAlreadyExists) RETURN_IF_ERROR(listener);
     Result<ScopedDescriptor> socket = connect_to_local_socket(socket_name);
-    if (listener.is_ok() && socket.is_ok()) start_launch(*std::move(listener));
+    if (listener.is_ok() && socket.is_ok()) RETURN_IF_ERROR(start_launch(*std::move(listener)));
     if (socket.status().code() != ErrorCode::kNotFound || delay > kMaxListenDelay) return socket;
     std::this_thread::sleep_for(delay);
   }

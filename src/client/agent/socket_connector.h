@@ -21,7 +21,7 @@ class SocketConnector final : public AgentConnector {
 
  private:
   bool needs_agent(size_t server_count);
-  void start_launch(ScopedDescriptor listener) const;
+  Status start_launch(ScopedDescriptor listener) const;
   Result<ScopedDescriptor> connect_or_launch(const std::string& socket_name);
 
   SystemRuntime& runtime_;

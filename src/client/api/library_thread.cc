@@ -167,7 +167,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   state->cluster_id_ = config->credentials.cluster_id;
   state->loop_ =
       std::make_shared<Loop>(*std::move(runtime), *config, options, std::move(core_options));
-  state->thread_ = std::make_unique<Thread>([loop = state->loop_] { loop->run_until_shutdown(); });
+  RETURN_IF_ERROR(state->thread_->start([loop = state->loop_] { loop->run_until_shutdown(); }));
   RETURN_IF_ERROR(state->run(state->get_core().connect(options.connect_timeout)));
   return state;
 }
@@ -178,6 +178,7 @@ Client::State::~State() {
     leak_object(std::move(thread_));
     return;
   }
+  if (!thread_->is_started()) return;
   loop_->spawn(loop_->shut_down());
   if (loop_->is_current_thread()) {
     thread_->detach();

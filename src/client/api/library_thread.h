@@ -88,7 +88,7 @@ struct Client::State {
   void spawn(Task<> task) const;
 
   std::shared_ptr<Loop> loop_;
-  std::unique_ptr<Thread> thread_;
+  std::unique_ptr<Thread> thread_ = std::make_unique<Thread>();
   uint64_t fork_count_ = 0;
   ClusterId cluster_id_{};
 };

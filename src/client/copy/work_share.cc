@@ -34,7 +34,8 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
   };
   std::list<Thread> threads;
   for (uint32_t index = 1; index < std::min<uint64_t>(share.thread_count, own_count); ++index) {
-    threads.emplace_back([&run_thread, index] { run_thread(index); });
+    // At a limit on threads, those that have started run all tasks.
+    if (!threads.emplace_back().start([&run_thread, index] { run_thread(index); }).is_ok()) break;
   }
   run_thread(0);
   threads.clear();
