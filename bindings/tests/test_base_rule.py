@@ -149,3 +149,21 @@ def test_large_epoch_of_another_client_of_the_run_hides_no_conflict(container):
     stale.require_key_value("table")["counter"] = b"1"
     with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
         stale.commit()
+
+
+def test_interrupted_takeover_keeps_the_dependency_on_an_unobserved_abort(container, monkeypatch):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt
+
+    epoch = container.open_epoch(1, run_id="model", writer_count=2)
+    epoch.attrs["step"] = 1
+    future = epoch.commit_async()
+    monkeypatch.setattr("epochstore.client.Takeover", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        container.take_over()
+    monkeypatch.undo()
+    with pytest.raises(epochstore.Error, match="depends on epoch 1"):
+        write_total(container, 1)
+    container.take_over(force=True).snapshot.release()
+    write_total(container, 1)
+    assert future.exception() is not None

@@ -1,5 +1,6 @@
 """Rollback and clone, and the declaration that an epoch replaces an array."""
 
+import contextlib
 import sys
 import uuid
 from pathlib import Path
@@ -21,6 +22,7 @@ from harness import (
     list_pins,
     make_python_command,
     run_command,
+    start_process,
     wait_until,
 )
 from numpy.testing import assert_array_equal
@@ -226,3 +228,30 @@ def test_clone_keeps_strided_and_scattered_elements(client, container, seed):
     target = client.create_container(f"{container.name}-clone")
     run_cli("container", "rollback", container.name, "--target", target.name)
     assert read_contents(target) == read_contents(container)
+
+
+def test_interrupted_rollback_ends_its_ownership(container):
+    container.open_epoch(1).commit()
+    source = """
+        import signal
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+
+        def reduce_maxima(values):
+            if max(values) > 1 << 32:  # The random token follows the takeover.
+                signal.raise_signal(signal.SIGINT)
+            return values
+
+        epochstore.client._unpack_communicator = lambda _: (0, 2, reduce_maxima)
+        try:
+            container.rollback(snapshot=container.acquire_snapshot())
+        except KeyboardInterrupt:
+            input("interrupted\\n")
+    """
+
+    def try_takeover():
+        with contextlib.suppress(epochstore.ConflictError):
+            return container.take_over()
+
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "interrupted\n"
+        wait_until(try_takeover)

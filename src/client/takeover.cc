@@ -23,6 +23,14 @@ Task<Status> end_run(Context& context, ContainerId container, std::string run_id
       make_end_run_request(container, std::move(run_id), owner_generation), wire::Message::kEmpty));
 }
 
+// No caller can repeat this request, so it has no timeout.
+Task<> end_abandoned_run(Context& context, ContainerId container, std::string run_id,
+                         uint64_t owner_generation) {
+  static_cast<void>(co_await context.monitor.call(
+      make_end_run_request(container, std::move(run_id), owner_generation), wire::Message::kEmpty,
+      std::nullopt));
+}
+
 // Outlives a caller that stops waiting, and then releases the pin and the ownership.
 Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::Message request) {
   const wire::TakeOverRequest& body = request.take_over();
@@ -33,16 +41,16 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
   if (!response.is_ok() && response.status().code() != ErrorCode::kTimeout) co_return;
   auto snapshot = std::make_shared<SnapshotReader>(context, call->container, body.pin());
   if (!response.is_ok() || call->is_abandoned) {
-    static_cast<void>(
-        co_await end_run(context, container.id, body.run_id(), body.expected_generation() + 1));
+    co_await end_abandoned_run(context, container.id, body.run_id(),
+                               body.expected_generation() + 1);
     co_return;
   }
   const wire::TakeOverResponse& takeover = response->message.take_over_response();
   snapshot->set_epoch(takeover.restart_epoch());
   call->caller->record_snapshot(takeover.restart_epoch(),
                                 container.observe_epoch(takeover.restart_epoch()));
-  // The takeover has decided all of the caller's earlier epochs.
-  call->caller->rank_histories.clear();
+  call->caller->update_base(
+      [&](Base& base) { base.takeover_count = ++call->caller->takeover_count; });
   context.epochs.start_run(container.id, takeover.writer_timeout_ms());
   call->on_result(
       Takeover{std::move(snapshot),
@@ -86,12 +94,6 @@ Task<Result<Takeover>> replace_current_owner(Context& context,
   body.set_replaced_run_id(std::move(options.replaced_run_id));
   co_return co_await request_takeover(context, std::move(container), std::move(caller),
                                       std::move(request));
-}
-
-Task<> end_abandoned_run(Context& context, ContainerId container, std::string run_id,
-                         uint64_t owner_generation) {
-  // After a failure, the ownership still ends with this process.
-  static_cast<void>(co_await end_run(context, container, std::move(run_id), owner_generation));
 }
 
 }  // namespace

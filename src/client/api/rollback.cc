@@ -42,6 +42,11 @@ Result<CommitResult> run_rollback(const Container& container, const Snapshot& so
 
   std::array<int64_t, 3> shared_values{};
   auto& [token, owner_generation, epoch] = shared_values;
+  std::optional<uint64_t> unreleased_generation;
+  const absl::Cleanup end_ownership = [&] {
+    if (!unreleased_generation) return;
+    container.get_state().container.abandon_ownership(make_run_id(token), *unreleased_generation);
+  };
   Status status;
   if (communicator.rank == 0) {
     std::random_device device;
@@ -50,6 +55,7 @@ Result<CommitResult> run_rollback(const Container& container, const Snapshot& so
         {.run_id = make_run_id(token), .force = options.force, .replaces_contents = true});
     status = takeover.status();
     if (status.is_ok()) {
+      unreleased_generation = takeover->owner_generation;
       owner_generation = static_cast<int64_t>(takeover->owner_generation);
       epoch = static_cast<int64_t>(takeover->next_epoch);
     }
@@ -60,9 +66,9 @@ Result<CommitResult> run_rollback(const Container& container, const Snapshot& so
   Result<CommitResult> result =
       client::commit_copy(container, static_cast<EpochNumber>(epoch), make_run_id(token),
                           generation, source, *plan, communicator, share);
-  // After a failure here, the ownership still ends with this process.
-  if (communicator.rank == 0) {
-    std::ignore = container.release_ownership(make_run_id(token), generation);
+  if (unreleased_generation &&
+      container.release_ownership(make_run_id(token), generation).is_ok()) {
+    unreleased_generation.reset();
   }
   return result;
 }

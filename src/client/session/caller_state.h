@@ -18,6 +18,7 @@ struct Base {
   std::optional<EpochNumber> epoch;
   EpochNumber read_epoch = 0;  // The caller has seen all updates of other runs up to this epoch.
   EpochNumber queried_epoch = 0;
+  uint64_t takeover_count = 0;  // Up to the last takeover whose result the caller has received.
 };
 
 // What one caller has read from and written to a container. A client's handles share it, except
@@ -37,7 +38,9 @@ class CallerState {
 
   // The caller receives a snapshot of `epoch`.
   void record_snapshot(EpochNumber epoch, EpochNumber observed_epoch) {
-    update_base([&](Base& base) { base = {epoch, epoch, std::max(epoch, observed_epoch)}; });
+    update_base([&](Base& base) {
+      base = {epoch, epoch, std::max(epoch, observed_epoch), base.takeover_count};
+    });
   }
 
   // For a call that fails after it has opened a snapshot. Another thread may have opened an older
@@ -45,11 +48,13 @@ class CallerState {
   void restore_base(const Base& previous) {
     update_base([&](Base& base) {
       if (previous.epoch && previous.read_epoch <= base.read_epoch) base = previous;
+      base.takeover_count = previous.takeover_count;
     });
   }
 
   // The epochs that a rank's next one may depend on, ascending. Belongs to the loop.
   std::map<uint32_t, std::vector<std::shared_ptr<RankSession>>> rank_histories;
+  uint64_t takeover_count = 0;  // Belongs to the loop.
 
  private:
   mutable std::mutex mutex_;

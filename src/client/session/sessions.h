@@ -95,6 +95,7 @@ struct RankSession {
   std::atomic<bool> adds_data = false;  // It has written an element, a value or an attribute.
 
   // The remaining fields belong to the loop.
+  uint64_t takeover_count = 0;  // Its caller's, at the join.
   size_t pending_batch_count = 0;
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.

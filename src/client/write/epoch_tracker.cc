@@ -202,13 +202,15 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
     body.set_writer_timeout_ms(static_cast<uint64_t>(timeout->count()));
   }
   *body.mutable_process() = options_.process;
-  *body.mutable_run() = encode_run(join.caller->get_base(), options);
+  const Base caller_base = join.caller->get_base();
+  *body.mutable_run() = encode_run(caller_base, options);
   join.is_base_explicit = body.run().is_base_explicit();
 
   for (const EpochOptions& rank_options : options) {
     const auto rank =
         std::make_shared<RankSession>(rank_options.rank, runtime_.generate_random() | 1,
                                       rank_options.independent, rank_options.writer_count);
+    rank->takeover_count = join.caller->takeover_count;
     wire::JoinEpochRequest::Rank& entry = *body.add_ranks();
     entry.set_rank(rank->rank);
     entry.set_session(rank->id);
@@ -217,6 +219,8 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
       entry.add_dependency_open_unix_ms(0);
     }
     for (const auto& earlier : prune_history(join.caller->rank_histories[rank->rank])) {
+      // The snapshot of a takeover shows the outcome of all earlier epochs.
+      if (earlier->takeover_count < caller_base.takeover_count) continue;
       if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
       entry.add_dependencies(earlier->epoch->epoch);
       entry.add_dependency_open_unix_ms(earlier->epoch->origin.open_unix_ms());
