@@ -85,11 +85,31 @@ Task<Result<LoadedLog>> load_log(Disk& disk) {
 }
 
 Task<Status> LogFile::write_record(wire::LogRecord record) {
-  if (record.has_snapshot()) co_return co_await replace_file(std::move(record));
-  wire::LogRecord marker = make_end_marker(record);
-  CO_RETURN_IF_ERROR(co_await append_record(std::move(record)));
-  if (options_.voter_count > 1) co_return Status();
-  co_return co_await append_record(std::move(marker));
+  Status status;
+  if (record.has_snapshot()) {
+    status = co_await replace_file(std::move(record));
+  } else {
+    wire::LogRecord marker = make_end_marker(record);
+    status = co_await append_record(std::move(record));
+    if (status.is_ok() && options_.voter_count == 1) {
+      status = co_await append_record(std::move(marker));
+    }
+  }
+  // A failed write may have extended a file by any part of its size.
+  if (!status.is_ok()) has_found_files_ = false;
+  co_return status;
+}
+
+uint64_t LogFile::get_headroom_bytes() const {
+  if (!current_ || !spare_) return 0;
+  const uint64_t size = std::min(current_->allocated_bytes, spare_->allocated_bytes);
+  return size - std::min(size, first_frame_bytes_);
+}
+
+wire::SpaceShortage LogFile::get_space_shortage() const {
+  const uint64_t headroom_bytes = get_headroom_bytes();
+  if (!is_drive_full_ || headroom_bytes >= options_.reserve_bytes / 2) return wire::NO_SHORTAGE;
+  return headroom_bytes >= options_.reserve_bytes / 4 ? wire::BELOW_HALF : wire::BELOW_QUARTER;
 }
 
 Task<Status> LogFile::find_files() {
@@ -112,12 +132,15 @@ Task<Status> LogFile::find_files() {
 Task<Status> LogFile::replace_file(wire::LogRecord record) {
   if (!has_found_files_) CO_RETURN_IF_ERROR(co_await find_files());
   const uint64_t frame_size = compute_frame_size(record);
-  record_bytes_ = frame_size;
+  record_bytes_ = first_frame_bytes_ = frame_size;
   reserve_bytes_ = std::max(options_.reserve_bytes, frame_size);
   // Without a reserve the frame may still fit, which its write shows.
-  if (const Status status = co_await allocate_spare_file(); !spare_) co_return status;
+  CO_RETURN_IF_ERROR(co_await allocate_reserves());
   // The frames of the file's earlier use must be erased, which takes less time in a shorter file.
-  if (const uint64_t size = frame_size + reserve_bytes_; spare_->nonzero_bytes > size) {
+  // Erasing a partial last block would extend the file.
+  const uint64_t size = std::min(frame_size + reserve_bytes_,
+                                 spare_->allocated_bytes / kDiskBlockBytes * kDiskBlockBytes);
+  if (spare_->nonzero_bytes > size) {
     CO_RETURN_IF_ERROR(co_await disk_.resize_file(kSpareFileName, size));
     spare_ = {size, size};
   }
@@ -145,7 +168,11 @@ Task<Status> LogFile::exchange_files() {
 Task<Status> LogFile::append_record(wire::LogRecord record) {
   EPOCHSTORE_CHECK(end_offset_ != 0);
   record_bytes_ += record.ByteSizeLong();
-  CO_RETURN_IF_ERROR(co_await allocate_spare_file());
+  CO_RETURN_IF_ERROR(co_await allocate_reserves());
+  // The caller then compacts the log, well before the state can outgrow the files.
+  if (is_drive_full_ && record_bytes_ - first_frame_bytes_ > get_headroom_bytes() / 8) {
+    co_return make_error(ErrorCode::kNoSpace, "cannot extend {}", kSpareFileName);
+  }
 
   // Zeros are written ahead, so that most syncs need no file system journal commit.
   const uint64_t frame_size = compute_frame_size(record);
@@ -166,20 +193,25 @@ Task<Status> LogFile::append_record(wire::LogRecord record) {
   co_return Status();
 }
 
-Task<Status> LogFile::allocate_spare_file() {
+Task<Status> LogFile::allocate_reserves() {
   if (!spare_) {
     CO_RETURN_IF_ERROR(co_await disk_.create_file(kSpareFileName));
     spare_ = FileSizes();
   }
-  if (spare_->allocated_bytes >= record_bytes_ + reserve_bytes_ / 2) co_return Status();
+  bool is_allocated = co_await allocate_reserve(kSpareFileName, *spare_);
+  if (is_allocated && current_) is_allocated = co_await allocate_reserve(kFileName, *current_);
+  is_drive_full_ = !is_allocated;
+  co_return Status();
+}
+
+Task<bool> LogFile::allocate_reserve(std::string name, FileSizes& file) {
+  if (file.allocated_bytes >= record_bytes_ + reserve_bytes_ / 4 * 3) co_return true;
   const uint64_t size = round_up(record_bytes_ + reserve_bytes_, kDiskBlockBytes);
-  const Status status = co_await disk_.allocate_file(kSpareFileName, size);
-  if (status.code() != ErrorCode::kNoSpace) {
-    // A file system that cannot preallocate has no reserve. Writes report any other error.
-    spare_->allocated_bytes = size;
-    co_return Status();
-  }
-  co_return spare_->allocated_bytes < record_bytes_ + reserve_bytes_ / 4 ? status : Status();
+  const Status status = co_await disk_.allocate_file(name, size);
+  if (status.code() == ErrorCode::kNoSpace) co_return false;
+  // A file system that cannot preallocate has no reserve. Writes report any other error.
+  file.allocated_bytes = size;
+  co_return true;
 }
 
 }  // namespace epochstore::consensus

@@ -27,8 +27,10 @@ class LogFile {
   LogFile(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
 
   // Makes `record` durable. One with a snapshot atomically replaces the file, and must come first.
-  // One call at a time. After kNoSpace for a record without a snapshot, the next must have one.
+  // One call at a time. After kNoSpace, the next record must have a snapshot.
   Task<Status> write_record(wire::LogRecord record);
+  // As of the last replacement, since only a snapshot shows the size of the state.
+  wire::SpaceShortage get_space_shortage() const;
 
  private:
   struct FileSizes {
@@ -41,18 +43,24 @@ class LogFile {
   Task<Status> replace_file(wire::LogRecord record);
   Task<Status> exchange_files();
   Task<Status> append_record(wire::LogRecord record);
-  // Returns kNoSpace if the spare file might become too small for the next replacement.
-  Task<Status> allocate_spare_file();
+  // Extends both files, since they exchange roles. Fails only if the spare file cannot be created.
+  Task<Status> allocate_reserves();
+  // Returns false if the drive is full.
+  Task<bool> allocate_reserve(std::string name, FileSizes& file);
+  // By how much a replacement may exceed the last one without a new block.
+  uint64_t get_headroom_bytes() const;
 
   Disk& disk_;
   const LogOptions options_;
   bool has_found_files_ = false;
+  bool is_drive_full_ = false;        // The last allocation of the reserves failed.
   std::optional<FileSizes> current_;  // Empty if the file does not exist.
   std::optional<FileSizes> spare_;
   uint64_t end_offset_ = 0;
-  uint64_t padded_bytes_ = 0;   // The current file has been written up to this offset.
-  uint64_t record_bytes_ = 0;   // Of the current file's records, without frames and padding.
-  uint64_t reserve_bytes_ = 0;  // By which the spare file should exceed `record_bytes_`.
+  uint64_t padded_bytes_ = 0;  // The current file has been written up to this offset.
+  uint64_t record_bytes_ = 0;  // Of the current file's records, without frames and padding.
+  uint64_t first_frame_bytes_ = 0;
+  uint64_t reserve_bytes_ = 0;  // By which each file should exceed `record_bytes_`.
 };
 
 }  // namespace epochstore::consensus

@@ -1,5 +1,6 @@
 #include "consensus/replicated_log.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -29,6 +30,10 @@ constexpr uint64_t kMaxCompactionDelayFactor = 16;
 // snapshot's index and term must therefore have at most 21 digits together.
 constexpr uint64_t kMaxFirstIndex = 9'900'000'000'000;
 constexpr uint64_t kFirstIndexPerTerm = 100'000;
+// On a full drive, the interval between attempts to write, and between the compactions that show
+// whether the state has shrunk.
+constexpr auto kSpaceCheckInterval = std::chrono::seconds(1);
+constexpr int kResponsiveVoterTimeoutFactor = 8;
 constexpr uint64_t kNoIndex = std::numeric_limits<uint64_t>::max();
 
 // Connects a RaftCore to the disk, the clock and the listener, and applies the recovery rule. The
@@ -42,6 +47,7 @@ class RaftLog final : public ReplicatedLog {
         listener_(listener),
         state_(std::move(state)),
         file_(disk, options),
+        space_reports_(options.voter_count),
         snapshot_receiver_(options.election_timeout),
         confirmation_(options.voter_count),
         recovery_(std::in_place, options.voter, options.voter_count, state_.get_position(),
@@ -65,6 +71,8 @@ class RaftLog final : public ReplicatedLog {
       runtime_.get_metrics().increment("raft_invalid_messages_total");
       return;
     }
+    if (is_awaiting_space_) return;
+    space_reports_[message.sender()] = {message.space_shortage(), runtime_.get_time()};
     if (message.has_append()) confirmation_.record_leader_term(message.term());
     if (message.has_probe() || message.has_probe_result()) {
       receive_probe_or_answer(message);
@@ -105,7 +113,7 @@ class RaftLog final : public ReplicatedLog {
   }
 
   std::optional<uint32_t> get_leader() const override {
-    return core_ ? core_->get_leader() : std::nullopt;
+    return core_ && !is_awaiting_space_ ? core_->get_leader() : std::nullopt;
   }
 
   uint64_t get_term() const override { return state_.term; }
@@ -124,7 +132,25 @@ class RaftLog final : public ReplicatedLog {
                        recovery_->get_missing_answer_count(), recovery_->get_missing_voters());
   }
 
+  bool is_awaiting_space() const override { return is_awaiting_space_; }
+
+  wire::SpaceShortage get_majority_space_shortage() const override {
+    const Time min_time =
+        runtime_.get_time() - kResponsiveVoterTimeoutFactor * options_.election_timeout;
+    absl::InlinedVector<wire::SpaceShortage, 8> shortages = {file_.get_space_shortage()};
+    for (const SpaceReport& report : space_reports_) {
+      if (report.time >= min_time) shortages.push_back(report.shortage);
+    }
+    std::ranges::sort(shortages);
+    return shortages[std::min<size_t>(options_.voter_count / 2, shortages.size() - 1)];
+  }
+
  private:
+  struct SpaceReport {
+    wire::SpaceShortage shortage = wire::NO_SHORTAGE;
+    Time time = Time::min();
+  };
+
   struct DurableState {
     uint64_t term = 0;
     uint64_t voted_for = 0;
@@ -132,7 +158,7 @@ class RaftLog final : public ReplicatedLog {
   };
 
   bool is_leading(uint64_t term) const {
-    return core_ && core_->is_leader() && state_.term == term;
+    return core_ && core_->is_leader() && state_.term == term && !is_awaiting_space_;
   }
 
   bool is_vote_durable() const {
@@ -272,7 +298,8 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void handle_tick() {
-    if (has_failed_) return;
+    if (has_failed_ || is_awaiting_space_) return;
+    retry_allocation_if_due();
     advance_recovery();
     Duration delay = options_.election_timeout / kTicksPerElectionTimeout;
     const bool is_timeout_due = core_ && core_->get_time_to_timeout() <= Duration::zero();
@@ -309,6 +336,7 @@ class RaftLog final : public ReplicatedLog {
     if (outbox_.size() >= kMaxOutboxMessageCount) return;
     outgoing.message.set_sender(options_.voter);
     outgoing.message.set_voter_count(options_.voter_count);
+    outgoing.message.set_space_shortage(file_.get_space_shortage());
     outbox_.push_back(std::move(outgoing));
     schedule_delivery();
   }
@@ -352,11 +380,18 @@ class RaftLog final : public ReplicatedLog {
         if (core_ && !is_installing_) compact_log_if_due();
         continue;
       }
+      if (status.code() == ErrorCode::kNoSpace) {
+        suspend_voter(status);
+        needs_replacement_ = true;
+        co_await runtime_.sleep_for(kSpaceCheckInterval);
+        continue;
+      }
       if (!status.is_ok()) {
         has_failed_ = true;
         runtime_.stop_with_error(status);
         co_return;
       }
+      if (is_awaiting_space_) resume_voter();
       durable_ = written;
       if (is_received_snapshot) {
         is_installing_ = false;
@@ -371,6 +406,29 @@ class RaftLog final : public ReplicatedLog {
       schedule_delivery();
     }
     is_writing_ = false;
+  }
+
+  // Each write tries to allocate the reserve, so an idle voter writes an empty record.
+  void retry_allocation_if_due() {
+    const Time now = runtime_.get_time();
+    if (file_.get_space_shortage() == wire::NO_SHORTAGE || now < next_allocation_time_) return;
+    next_allocation_time_ = now + kSpaceCheckInterval;
+    unwritten_index_ = std::min(unwritten_index_, state_.get_last_index() + 1);
+    start_writing();
+  }
+
+  void suspend_voter(const Status& error) {
+    if (std::exchange(is_awaiting_space_, true)) return;
+    runtime_.log(LogLevel::kWarning, "waiting for free space: {}", error.message());
+    schedule_delivery();
+  }
+
+  void resume_voter() {
+    is_awaiting_space_ = false;
+    runtime_.log(LogLevel::kInfo, "the drive has space for the log again");
+    // If the core still leads, the listener's next leadership begins after all present entries.
+    first_leader_index_ = state_.get_last_index();
+    schedule_tick(Duration::zero());
   }
 
   void schedule_delivery() {
@@ -420,6 +478,8 @@ class RaftLog final : public ReplicatedLog {
         std::clamp<uint64_t>(state_.snapshot.state().size() >> 20, 1, kMaxSnapshotSizeFactor);
     const bool is_due =
         is_short_of_space_ ||
+        (file_.get_space_shortage() != wire::NO_SHORTAGE &&
+         runtime_.get_time() >= next_space_check_time_) ||
         (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
             std::max<uint64_t>(1, options_.snapshot_entry_count) ||
         applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot.state().size());
@@ -430,6 +490,8 @@ class RaftLog final : public ReplicatedLog {
     core_->compact_log(applied_index_, listener_.save_snapshot());
     applied_bytes_ = 0;
     is_short_of_space_ = false;
+    next_space_check_time_ =
+        runtime_.get_time() + static_cast<int>(size_factor) * kSpaceCheckInterval;
     needs_replacement_ = true;
     runtime_.get_metrics().increment("raft_compactions_total");
     runtime_.get_metrics().set_gauge("raft_snapshot_bytes",
@@ -442,6 +504,9 @@ class RaftLog final : public ReplicatedLog {
   LogListener& listener_;
   LogState state_;
   LogFile file_;
+  std::vector<SpaceReport> space_reports_;  // By voter, from its last message.
+  Time next_allocation_time_ = Time::min();
+  Time next_space_check_time_ = Time::min();
   SnapshotReceiver snapshot_receiver_;
   Time transfer_end_time_ = Time::min();  // Until then, a follower is reading the snapshot.
   TermConfirmation confirmation_;
@@ -454,6 +519,7 @@ class RaftLog final : public ReplicatedLog {
   // True at first: after a process crash, what was loaded may be neither synced nor well ended.
   bool needs_replacement_ = true;
   bool is_short_of_space_ = false;  // Until the next compaction.
+  bool is_awaiting_space_ = false;
   bool is_writing_ = false;
   bool is_installing_ = false;
   bool has_failed_ = false;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/task.h"
+#include "consensus/consensus.pb.h"
 #include "consensus/log_options.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
@@ -57,6 +58,13 @@ class ReplicatedLog {
   virtual uint64_t get_stored_index(uint32_t voter) const = 0;
   // Empty once recovery has ended; before that, what it waits for.
   virtual std::optional<std::string> describe_recovery() const = 0;
+
+  // Whether the log has outgrown its files on a full drive. The voter then acts as if it were
+  // paused, and resumes by itself once the drive has space.
+  virtual bool is_awaiting_space() const = 0;
+  // At the leader, the lowest shortage that a majority of responsive voters does not exceed. The
+  // state machine must stop growing before that majority awaits space.
+  virtual wire::SpaceShortage get_majority_space_shortage() const = 0;
 };
 
 }  // namespace epochstore::consensus

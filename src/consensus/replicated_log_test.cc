@@ -303,6 +303,23 @@ TEST(ReplicatedLogTest, VotersCommitAndRestartOnFullDrives) {
   }
 }
 
+TEST(ReplicatedLogTest, VotersResumeAfterAnEntryHasExceededTheReserve) {
+  for (const uint32_t voter_count : {1, 3}) {
+    VoterGroup group(1, {.voter_count = voter_count, .reserve_bytes = 64 << 10});
+    ASSERT_TRUE(group.commit_command());
+    ASSERT_TRUE(group.wait_for_convergence());
+    for (Voter& voter : group.voters) voter.get_node().get_disk().get_options().capacity_bytes = 0;
+    group.find_leader()->submit_command(std::string(256 << 10, 'x'));
+    EXPECT_FALSE(group.commit_command(5s));
+    for (Voter& voter : group.voters) {
+      ASSERT_TRUE(voter.get_node().is_alive()) << voter.get_node().get_stop_error().to_string();
+      voter.get_node().get_disk().get_options().capacity_bytes = 1 << 30;
+    }
+    EXPECT_TRUE(group.commit_command());
+    EXPECT_TRUE(group.wait_for_convergence());
+  }
+}
+
 TEST(ReplicatedLogTest, IgnoresMalformedMessages) {
   VoterGroup group(1, {});
   ASSERT_TRUE(group.wait_for_convergence());

@@ -4,6 +4,7 @@
 
 #include "common/coding.h"
 #include "common/error.h"
+#include "epochstore/limits.h"
 #include "protocol/data/catalog.h"
 #include "protocol/disk_frame.h"
 
@@ -13,15 +14,23 @@ namespace {
 using Replacements = wire::CoordinatorReplacements;
 
 constexpr char kFileName[] = "roster";
-constexpr char kTemporaryFileName[] = "roster.new";
+constexpr char kCopyFileName[] = "roster.new";
 constexpr uint32_t kFileVersion = 1;
 constexpr size_t kMaxFileBytes = size_t{64} << 10;
+constexpr size_t kMaxEntryBytes = kMaxNameBytes + 32;
+constexpr auto kSpaceRetryInterval = std::chrono::seconds(1);
 
 bool have_equal_generations(const Replacements& left, const Replacements& right) {
   const auto get_key = [](const Replacements::Entry& entry) {
     return std::pair(entry.coordinator(), entry.generation());
   };
   return std::ranges::equal(left.entries(), right.entries(), {}, get_key, get_key);
+}
+
+uint64_t find_generation(const Replacements& table, uint32_t coordinator) {
+  const auto entry =
+      std::ranges::find(table.entries(), coordinator, &Replacements::Entry::coordinator);
+  return entry == table.entries().end() ? 0 : entry->generation();
 }
 
 }  // namespace
@@ -35,43 +44,55 @@ CoordinatorAddressTable::CoordinatorAddressTable(Runtime& runtime, Disk& disk,
       has_local_address_(options.has_local_address),
       on_stored_(std::move(on_stored)),
       addresses_(options.cluster.coordinator_addresses),
-      generations_(options.generations) {
+      generations_(options.generations),
+      files_{{{kCopyFileName}, {kFileName}}} {
   generations_.resize(addresses_.size());
 }
 
 Task<Status> CoordinatorAddressTable::load_replacements() {
-  const Result<Buffer> contents = co_await disk_.read_file(kFileName, 0, kMaxFileBytes);
-  if (contents.status().code() == ErrorCode::kNotFound) {
-    CO_RETURN_IF_ERROR(co_await check_own_generation({}));
-  } else {
-    CO_RETURN_IF_ERROR(contents);
-    const auto frame = decode_disk_frame(contents->view(), /*prefix_size=*/0, /*checksum_seed=*/0);
-    if (frame && frame->version != kFileVersion) {
-      co_return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
-                           kFileName, frame->version, kFileVersion);
-    }
-    // Like an old disk, a damaged file is repaired by the peers before recovery can end.
-    if (Replacements loaded; frame && loaded.ParseFromString(std::string(frame->message))) {
-      CO_RETURN_IF_ERROR(apply_replacements(loaded));
-      CO_RETURN_IF_ERROR(co_await check_own_generation(loaded));
-    } else {
-      runtime_.log(LogLevel::kWarning, "the file {} is damaged; recovering it from peers",
-                   kFileName);
-    }
+  std::optional<Replacements> newest;
+  for (TableFile& file : files_) {
+    const Result<std::optional<Replacements>> loaded = co_await load_file(file);
+    CO_RETURN_IF_ERROR(loaded);
+    if (!*loaded) continue;
+    CO_RETURN_IF_ERROR(apply_replacements(**loaded));
+    if (!newest || find_generation(**loaded, own_index_) > find_generation(*newest, own_index_))
+      newest = *loaded;
   }
+  // Like an old disk, damaged files are repaired by the peers before recovery can end.
+  if (newest || !files_.back().exists) {
+    CO_RETURN_IF_ERROR(co_await check_own_generation(newest.value_or(Replacements())));
+  }
+  // The only intact copy must be overwritten last.
+  if (files_.front().is_intact && !files_.back().is_intact) std::ranges::reverse(files_);
   co_return co_await store_replacements();
+}
+
+Task<Result<std::optional<Replacements>>> CoordinatorAddressTable::load_file(TableFile& file) {
+  const Result<Buffer> contents = co_await disk_.read_file(file.name, 0, kMaxFileBytes);
+  if (contents.status().code() == ErrorCode::kNotFound) co_return std::optional<Replacements>();
+  CO_RETURN_IF_ERROR(contents);
+  file.exists = true;
+  const auto frame = decode_disk_frame(contents->view(), /*prefix_size=*/0, /*checksum_seed=*/0);
+  if (frame && frame->version != kFileVersion) {
+    co_return make_error(ErrorCode::kVersionMismatch, "{} has format version {}; expected {}",
+                         file.name, frame->version, kFileVersion);
+  }
+  Replacements loaded;
+  file.is_intact = frame && loaded.ParseFromString(std::string(frame->message));
+  if (file.is_intact) co_return std::optional(std::move(loaded));
+  runtime_.log(LogLevel::kWarning, "the file {} is damaged; recovering it", file.name);
+  co_return std::optional<Replacements>();
 }
 
 // A successor may reuse the data directory, and behind address translation its address is not
 // local. Both together identify the replaced coordinator, started with its successor's config.
 Task<Status> CoordinatorAddressTable::check_own_generation(Replacements stored) {
-  const auto own =
-      std::ranges::find(stored.entries(), own_index_, &Replacements::Entry::coordinator);
-  const uint64_t generation = own == stored.entries().end() ? 0 : own->generation();
+  const uint64_t generation = find_generation(stored, own_index_);
   if (has_local_address_ || generation >= generations_[own_index_]) co_return Status();
   const Result<std::vector<FileInfo>> files = co_await disk_.list_files();
   CO_RETURN_IF_ERROR(files);
-  if (std::ranges::count(*files, kTemporaryFileName, &FileInfo::name) == std::ssize(*files))
+  if (std::ranges::count(*files, kCopyFileName, &FileInfo::name) == std::ssize(*files))
     co_return Status();
   co_return make_error(ErrorCode::kConflict,
                        "generation {} of coordinator {}, which this data directory holds, was "
@@ -139,20 +160,38 @@ Replacements CoordinatorAddressTable::list_replacements() const {
 // After an error `is_writing_` stays set, since the table is not durable.
 Task<Status> CoordinatorAddressTable::store_replacements() {
   is_writing_ = true;
-  while (!have_equal_generations(stored_, list_replacements())) {
+  do {
     Replacements written = list_replacements();
-    const size_t size = round_up(kDiskFrameHeaderBytes + written.ByteSizeLong(), kDiskBlockBytes);
+    // Every table has the size of the largest, so that a later one needs no new block.
+    const size_t size =
+        round_up(kDiskFrameHeaderBytes +
+                     std::max(written.ByteSizeLong(), addresses_.size() * kMaxEntryBytes),
+                 kDiskBlockBytes);
     const Buffer frame = encode_disk_frame(kFileVersion, {}, written, /*checksum_seed=*/0, size);
-    CO_RETURN_IF_ERROR(co_await disk_.create_file(kTemporaryFileName));
-    CO_RETURN_IF_ERROR(co_await disk_.write_file(kTemporaryFileName, 0, {frame}));
-    CO_RETURN_IF_ERROR(co_await disk_.sync_file(kTemporaryFileName));
-    CO_RETURN_IF_ERROR(co_await disk_.rename_file(kTemporaryFileName, kFileName));
+    for (TableFile& file : files_) {
+      Status status = co_await overwrite_file(file, frame);
+      if (status.code() == ErrorCode::kNoSpace)
+        runtime_.log(LogLevel::kWarning, "waiting for free space: {}", status.message());
+      while (status.code() == ErrorCode::kNoSpace) {
+        co_await runtime_.sleep_for(kSpaceRetryInterval);
+        status = co_await overwrite_file(file, frame);
+      }
+      CO_RETURN_IF_ERROR(status);
+    }
     CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
+    const bool has_changed = !have_equal_generations(stored_, written);
     stored_ = std::move(written);
-    on_stored_();
-  }
+    if (has_changed) on_stored_();
+  } while (!have_equal_generations(stored_, list_replacements()));
   is_writing_ = false;
   co_return Status();
+}
+
+Task<Status> CoordinatorAddressTable::overwrite_file(TableFile& file, Buffer frame) {
+  if (!file.exists) CO_RETURN_IF_ERROR(co_await disk_.create_file(file.name));
+  file.exists = true;
+  CO_RETURN_IF_ERROR(co_await disk_.write_file(file.name, 0, {std::move(frame)}));
+  co_return co_await disk_.sync_file(file.name);
 }
 
 void CoordinatorAddressTable::stop_with_error(const Status& error) {

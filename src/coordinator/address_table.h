@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +16,8 @@ namespace epochstore::coordinator {
 // increments its generation. Coordinators exchange Raft messages only while their generations are
 // equal and durable, so every coordinator that helps the new host recover refuses the old one.
 //
-// The table has a file of its own, because a replacement must work while the log has no leader.
+// The table has files of its own, because a replacement must work while the log has no leader. Each
+// start writes two copies, which a change overwrites one after the other, also on a full drive.
 // Tables merge by taking the higher generation of each coordinator.
 class CoordinatorAddressTable {
  public:
@@ -33,6 +36,15 @@ class CoordinatorAddressTable {
   bool may_receive_consensus(const wire::CoordinatorReplacements& sender_replacements) const;
 
  private:
+  struct TableFile {
+    std::string name;
+    bool exists = false;
+    bool is_intact = false;  // At the start.
+  };
+
+  // Returns nothing for a missing or damaged file.
+  Task<Result<std::optional<wire::CoordinatorReplacements>>> load_file(TableFile& file);
+  Task<Status> overwrite_file(TableFile& file, Buffer frame);
   // Returns whether anything changed.
   Result<bool> apply_replacements(const wire::CoordinatorReplacements& replacements);
   wire::CoordinatorReplacements list_replacements() const;
@@ -47,6 +59,7 @@ class CoordinatorAddressTable {
   Callback<> on_stored_;
   std::vector<std::string> addresses_;
   std::vector<uint64_t> generations_;
+  std::array<TableFile, 2> files_;  // In the order of writing.
   wire::CoordinatorReplacements stored_;
   bool is_writing_ = false;
   bool has_failed_ = false;

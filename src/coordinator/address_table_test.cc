@@ -69,6 +69,30 @@ TEST_F(AddressTableTest, DamagedFileIsRecoveredFromPeers) {
   EXPECT_EQ(commit_epoch(1), 3);
 }
 
+TEST_F(AddressTableTest, BothDamagedCopiesAreRecoveredFromPeers) {
+  const auto replacement = start_replacement(0);
+  stop_coordinator(1);
+  for (const char* name : {"roster", "roster.new"}) nodes_[1]->get_disk().flip_bit(name, 20);
+  start_coordinator(1);
+  simulation_.run_for(5s);
+  stop_coordinator(2);
+  simulation_.run_for(5s);
+  EXPECT_EQ(commit_epoch(1), 3);
+}
+
+TEST_F(AddressTableTest, PeersStoreAReplacementAndRestartOnFullDrives) {
+  for (auto* node : nodes_) node->get_disk().get_options().capacity_bytes = 0;
+  stop_coordinator(0);
+  const auto replacement = start_replacement(0);
+  ASSERT_TRUE(nodes_[1]->is_alive()) << nodes_[1]->get_stop_error().to_string();
+  stop_coordinator(1);
+  start_coordinator(1);
+  simulation_.run_for(5s);
+  stop_coordinator(2);
+  simulation_.run_for(5s);
+  EXPECT_EQ(commit_epoch(1), 3);
+}
+
 TEST_F(AddressTableTest, RefusesAMalformedReplacement) {
   const auto channel = connect_coordinator(0);
   EXPECT_THAT(

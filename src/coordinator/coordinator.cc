@@ -11,6 +11,7 @@
 #include "coordinator/leader_announcer.h"
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
+#include "protocol/problem.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -159,12 +160,13 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     wire::Message message;
     wire::NodeStatus& status = *message.mutable_node_status() = options_.identity;
     const std::optional<std::string> recovery = log_->describe_recovery();
-    status.set_is_ready(!recovery);
+    status.set_is_ready(!recovery && !log_->is_awaiting_space());
     status.set_is_leader(leader_ != nullptr);
     status.set_detail(recovery.value_or(""));
     status.set_has_no_log(log_->is_empty());
     if (log_->is_empty() && !recovery && !log_->get_leader())
       creation_.describe_missing_log(status);
+    describe_space_shortage(status);
     if (leader_) {
       leader_->describe_log_problems(status);
       status.set_applied_log_index(applied_index_);
@@ -178,6 +180,17 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       metric.set_value(value);
     }
     return message;
+  }
+
+  void describe_space_shortage(wire::NodeStatus& status) const {
+    if (log_->is_awaiting_space()) {
+      *status.add_problems() = make_problem("no_space", "its drive has no space for its log",
+                                            "free space on that drive; it then resumes by itself");
+    } else if (leader_ && log_->get_majority_space_shortage() != consensus::wire::NO_SHORTAGE) {
+      *status.add_problems() =
+          make_problem("no_space", "refuses new epochs, because the coordinators' drives are full",
+                       "free space on those drives, or delete containers, named snapshots or pins");
+    }
   }
 
   void apply_command(uint64_t index, std::string_view command) override {

@@ -17,6 +17,11 @@ constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
 
 void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply) {
   if (annotate_) annotate_(command);
+  if (command.has_request()) {
+    const auto shortage = log_.get_majority_space_shortage();
+    command.mutable_request()->set_refuses_growth(shortage >= consensus::wire::BELOW_HALF);
+    command.mutable_request()->set_refuses_pins(shortage >= consensus::wire::BELOW_QUARTER);
+  }
   Batch& batch = add_to_batch(command.ByteSizeLong());
   *batch.entry.add_commands() = std::move(command);
   batch.reply_callbacks.push_back(std::move(on_reply));

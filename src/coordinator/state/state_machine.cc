@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/lookup.h"
+#include "coordinator/state/log_space.h"
 #include "coordinator/state/request_traits.h"
 #include "protocol/data/catalog.h"
 
@@ -283,8 +284,11 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   if (traits.token != 0) {
     if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
   }
-  Reply reply = traits.container ? apply_container_request(request.message(), context)
-                                 : apply_cluster_request(request.message(), context);
+  const Status space = check_log_space(
+      request, traits.container ? find_or_null(containers_, *traits.container) : nullptr);
+  Reply reply = !space.is_ok()     ? Reply(space)
+                : traits.container ? apply_container_request(request.message(), context)
+                                   : apply_cluster_request(request.message(), context);
   if (traits.token != 0 && reply.is_ok())
     token_results_.insert_entry(get_token_key(request), *reply);
   // The epoch itself records a successful join, and its response can be large.

@@ -1,0 +1,41 @@
+#include "coordinator/state/log_space.h"
+
+#include <algorithm>
+
+#include "common/lookup.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+bool adds_ranks(const wire::JoinEpochRequest& join, const Container& container) {
+  const OpenEpoch* epoch = find_or_null(container.get_open_epochs(), join.epoch());
+  return !epoch || std::ranges::any_of(join.ranks(), [&](const auto& claim) {
+    return !epoch->has_joined(claim.rank());
+  });
+}
+
+bool is_refused(const stored::Request& request, const Container* container) {
+  switch (request.message().body_case()) {
+    case wire::Message::kCreateContainer:
+    case wire::Message::kCreateNamedSnapshot:
+    case wire::Message::kIssueCredential:
+      return request.refuses_growth();
+    case wire::Message::kJoinEpoch:
+      return request.refuses_growth() && container &&
+             adds_ranks(request.message().join_epoch(), *container);
+    case wire::Message::kAcquirePin:
+      return request.refuses_pins();
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+Status check_log_space(const stored::Request& request, const Container* container) {
+  if (!is_refused(request, container)) return {};
+  // The message is short, since the call table stores it for each caller.
+  return {ErrorCode::kNoSpace, "the coordinators' drives are full"};
+}
+
+}  // namespace epochstore::coordinator
