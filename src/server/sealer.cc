@@ -297,6 +297,7 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   // A transfer becomes visible before it is durable.
   if (store.get_replica_state(replica).is_damaged || catch_up_.is_transferring(replica) ||
       !context_.is_replica_complete(container, replica, base_epoch)) {
+    state.verdict.reset();  // The repair can replace definitions by loss markers.
     co_return report;
   }
 

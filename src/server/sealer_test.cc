@@ -177,6 +177,38 @@ TEST_F(SealerTest, ChecksTheCatalogAgainWhenAnEarlierEpochCommits) {
   EXPECT_NE(get_report(0, 2).catalog_conflict(), "");
 }
 
+TEST_F(SealerTest, ChecksTheCatalogAgainAfterAnAcceptedLoss) {
+  write_to_servers(kMembers, make_declaration(1, 0, 10));
+  commit_put(1, "key", "value");
+  write_to_servers(kMembers, make_declaration(2, 0, 10));
+  seal_epoch(2);
+  for (const uint32_t server : kMembers) ASSERT_TRUE(wait_for_certificate(server, 2));
+  EXPECT_EQ(get_report(0, 2).catalog_conflict(), "");
+
+  wire::Message request;
+  request.mutable_verify()->mutable_view()->set_container(kContainer.value);
+  request.mutable_verify()->mutable_view()->set_epoch(1);
+  for (const uint32_t server : kMembers) {
+    auto& disk = get_node(server).get_disk();
+    for (const auto& [name, contents] : disk.capture_image()) {
+      if (name.ends_with("-1.segment")) disk.flip_bit(name, contents.find("array"));
+    }
+  }
+  for (const uint32_t server : kMembers) ASSERT_FALSE(call_server(server, request).is_ok());
+  ASSERT_TRUE(wait_for_metric(0, "detected_losses_total"));
+  request.mutable_list_losses()->set_container(kContainer.value);
+  const uint64_t fingerprint =
+      call_server(0, request)->message.loss_list().reports(0).fingerprint();
+  request.mutable_accept_loss()->set_container(kContainer.value);
+  request.mutable_accept_loss()->set_fingerprint(fingerprint);
+  ASSERT_TRUE(call_server(0, request).is_ok());
+
+  for (const uint32_t server : kMembers) {
+    ASSERT_TRUE(wait_for_certificate(server, 2));
+    EXPECT_NE(get_report(server, 2).catalog_conflict(), "");
+  }
+}
+
 TEST_F(SealerTest, CommitsALongQueueOfSealedEpochs) {
   constexpr EpochNumber kEpochCount = 40;
   for (EpochNumber epoch = 1; epoch <= kEpochCount; ++epoch) {
