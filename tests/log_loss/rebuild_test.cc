@@ -1,4 +1,6 @@
 // Rebuilding the coordinators' log from the servers.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/state/lineage.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
@@ -273,6 +275,34 @@ TEST_F(RebuildTest, ServersWithALaterCommitRefuseALogRebuiltWithoutThem) {
   EXPECT_THAT(rebuild_log().status().message(), HasSubstr("lacks the commit of epoch 2"));
   stop_server(0);
   EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+}
+
+// See journal/bug-rebuild-trusts-rolled-back-server.md.
+TEST_F(RebuildTest, KnownIssueRolledBackServerDoesNotProveThatNoCommitIsMissing) {
+  stop_server(0);
+  const auto image = server_nodes[0]->get_disk().capture_image();
+  start_server(0);
+  stop_server(2);
+  simulation.run_for(2s);
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  simulation.run_for(2s);
+  replace_logs({});
+  stop_servers();
+  server_nodes[0]->get_disk().restore_image(image);
+  for (const uint32_t server : {0, 2}) start_server(server);
+  const std::vector<std::string> undecided = lose_and_rebuild_log();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(undecided, Not(IsEmpty())), "undecided");
+
+  // Server 1 keeps the commit, and a rebuild from it alone restores that.
+  start_nodes();
+  EXPECT_THAT(describe_problems(*server_nodes[1]), StartsWith("log_mismatch"));
+  for (const uint32_t server : {0, 2}) {
+    stop_server(server);
+    server_nodes[server]->get_disk().restore_image({});
+  }
+  lose_and_rebuild_log();
+  start_nodes();
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
