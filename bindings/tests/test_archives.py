@@ -210,6 +210,22 @@ def test_damaged_archive_is_not_imported(container, output_directory):
     run_cli("import", container.name, output_directory)
 
 
+@pytest.mark.parametrize("rank_count", [1, 3])
+def test_failed_import_deletes_only_a_container_that_it_created(
+    client, container, output_directory, rank_count
+):
+    write_field(container)
+    run_cli("export", container.name, output_directory)
+    flip_bit(next(output_directory.glob("_epochstore/masks/*/*")))
+    name = uuid.uuid4().hex
+    commands = [["import", name, output_directory, *make_run_option()]] * rank_count
+    assert "differs from what the export wrote" in "".join(run_ranks(commands, False))
+    assert name not in client.list_containers()
+    client.create_container(name)
+    run_ranks(commands, should_succeed=False)
+    assert name in client.list_containers()
+
+
 def test_deeply_nested_manifest_is_refused(container, output_directory):
     (output_directory / "_epochstore").mkdir()
     manifest = '{"format_version": 1, "snapshot": ' + "[" * 500_000 + "]" * 500_000 + "}"
