@@ -2,7 +2,11 @@
 
 import os
 import uuid
+import weakref
+from collections import UserDict
 
+import numpy as np
+import pytest
 from harness import make_python_command, run_command
 
 
@@ -45,3 +49,27 @@ def test_refused_update_changes_nothing(container):
     """
     run_with_budget(container, source)
     assert list(container.acquire_snapshot().open_key_value("table")) == []
+
+
+def test_update_streams_the_values_of_a_lazy_mapping(container):
+    live_values, live_counts = weakref.WeakValueDictionary(), []
+
+    class LazyMapping(UserDict):
+        def __getitem__(self, key):
+            value = live_values[len(live_counts)] = np.zeros(self.data[key], "u1")
+            live_counts.append(len(live_values))
+            return value
+
+    sizes = {f"tile{index}": index % 7 for index in range(20)}
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table").update(LazyMapping(sizes))
+    assert max(live_counts) <= 3  # The largest, the previous and the current value.
+    table = container.acquire_snapshot().open_key_value("table")
+    assert {key: len(value) for key, value in table.items()} == sizes
+
+
+@pytest.mark.parametrize("values", [[b"1", b"largest"], [b"1", b"largest", b"2"]])
+def test_update_keeps_the_last_value_of_a_repeated_key(container, values):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table").update([("key", value) for value in values])
+    assert container.acquire_snapshot().open_key_value("table")["key"] == values[-1]

@@ -171,18 +171,26 @@ def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
         ) from None
 
 
-def _move_largest_first(
-    pairs: "Iterable[tuple[str, ReadableBuffer]]",
-) -> "list[tuple[str, ReadableBuffer]]":
-    """The host budget then refuses the first pair or none. Of equal keys, the last remains."""
-    items = list(dict(pairs).items())
-    sizes = [
-        value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
-        for _, value in items
-    ]
-    if items:
-        items.insert(0, items.pop(sizes.index(max(sizes))))
-    return items
+def _check_and_order_pairs(
+    object_name: str, pairs: "Collection[tuple[str, ReadableBuffer]]"
+) -> "Iterable[tuple[str, ReadableBuffer]]":
+    """Puts the largest value first, so that the host budget refuses the first pair or none.
+
+    Keeps no other value in memory, since `pairs` may read them on demand.
+    """
+    largest_pairs, largest_index, largest_size = [], -1, -1
+    for index, (key, value) in enumerate(pairs):
+        check_pair(object_name, key, value)
+        size = value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
+        if size > largest_size:
+            largest_pairs, largest_index, largest_size = [(key, value)], index, size
+    # Of equal keys, the last remains.
+    other_pairs = (
+        (key, value)
+        for index, (key, value) in enumerate(pairs)
+        if index > largest_index or key != largest_pairs[0][0]
+    )
+    return itertools.chain(largest_pairs, other_pairs)
 
 
 class KeyValueWriter:
@@ -212,9 +220,7 @@ class KeyValueWriter:
         lock: contextlib.AbstractContextManager[Any] = contextlib.nullcontext()
         if isinstance(items, Collection):
             lock = self._epoch._lock
-            for key, value in items:
-                check_pair(self.name, key, value)
-            items = _move_largest_first(items)
+            items = _check_and_order_pairs(self.name, items)
         with lock:
             self._epoch._apply_updates(
                 f"update() of object {self.name!r}",
