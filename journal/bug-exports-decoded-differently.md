@@ -19,4 +19,16 @@ attribute can select it. Unpacking in `float64` in the engine would change the r
 NetCDF export instead. Zarr's scaling codecs divide where CF multiplies, so they round differently too. It also keeps its [defects with missing times](bug-engine-invents-times.md) and masked `int64`. Exporting
 decoded values would avoid this, but `import` could then not restore the stored ones from the same files.
 
+**A second attempt**, with xarray 2026.9, found no fix either:
+
+| Option | Result |
+|---|---|
+| A codec that divides in `float32`, computed with NumPy | 9,562 of the 65,536 `int16` values differ from the engine's, for 0.01 and 273.15. |
+| Codecs that divide in `float64`, round to `float32` and then add | Equal for those constants, but not for 14 of 200 random scale factors. Every reader would also need these codecs, which are outside the core specification. |
+| NaN or infinity as the missing `noleap` time | xarray returns the reference date. |
+| An integer marker, or an unmarked number out of range | xarray raises an error, so the whole export no longer opens if that is a first or last element. |
+
+xarray's coder has no way to return a missing `cftime` element, so no metadata can produce one. The packed values differ by at most
+0.00005 at a step of 0.01, and the export's are the unrounded ones.
+
 **Tests.** `bindings/tests/test_dataset_round_trips.py`; `test_xarray_decodes_the_zarr_export_like_the_engine` is expected to fail.

@@ -17,6 +17,9 @@ its locks turned off. The scans read it wherever no lease excludes a writer. Par
 lease. Refusing all such files would refuse every tree on NFS, and no minimum age bounds a pause. Refusing a file whose owner has
 an older process that the caller cannot inspect would refuse the input files of every colleague who is logged in.
 
+A second review confirmed that no fix exists on the reader's side. NFSv3 has no open state, so even the server cannot tell a
+paused writer's file from a complete one with the same bytes and times. A check would have to refuse both or neither.
+
 **Cost.** Two walks of `/proc` and two lock queries per file, except on ext4, XFS and Btrfs with the caller's own files.
 There, a complete HDF5 file of a killed writer is refused until `h5clear -s`.
 
